@@ -187,7 +187,7 @@ public final class Subscription implements AutoCloseable {
       return true;
     }
     Topics.Identity now = topics.identity();
-    if (!now.id().equals(identity.id()) || now.shards() != identity.shards()) {
+    if (!now.id().equals(identity.id())) {
       throw new SubscriptionException(
           "the pipeline was destroyed and made again; start with no bookmark and no rows");
     }

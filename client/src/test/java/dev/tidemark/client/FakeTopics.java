@@ -19,8 +19,8 @@ import org.apache.kafka.common.TopicPartition;
 final class FakeTopics {
   private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> logs = new HashMap<>();
   private final Map<TopicPartition, Long> starts = new HashMap<>();
-  private final int shards;
   private final Random random;
+  int shards;
   String id = "first";
   String progressId = "first";
 

@@ -116,6 +116,23 @@ class SeemingLossTest {
   }
 
   @Test
+  void oneWithOtherPartitionsIsNoOtherPipeline() {
+    Table table = script.table("s.t");
+    script.report();
+    script.open(wanted());
+    script.drain();
+    script.topics.recreate(new TopicPartition("p.progress", 0));
+    script.topics.progressId = "second";
+    script.topics.shards++;
+    table.insert(1);
+    script.report();
+    script.reportNoLane();
+    script.drain();
+
+    assertThat(script.values()).containsExactly(1L);
+  }
+
+  @Test
   void aBookmarkTakesTheNewCopyInATopicThatWasMadeAgain() {
     Table table = script.table("s.t");
     LongStream.of(1, 2).forEach(table::insert);
