@@ -72,7 +72,7 @@ public final class ReaderPool implements AutoCloseable {
   }
 
   public Optional<String> lastingFailure() {
-    return workers.stream().flatMap(worker -> worker.runner.lastingFailure().stream()).findFirst();
+    return taskQueue.failingReads().lasting(nowMillis());
   }
 
   public int activeReads() {

@@ -41,6 +41,7 @@ public final class TaskQueue {
   private final Map<Urgency, Set<LocalTask>> queues = new TreeMap<>();
   private final LongAdder rowsRead = new LongAdder();
   private final LongAdder bytesRead = new LongAdder();
+  private final FailingReads failingReads = new FailingReads();
   private int turn;
   private long sequence;
   private long reportedMillis;
@@ -94,6 +95,10 @@ public final class TaskQueue {
 
   public long bytesRead() {
     return bytesRead.sum();
+  }
+
+  FailingReads failingReads() {
+    return failingReads;
   }
 
   synchronized Optional<LocalTask> take(Runnable abort) {

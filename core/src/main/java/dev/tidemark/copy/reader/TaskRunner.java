@@ -4,6 +4,7 @@ import dev.tidemark.copy.task.Task;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.failure.Retryable;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Source;
@@ -34,9 +35,6 @@ public final class TaskRunner implements AutoCloseable {
 
   private static final long IDLE_SESSION_MILLIS = 2_000;
   private static final long MAX_REST_MILLIS = 5_000;
-
-  /** A failure that has not come back in this time is over, or is another reader's. */
-  private static final long FAILURE_MILLIS = 3 * MAX_REST_MILLIS;
 
   /** What a step came to. */
   public enum Step {
@@ -74,7 +72,6 @@ public final class TaskRunner implements AutoCloseable {
   private volatile boolean retiring;
   private long busyMillis;
   private long restMillis;
-  private volatile @Nullable String lastingFailure;
 
   /**
    * {@code pace} is told of the bytes read, and may block. {@code aside} stages chunks, and closes
@@ -102,9 +99,6 @@ public final class TaskRunner implements AutoCloseable {
       if (nowMillis - busyMillis > IDLE_SESSION_MILLIS) {
         disconnect();
       }
-      if (nowMillis - busyMillis > FAILURE_MILLIS) {
-        lastingFailure = null;
-      }
       return Step.IDLE;
     }
     busyMillis = nowMillis;
@@ -122,7 +116,6 @@ public final class TaskRunner implements AutoCloseable {
         return step;
       }
       restMillis = 0;
-      lastingFailure = null;
       end(errand, TaskStatus.Phase.FINISHED);
     } catch (ShapeChangedException e) {
       Task task = errand.localTask.task();
@@ -158,11 +151,6 @@ public final class TaskRunner implements AutoCloseable {
   String readsFrom() {
     Session open = session;
     return open == null ? Source.PRIMARY : open.readsFrom();
-  }
-
-  /** Why its latest reads have all failed, if that was several. */
-  Optional<String> lastingFailure() {
-    return Optional.ofNullable(lastingFailure);
   }
 
   /** How much would be lost if the tasks in hand were ended; zero if there are none. */
@@ -243,15 +231,9 @@ public final class TaskRunner implements AutoCloseable {
       // The failure may lie in this node's disk or connections. Resting leaves the next tasks to
       // other nodes.
       restMillis = Math.clamp(2 * restMillis, 100, MAX_REST_MILLIS);
-      if (restMillis == MAX_REST_MILLIS) {
-        lastingFailure =
-            "reads of %s keep failing: %s"
-                .formatted(current.task().capture().name(), cause.getMessage());
-      }
-      LOG.warn(
-          "A read of {} failed and will be retried: {}",
-          current.task().capture().name(),
-          cause.toString());
+      TableName table = current.task().capture().name();
+      taskQueue.failingReads().failed(table, String.valueOf(cause.getMessage()), busyMillis);
+      LOG.warn("A read of {} failed and will be retried: {}", table, cause.toString());
       LOG.debug("Where the read failed", cause);
     }
     close();
