@@ -10,9 +10,12 @@ A table of any format that was not followed at the time, as after a gap, took no
 **Fix.** A lane saves that its rows await their deletes, from the truncate or the rename until it is empty or live again. This replaces its note of a rename. Such rows do not outlast a drop.
 Journal from before 0.5.0 is replayed as it was.
 
+**What the fix missed.** A lane that had put off its `truncate` after a loss or a restore kept its rows whatever it saw afterwards. The simulator found that.
+Now they stay only if a table of the restored source still has that id, as it may be another table.
+
 **Still open, with no fix possible.** A truncate in a gap, or of a table that is not published, reaches no lane, and a lane forgets one if Kafka loses its checkpoints.
 The source remembers nothing of it after the drop. The rows stay, and the lane's last report [says](kept-table-lacked-its-last-rows.md) that they may be out of date.
 
 **Cost.** Rows that were written after the truncate are deleted too, if the drop comes before the repair ends. They cannot be told from the older ones without the table. The last report says so.
 
-**Test.** `KeptRowsTest.aDropDoesNotKeepRowsThatAwaitTheirDeletes` and `norDoesANamesakeLeaveThem`.
+**Test.** `KeptRowsTest.aDropDoesNotKeepRowsThatAwaitTheirDeletes`, `norDoesANamesakeLeaveThem`, `aRenameAfterALossCountsUnlessItsIdMayBeAnothers`, and `KeptRowsIT`.

@@ -56,10 +56,16 @@ final class KeptRows {
             && !lane.following.isVacant();
   }
 
-  /** After a loss the rows stay even if the table seems renamed, as its id may be another's. */
+  /**
+   * After a loss the rows stay even if the table seems renamed, as its id may be another's. A
+   * rename that the lane has seen counts after a loss in Kafka, which leaves ids as they are.
+   */
   static boolean outlast(LaneState lane, Mark.Retire retire) {
-    boolean empties = retire.dropped() || (isKeptDrop(retire) && lane.standing.disowned);
-    return !empties || (lane.owesTruncate && areWanted(lane));
+    if (!retire.dropped()) {
+      return !(isKeptDrop(retire) && lane.standing.disowned);
+    }
+    boolean certain = lane.standing.disowned && lane.refusedMillis != 0;
+    return lane.owesTruncate && areWanted(lane) && !certain;
   }
 
   /** What a report must say of the rows that stay, if anything. */

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that exist only downstream, as their table was excluded, or dropped under "keep". */
@@ -42,8 +43,7 @@ class KeptRowsTest {
   void aRetiredTableIsEmptiedOnlyWhenItIsCopiedAgain(String loss) {
     table.goLive();
     shard.insert("kept");
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
-    shard.settle();
+    retireKeepingRows();
     switch (loss) {
       case "restore" -> table.restore();
       case "journal" -> table.loseABatch();
@@ -72,8 +72,7 @@ class KeptRowsTest {
     goLiveKeepingRows();
     table.restore();
     table.heartbeat();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
-    shard.settle();
+    retireKeepingRows();
 
     assertThat(table.values()).containsExactly("kept");
   }
@@ -111,8 +110,7 @@ class KeptRowsTest {
       shard.takeOver();
     }
     table.heartbeat();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
-    shard.settle();
+    retireKeepingRows();
 
     assertThat(table.values()).containsExactly("kept", "unsaved");
     assertThat(shard.lane().seq()).isEqualTo(2);
@@ -192,8 +190,7 @@ class KeptRowsTest {
     shard.loseJournal();
     shard.takeOver();
     table.heartbeat();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
-    shard.settle();
+    retireKeepingRows();
   }
 
   @Test
@@ -366,6 +363,30 @@ class KeptRowsTest {
 
     assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
     assertThat(shard.lane().firstSeq()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false,false,truncate",
+    "false,true,truncate",
+    "true,false,truncate",
+    "true,true,kept"
+  })
+  void aRenameAfterALossCountsUnlessItsIdMayBeAnothers(
+      boolean restored, boolean exists, String last) {
+    goLiveKeepingRows();
+    if (restored) {
+      table.restore();
+    } else {
+      table.loseABatch();
+    }
+    rename();
+    Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, exists, listedAfter));
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(table.values()).last().isEqualTo(last);
   }
 
   @Test
