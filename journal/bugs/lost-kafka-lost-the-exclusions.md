@@ -6,13 +6,15 @@
 
 **Cause.** Nodes wait for the operator if the catalog is lost, but only other topics could show that loss. They had gone back with it.
 
-**Fix.** The catalog has a *reach*: its epoch, and the offset of its last record that began an epoch, withheld a column or was a snapshot. The coordinator stores it in the source before it starts a table.
+**Fix.** The catalog has a *reach*: its epoch, and the offset of its last record that began an epoch, withheld a column or was a snapshot. The coordinator stores it in the source before it starts a table, and the relay before it confirms the log that a record came from.
 A relay or coordinator that finds less in Kafka than the source has, or than its node has read before, leaves a receipt that no record matches. The catalog then counts as lost for all. The tables that a rebuilt catalog meets are not trusted as first tables.
 
 **Turned down.** Comparing the slot's position with the journal. A late batch can hide the journal's head, so a pause could have stopped the pipeline, and positions mean nothing after a dump.
 
-**Limits.** A record that the relay writes reaches the source at the coordinator's next look, about a second later. A dump that leaves out Tidemark's schema has no reach.
+**First try.** Only the coordinator stored the reach, so a rename that the relay had learned had no witness until its next look.
 
-**Cost.** With `exclude_columns`, such a loss stops all output until `resnapshot --restore-catalog`. So does a first start on a copy of a database that a pipeline of that name has captured. One more read of the catalog a second, and one sequence in the source.
+**Still open, with no fix possible.** A dump that leaves out Tidemark's schema has no reach. If Kafka goes back before a node has run on the new database, neither has a trace of what was withheld. With all of Kafka lost, that is a first start in every respect.
 
-**Test.** `KafkaGoesBackIT.exclusionsThatOnlyTheCatalogKnewWaitForTheOperator`.
+**Cost.** With `exclude_columns`, such a loss stops all output until `resnapshot --restore-catalog`. So does a first start on a copy of a database that a pipeline of that name has captured. One more read of the catalog a second, and one sequence in the source. The relay opens a brief connection when it has a higher reach to store.
+
+**Test.** `KafkaGoesBackIT.exclusionsThatOnlyTheCatalogKnewWaitForTheOperator` and `aRelayWithNoCoordinatorLeavesProofOfWhatItHasLearned`. `soDoExclusionsThatTheSourceHasForgottenToo` is a known issue.

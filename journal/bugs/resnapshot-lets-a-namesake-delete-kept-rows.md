@@ -1,4 +1,4 @@
-# A `resnapshot` lets a namesake delete kept rows (open)
+# A `resnapshot` let a namesake delete kept rows
 
 **Found by** an outside tester of the latest fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The request makes the lane `pending`, which [the earlier fix](namesake-deleted-kept-rows.md) does not cover.
 
-**Not tried yet.** Going by whether the lane has seen a rename, and not by its state, would mend this and [the swap](swap-of-a-kept-table-passes-for-a-drop.md).
+**Fix.** A start goes by whether the lane has seen a rename, and not by its state, as for [the swap](swap-of-a-kept-table-passes-for-a-drop.md).
 
-**Test.** `ConsumerFactsTest.soDoesOneThatGetsAResnapshotMeanwhile`, marked as a known issue.
+**Test.** `ConsumerFactsTest.soDoesOneThatGetsAResnapshotMeanwhile`.

@@ -12,7 +12,7 @@ clock, the milliseconds since 2025 are added too. That clears any tail, and give
 with its commit; before, a lost journal could make the same jump twice.
 
 **Turned down.** Always adding a large step to the saved `seq`. That puts `seq` hours ahead of right clocks, and the clock is all that is left when checkpoints and `progress` are lost
-together. That double loss after a fast clock is still open; the README lists it.
+together. That double loss after a fast clock has [a fix of its own](unreported-jump-in-a-shared-topic.md).
 
 **Cost.** None.
 

@@ -1,5 +1,7 @@
 package dev.tidemark.source;
 
+import java.util.function.LongSupplier;
+
 /** The source's log from some position on, for one thread. */
 public interface LogTail extends AutoCloseable {
   /** As {@link Session#identity}. */
@@ -28,6 +30,12 @@ public interface LogTail extends AutoCloseable {
   default long catalogReach() {
     return 0;
   }
+
+  /**
+   * Raises that number, if this tail may have added to the catalog since the last call. Call it
+   * before confirming, as the log cannot teach the same again afterwards.
+   */
+  default void keepCatalogReach(LongSupplier reach) {}
 
   /** Where the log ended when the tail opened: at or above every position ever delivered. */
   long end();

@@ -3,6 +3,7 @@ package dev.tidemark.node;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
+import java.util.function.LongSupplier;
 
 /** A tail that holds a place at a {@link Gate}. */
 record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
@@ -29,6 +30,11 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   @Override
   public long catalogReach() {
     return tail.catalogReach();
+  }
+
+  @Override
+  public void keepCatalogReach(LongSupplier reach) {
+    tail.keepCatalogReach(reach);
   }
 
   @Override

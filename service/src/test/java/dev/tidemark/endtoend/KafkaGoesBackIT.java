@@ -2,10 +2,16 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
+import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
+import dev.tidemark.config.Sources;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.local.Broker;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.source.Source;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestNode;
@@ -63,6 +69,52 @@ class KafkaGoesBackIT {
   }
 
   @Test
+  void aRelayWithNoCoordinatorLeavesProofOfWhatItHasLearned() {
+    secrets.createCards("cards");
+    secrets.exclude(Map.of("cards", List.of("pan")));
+    start();
+    rig.killNodes();
+
+    try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      Catalog catalog = pipeline.catalog();
+      var placer = new NewTablePlacer(rig.config(), catalog, pipeline.shards());
+      Source source = Sources.open(rig.config(), catalog);
+      try (Relay relay =
+              new Relay(source, "lone", pipeline.journalWriter(), catalog, placer, rig.directory())) {
+        relayAllSoFar(relay);
+        secrets.sql("ALTER TABLE cards RENAME pan TO pan_old; ALTER TABLE cards ADD pan text");
+        relayAllSoFar(relay);
+      }
+
+      assertThat(catalog.withholdings().toString()).contains("pan_old");
+      assertThat(number("SELECT tidemark_rig.catalog_reach(0)")).isEqualTo(catalog.reach());
+    }
+  }
+
+  @Test
+  @KnownIssue("nothing shows that Kafka was lost to a database that has lost Tidemark's schema")
+  void soDoExclusionsThatTheSourceHasForgottenToo() {
+    secrets.createCards("cards");
+    secrets.exclude(Map.of("cards", List.of("pan")));
+    withBrokerDown(() -> Programs.copy(disk, backup));
+    start();
+    String migration = "ALTER TABLE cards RENAME pan TO pan_old; ALTER TABLE cards ADD pan text";
+    secrets.sql(migration);
+    secrets.awaitLive();
+    secrets.replaceSource();
+    secrets.createCards("cards");
+    secrets.sql(migration);
+    putBack();
+
+    Programs.await(
+        "the node has stopped or copied",
+        () ->
+            rig.nodes().getLast().log().contains("--restore-catalog")
+                || rig.run("tail", "cards").out().contains("visible"));
+    assertThat(rig.run("tail", "cards").out()).doesNotContain("withheld");
+  }
+
+  @Test
   void neitherSeqsNorTheEpochOfAHistoryThatKafkaHasForgottenAreUsedAgain() {
     secrets.createCards("cards");
     secrets.sql("SELECT pg_switch_wal(), txid_current();".repeat(4));
@@ -89,6 +141,21 @@ class KafkaGoesBackIT {
                   .flatMap(shard -> shard.lanes().stream())
                   .anyMatch(lane -> lane.state() == TableState.LIVE && lane.seq() > 1_000_000));
     }
+  }
+
+  private void relayAllSoFar(Relay relay) {
+    long end = number("SELECT pg_current_wal_insert_lsn() - '0/0'");
+    Programs.await(
+        "the relay has confirmed",
+        () -> {
+          secrets.sql("INSERT INTO cards (holder) VALUES ('visible')");
+          relay.step(System.currentTimeMillis());
+          return number("SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots") >= end;
+        });
+  }
+
+  private long number(String sql) {
+    return Long.parseLong(secrets.server().query(sql));
   }
 
   private void start() {

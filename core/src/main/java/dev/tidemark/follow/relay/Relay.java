@@ -28,6 +28,7 @@ public final class Relay implements AutoCloseable {
 
   private final Outbox outbox;
   private final LogTail tail;
+  private final Catalog catalog;
   private final int epoch;
   private final Batcher batcher;
   private final LogListener router;
@@ -60,6 +61,7 @@ public final class Relay implements AutoCloseable {
       NewTableFilter admission,
       Path spillDirectory,
       int splitBytes) {
+    this.catalog = catalog;
     outbox = new Outbox(journal, spillDirectory);
     LogTail opened = null;
     long start;
@@ -135,6 +137,7 @@ public final class Relay implements AutoCloseable {
   private void confirm() {
     long durable = outbox.durable();
     while (!rounds.isEmpty() && rounds.getFirst().appends() <= durable) {
+      tail.keepCatalogReach(catalog::reach);
       tail.confirm(durablePos);
       batcher.confirmed(durablePos);
       durablePos = rounds.removeFirst().pos();

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,7 @@ public final class PostgresTail implements LogTail {
   private final Timeline timeline;
   private final Wire wire;
   private final ReadPause pause = new ReadPause();
+  private final Relations relations;
   private final LogDecoder decoder;
   private final Silence silence;
   private final ShutdownWatch shutdownWatch;
@@ -60,6 +62,8 @@ public final class PostgresTail implements LogTail {
   private final Thread pinger;
   private volatile long received;
   private long confirmed;
+  private long keptRevision = -1;
+  private long keptReach;
   private long unheardUntilNanos = System.nanoTime();
 
   /** {@code connect} opens an ordinary connection, as this one takes no query while it streams. */
@@ -98,7 +102,7 @@ public final class PostgresTail implements LogTail {
     database.execute(
         "SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
     LogText text = LogText.of(database);
-    Relations relations = new Relations(database, options, start);
+    relations = new Relations(database, options, start);
     wire = database.wire();
     wire.narrowIfNear();
     wire.pauseBy(pause::nextMicros);
@@ -143,6 +147,20 @@ public final class PostgresTail implements LogTail {
   @Override
   public long catalogReach() {
     return catalogReach;
+  }
+
+  @Override
+  public void keepCatalogReach(LongSupplier reach) {
+    if (keptRevision == relations.revision()) {
+      return;
+    }
+    long present = reach.getAsLong();
+    if (present > Math.max(catalogReach, keptReach)) {
+      try (Database ordinary = connect.get()) {
+        keptReach = ordinary.number(names.sql("SELECT @name@.catalog_reach(?)"), present);
+      }
+    }
+    keptRevision = relations.revision();
   }
 
   @Override

@@ -54,6 +54,11 @@ final class Relations {
     return options;
   }
 
+  /** Rises at the latest when the catalog has been told of a withheld column. */
+  long revision() {
+    return exclusions.revision();
+  }
+
   /** All that is decoded must be delivered through this. */
   LogListener watching(LogListener listener) {
     return exclusions.watching(listener);
