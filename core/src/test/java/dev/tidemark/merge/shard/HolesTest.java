@@ -12,6 +12,9 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Recorder;
+import dev.tidemark.output.SchemaJson;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +77,19 @@ class HolesTest {
     assertThat(gap).isNotNull();
     assertThat(pos).isBetween(gap.from() + 1, gap.to());
     assertThat(shard.described).hasSize(described + 1);
+  }
+
+  @Test
+  void soDoesOneThatWasDroppedBeforeItsStart() {
+    shard.mark(new Mark.Created(table.capture, false, null));
+    shard.insert("early");
+    forget();
+    find(IN_EARLY);
+
+    Recorder schemas = new Recorder(table.capture);
+    SchemaJson.write(shard.described.getLast(), 1, 1, schemas);
+    Lane ended = SchemaJson.ended(schemas.records.getLast().value()).orElseThrow();
+    assertThat(ended.lastReport().lanes().getFirst().gap().from()).isZero();
   }
 
   @Test
