@@ -28,9 +28,16 @@ public final class Sequencer {
   private long boot;
   private Cursor cursor;
   private @Nullable LastTransaction last;
+  private OtherRuns others;
   private boolean lossIsAnswered;
 
   public Sequencer(int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
+    this(epoch, boot, cursor, last, OtherRuns.NONE);
+  }
+
+  public Sequencer(
+      int epoch, long boot, Cursor cursor, @Nullable LastTransaction last, OtherRuns others) {
+    this.others = others;
     this.last = last;
     this.boot = boot;
     this.epoch = epoch;
@@ -55,6 +62,10 @@ public final class Sequencer {
     return last;
   }
 
+  public OtherRuns others() {
+    return others;
+  }
+
   /**
    * The listener goes on from a loss, beyond all that earlier owners can have emitted. Nobody has
    * emitted anything above the cursor since, so from now on a missing batch is only a gap.
@@ -74,20 +85,23 @@ public final class Sequencer {
     boolean blind = restarted && lineage.isBlind();
     if (lineage.epoch() < epoch
         || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0 && !blind)) {
+      passOver(lineage, restarted);
       return;
     }
     boolean unseenFork = lineage.epoch() == epoch && mayHaveMissedAFork(lineage, restarted);
     // What landed after the new run's relay had looked at the journal may have been undone.
-    long vouchedPos = unseenFork ? 0 : restarted ? vouchedPos(lineage) : Long.MAX_VALUE;
+    long vouchedPos = unseenFork ? 0 : restarted ? others.limit(vouchedPos(lineage)) : Long.MAX_VALUE;
     if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
       if (!skipTo(batch, vouchedPos, listener)) {
+        passOver(lineage, restarted);
         return;
       }
     } else if (unseenFork || (restarted && !agreesWith(batch))) {
-      listener.gap(unseenFork ? 0 : lineage.comparedPos(), cursor.pos());
+      listener.gap(unseenFork ? 0 : others.limit(lineage.comparedPos()), cursor.pos());
       last = null;
       cursor = Cursor.after(cursor.pos());
     }
+    others = new OtherRuns(restarted ? boot : others.formerBoot(), null);
     boot = lineage.boot();
     long pos = 0;
     for (Entry entry : batch.entries()) {
@@ -102,6 +116,17 @@ public final class Sequencer {
     if (batch.to().compareTo(cursor) > 0) {
       cursor = batch.to();
     }
+  }
+
+  /** After a loss, the cursor is ahead of old batches of any run until there is an entry. */
+  private void passOver(Batch.Lineage lineage, boolean restarted) {
+    if (restarted && lineage.epoch() == epoch && last != null) {
+      others = others.passingOver(lineage.boot(), belowTheFork(lineage, lineage.comparedPos()));
+    }
+  }
+
+  private static long belowTheFork(Batch.Lineage lineage, long pos) {
+    return lineage.forkPos() == 0 ? pos : Math.min(pos, lineage.forkPos());
   }
 
   /**
@@ -127,7 +152,7 @@ public final class Sequencer {
    * write that Kafka has held up can land after that. Then the two logs are compared here.
    */
   private boolean agreesWith(Batch batch) {
-    long comparedPos = batch.lineage().comparedPos();
+    long comparedPos = others.limit(batch.lineage().comparedPos());
     if (cursor.pos() <= comparedPos) {
       return true;
     }
@@ -166,9 +191,7 @@ public final class Sequencer {
       listener.restart(lineage.epoch(), resumePos);
     } else if (forgotten) {
       long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
-      long forkPos = lineage.forkPos();
-      long soundPos = forkPos == 0 ? reached : Math.min(reached, forkPos);
-      listener.gap(Math.min(vouchedPos, soundPos), resumePos);
+      listener.gap(Math.min(vouchedPos, belowTheFork(lineage, reached)), resumePos);
     } else {
       return false;
     }

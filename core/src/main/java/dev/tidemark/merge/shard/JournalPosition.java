@@ -1,21 +1,34 @@
 package dev.tidemark.merge.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.LastTransaction;
+import dev.tidemark.follow.journal.OtherRuns;
 import dev.tidemark.follow.journal.Sequencer;
 import org.jspecify.annotations.Nullable;
 
 /** A place between batches in a shard's journal: the next offset, and the cursor there. */
 record JournalPosition(
-    long offset, int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
+    long offset,
+    int epoch,
+    long boot,
+    Cursor cursor,
+    @Nullable LastTransaction last,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OtherRuns others) {
   static final JournalPosition START =
       new JournalPosition(-1, 0, Sequencer.UNKNOWN_BOOT, Cursor.after(0));
 
-  JournalPosition(long offset, int epoch, long boot, Cursor cursor) {
-    this(offset, epoch, boot, cursor, null);
+  JournalPosition {
+    others = OtherRuns.NONE.equals(others) ? null : others;
   }
 
-  /** Leaves {@code last} out, as earlier releases did not save it, and so a replay may lack it. */
+  JournalPosition(long offset, int epoch, long boot, Cursor cursor) {
+    this(offset, epoch, boot, cursor, null, null);
+  }
+
+  /** Leaves out what earlier releases did not save, as a replay may lack that. */
   boolean isSameAs(JournalPosition other) {
     return offset == other.offset
         && epoch == other.epoch
@@ -24,6 +37,6 @@ record JournalPosition(
   }
 
   Sequencer sequencer() {
-    return new Sequencer(epoch, boot, cursor, last);
+    return new Sequencer(epoch, boot, cursor, last, requireNonNullElse(others, OtherRuns.NONE));
   }
 }

@@ -128,7 +128,7 @@ final class JournalReplayer implements AutoCloseable {
 
   JournalPosition here() {
     return new JournalPosition(
-        offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor(), sequencer.last());
+        offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor(), sequencer.last(), sequencer.others());
   }
 
   Checkpoint checkpoint() {
@@ -372,7 +372,7 @@ final class JournalReplayer implements AutoCloseable {
       // of.
       merger.restart(from.epoch(), furthest.pos());
     }
-    sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null);
+    sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null, from.sequencer().others());
     sequencer.noteLossAnswered();
     merger.journalLost(sequencer.epoch());
     merger.recall(log::lastReport);

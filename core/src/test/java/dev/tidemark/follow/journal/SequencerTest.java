@@ -118,6 +118,34 @@ class SequencerTest implements Sequencer.Listener {
     assertThat(heard).containsExactly("15", "30", "gap from 0 to 40");
   }
 
+  /** The third run is compared with the second's head, which says nothing of the late write. */
+  @Test
+  void aRunThatEndedBelowTheCursorIsNotForgotten() {
+    before.commit(30, TXID).send(40);
+    after.commit(15, TXID).commit(30, OTHER_TXID).send(35);
+    new Feed(new Batch.Lineage(1, 3, 35, 35, 0), 35).commit(50, TXID).send(50);
+
+    assertThat(heard).containsExactly("15", "30", "gap from 20 to 40", "50");
+  }
+
+  @Test
+  void norIsOneThatEndedAtIt() {
+    before.commit(30, TXID).send(40);
+    after.commit(15, TXID).commit(30, OTHER_TXID).send(40);
+    new Feed(new Batch.Lineage(1, 3, 40, 40, 0), 40).commit(50, TXID).send(50);
+
+    assertThat(heard).containsExactly("15", "30", "gap from 20 to 40", "50");
+  }
+
+  @Test
+  void aFormerRunsRepeatCastsNoDoubtOnTheNextRestart() {
+    after.commit(15, TXID).commit(30, TXID).send(35);
+    new Feed(before.lineage.introduced(), 20).commit(30, TXID).send(30);
+    new Feed(new Batch.Lineage(1, 3, 35, 30, 0), 35).commit(50, TXID).send(50);
+
+    assertThat(heard).containsExactly("15", "30", "50");
+  }
+
   @Override
   public void accept(Entry entry) {
     if (entry instanceof Entry.Begin begin) {

@@ -94,6 +94,30 @@ class LostFailoverTest {
     assertGapCoversTheFork();
   }
 
+  /** Nothing is lost here, but the late batch makes the new primary's first pass for a repeat. */
+  @Test
+  void aSuccessorHeedsAForkThatOnlyARepeatHasNamed(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    table = new ScriptedTable(shard);
+    table.goLive();
+    forkPos = shard.cursor.pos();
+    shard.insert("undone");
+    long headPos = shard.cursor.pos();
+    shard.insert("late");
+    shard.lineage = new Batch.Lineage(1, 2, 0, headPos, 0, 2, forkPos);
+    shard.cursor = Cursor.after(headPos);
+    table.heartbeat();
+    shard.settle();
+    shard.takeOver();
+    shard.lineage = new Batch.Lineage(1, 3, headPos + 1, headPos + 1, 0, 2, 0);
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(shard.gaps).anyMatch(gap -> gap.from() <= forkPos && gap.to() >= 500);
+  }
+
   private void assertGapCoversTheFork() {
     table.heartbeat();
     table.goLive();
