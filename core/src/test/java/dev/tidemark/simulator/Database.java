@@ -235,10 +235,9 @@ final class Database {
     expiredMicros = micros();
     confirmed = -1;
     confirmedByTail = pos % 2 == 0 ? confirmedByTail : 0;
-    doubt();
   }
 
-  private void doubt() {
+  void doubt() {
     long furthest = doubts.isEmpty() ? pos : Math.max(pos, doubts.getLast().toPos());
     doubts.add(new Doubt(micros(), confirmedByTail, furthest));
   }

@@ -84,6 +84,8 @@ class DeliveryShortcutsTest {
         "KILL LOSE_JOURNAL", "merge/shard/JournalReplayer", "tails.lastPos()", "0"),
     GO_ON_BELOW_A_DELETED_TAIL(
         "DELETE_TAIL LOSE_JOURNAL", "merge/shard/JournalReplayer", "tails.hasDoubts()", "false"),
+    DISCLAIM_ALL_BEFORE_A_FORK(
+        "RESTORE", "follow/journal/Sequencer", "Math.min(pos, lineage.forkPos())", "0"),
     PASS_OVER_A_CHUNK_THAT_WAS_SENT(
         "LOSE_STAGING KILL RESNAPSHOT",
         "merge/shard/JournalReplayer",

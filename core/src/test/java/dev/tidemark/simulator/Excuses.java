@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -71,6 +72,13 @@ final class Excuses {
   private final Map<TableName, Long> settledMicros = new HashMap<>();
   private final Map<Oracle.LaneId, Live> live = new HashMap<>();
   private final Map<Integer, Save> saves = new HashMap<>();
+
+  /** By shard, the furthest batch of the run that has written last. */
+  private final Map<Integer, Batch> furthestBatches = new HashMap<>();
+
+  /** By shard, when a relay last followed a batch of another run, and had compared nothing. */
+  private final Map<Integer, Long> uncomparedMicros = new HashMap<>();
+
   private long unboundMicros = NEVER;
 
   private record Live(long generation, long micros) {}
@@ -97,6 +105,19 @@ final class Excuses {
 
   void askForRepair(TableName table) {
     askedMicros.put(table, database.micros());
+  }
+
+  /** A batch that lands after the next run's relay has read the head is beyond all it says. */
+  void journaled(int shard, Batch batch) {
+    Batch furthest = furthestBatches.getOrDefault(shard, batch);
+    Batch.Lineage lineage = batch.lineage();
+    boolean restarted = furthest.lineage().boot() != lineage.boot();
+    if (restarted || batch.to().compareTo(furthest.to()) >= 0) {
+      furthestBatches.put(shard, batch);
+    }
+    if (restarted && furthest.to().pos() > lineage.headPos() && lineage.comparedPos() == 0) {
+      uncomparedMicros.put(shard, database.micros());
+    }
   }
 
   /** Returns what opens the losses again that are open now, as a restored Kafka has them too. */
@@ -155,7 +176,8 @@ final class Excuses {
     Placement table = lane.placement();
     int shard = table.shards().get(lane.lane());
     long fromPos = lane.gap().from();
-    return (mayBeRestored(table) && isInDoubt(table, fromPos, steadyPos))
+    boolean uncompared = isRecent(table, uncomparedMicros.getOrDefault(shard, NEVER));
+    return (mayBeRestored(table) && isInDoubt(table, fromPos, uncompared ? 0 : steadyPos))
         // Only the first batches after a restart say how far it was proved.
         || (isRecent(table, database.crashedMicros)
             && suffers(table, loss -> loss.shard == shard && loss.what == Lost.JOURNAL))

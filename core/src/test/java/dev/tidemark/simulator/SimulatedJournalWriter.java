@@ -45,8 +45,9 @@ final class SimulatedJournalWriter implements JournalWriter {
         () -> {
           if (broker.reachable(host) && !world.glitch()) {
             Partition<byte[]> journal = broker.shards.get(shard).journal;
+            Batch landed = BatchParser.parse(Slice.of(batch));
+            broker.oracle.excuses.journaled(shard, landed);
             if (World.TRACE) {
-              Batch landed = BatchParser.parse(Slice.of(batch));
               world.trace(List.of("batch", shard, landed.from(), landed.to(), landed.lineage()));
             }
             journal.append(batch);

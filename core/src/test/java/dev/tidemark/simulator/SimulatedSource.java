@@ -47,6 +47,9 @@ record SimulatedSource(Database database, Host host) implements Source {
       List.copyOf(database.connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
       connection.tailing = true;
       confirmedBefore = database.confirmedByTail;
+      if (confirmedBefore == 0 && database.crashes > 0) {
+        database.doubt();
+      }
       database.confirmedByTail = database.confirmed < 0 ? 0 : confirmedBefore;
       database.confirmed = database.confirmed < 0 ? database.pos : database.confirmed;
       identity = database.identity;

@@ -90,7 +90,8 @@ public final class Sequencer {
     }
     boolean unseenFork = lineage.epoch() == epoch && mayHaveMissedAFork(lineage, restarted);
     // What landed after the new run's relay had looked at the journal may have been undone.
-    long vouchedPos = unseenFork ? 0 : restarted ? others.limit(vouchedPos(lineage)) : Long.MAX_VALUE;
+    long vouchedPos =
+        unseenFork ? 0 : restarted ? others.limit(vouchedPos(lineage)) : Long.MAX_VALUE;
     if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
       if (!skipTo(batch, vouchedPos, listener)) {
         passOver(lineage, restarted);

@@ -128,7 +128,12 @@ final class JournalReplayer implements AutoCloseable {
 
   JournalPosition here() {
     return new JournalPosition(
-        offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor(), sequencer.last(), sequencer.others());
+        offset,
+        sequencer.epoch(),
+        sequencer.boot(),
+        sequencer.cursor(),
+        sequencer.last(),
+        sequencer.others());
   }
 
   Checkpoint checkpoint() {
