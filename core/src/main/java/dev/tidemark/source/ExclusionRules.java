@@ -2,6 +2,7 @@ package dev.tidemark.source;
 
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
+import dev.tidemark.model.table.Withholding.Upgrade;
 import dev.tidemark.model.table.Withholding.Withheld;
 import dev.tidemark.source.ExclusionMemory.Known;
 import dev.tidemark.source.TableColumns.Member;
@@ -94,7 +95,27 @@ public record ExclusionRules(
         add(columns, new Withheld(column.number(), column.name(), cause, 0));
       }
     }
-    return tightened(record.with(record.formerNames(), columns), table, pos);
+    Withholding sure = tightened(record.with(record.formerNames(), columns), table, pos);
+    return sure.upgrade() == null ? sure : tightened(withSuspects(sure, table), table, pos);
+  }
+
+  /** With the columns that an excluded one may have become during an upgrade. */
+  Withholding withSuspects(Withholding record, TableColumns table) {
+    Upgrade upgrade = record.upgrade();
+    if (upgrade == null) {
+      return record;
+    }
+    List<Withheld> columns = new ArrayList<>(record.columns());
+    for (Member column : UnseenRenames.suspects(upgrade, listed(record, table.name()), table)) {
+      if (strongest(columns, one -> isOf(one, column) && one.listedAs() != null).isEmpty()) {
+        add(columns, new Withheld(column.number(), column.name(), Withholding.UNSURE, 0));
+      }
+    }
+    List<Integer> numbers = table.columns().stream().map(Member::number).toList();
+    boolean firstLook = upgrade.judged().isEmpty() && !numbers.contains(0);
+    return record
+        .with(record.formerNames(), List.copyOf(columns))
+        .with(firstLook ? new Upgrade(upgrade.emitted(), numbers) : upgrade);
   }
 
   /**
@@ -187,6 +208,7 @@ public record ExclusionRules(
     if (namesake.relation() == 0) {
       found.addAll(UnseenRenames.suspects(namesake, found, table));
     }
+    Upgrade upgrade = namesake.upgrade();
     return found.isEmpty() && namesake.relation() != 0
         ? blank
         : new Withholding(
@@ -196,7 +218,8 @@ public record ExclusionRules(
             namesake.name().equals(blank.name()) ? namesake.section() : blank.section(),
             both(blank.formerNames(), namesake.formerNames()),
             found,
-            namesake.order());
+            namesake.order(),
+            upgrade != null && upgrade.judged().isEmpty() ? upgrade : null);
   }
 
   private static Withheld like(Withheld cause, Member column) {

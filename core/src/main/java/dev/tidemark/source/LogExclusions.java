@@ -106,9 +106,12 @@ public final class LogExclusions extends Exclusions {
       Known known = known();
       List<Withholding> changed = new ArrayList<>();
       for (TableColumns table : tables) {
-        Withholding record = rules.tightened(known, table, pos(table.relation()));
-        if (table.columns().stream().allMatch(column -> column.number() != 0)
-            && !record.equals(rules.recordOf(known, table.relation(), table.name()))) {
+        Withholding old = rules.recordOf(known, table.relation(), table.name());
+        Withholding record =
+            table.columns().stream().allMatch(column -> column.number() != 0)
+                ? rules.tightened(known, table, pos(table.relation()))
+                : rules.withSuspects(old, table);
+        if (!record.equals(old)) {
           changed.add(record.next());
         }
       }

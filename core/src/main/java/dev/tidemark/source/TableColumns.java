@@ -22,6 +22,12 @@ public record TableColumns(long relation, TableName name, List<Member> columns) 
    *     as in what releases up to 0.4.0 logged.
    * @param inputs the columns that it is generated from
    * @param ungranted whether Tidemark may not read it
+   * @param silent whether it is generated, and the log lacks it or it gives nothing away
    */
-  public record Member(int number, String name, Set<String> inputs, boolean ungranted) {}
+  public record Member(
+      int number, String name, Set<String> inputs, boolean ungranted, boolean silent) {
+    public Member(int number, String name, Set<String> inputs, boolean ungranted) {
+      this(number, name, inputs, ungranted, false);
+    }
+  }
 }

@@ -1,12 +1,17 @@
 package dev.tidemark.source;
 
 import dev.tidemark.model.table.Withholding;
+import dev.tidemark.model.table.Withholding.Upgrade;
 import dev.tidemark.model.table.Withholding.Withheld;
+import dev.tidemark.source.TableColumns.Member;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Finds the columns that an excluded one may have been renamed to, between two histories of the
- * source. No log tells of that time, and no id outlasts it. But a restore keeps the order of
+ * source, or during an upgrade from a release that recorded no ids. A restore keeps the order of
  * columns, a renamed one keeps its place, and a new one comes last. So if an excluded name has
  * passed to another column, the first now stands where no column of its name stood before.
  */
@@ -29,6 +34,28 @@ final class UnseenRenames {
                 .anyMatch(old -> mayHaveBeen(column.name(), old, earlier.order(), now)))
         .map(column -> new Withheld(column.number(), column.name(), Withholding.UNSURE, 0))
         .toList();
+  }
+
+  /**
+   * The last schema does not say where the excluded columns stood. So any column that it lacks is
+   * suspected, unless all that were known are still there, and it comes after them.
+   */
+  static List<Member> suspects(Upgrade upgrade, Set<String> listed, TableColumns table) {
+    if (upgrade.emitted().containsAll(listed)) {
+      return List.of();
+    }
+    Set<String> awaited = new HashSet<>(upgrade.emitted());
+    awaited.addAll(listed);
+    List<Member> suspects = new ArrayList<>();
+    for (Member column : table.columns()) {
+      if (!awaited.remove(column.name())
+          && !awaited.isEmpty()
+          && !column.silent()
+          && upgrade.concerns(column.number())) {
+        suspects.add(column);
+      }
+    }
+    return suspects;
   }
 
   private static boolean mayHaveBeen(

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
@@ -38,8 +39,10 @@ import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.OutputReader;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.TopicReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,6 +139,22 @@ public final class Pipeline implements AutoCloseable {
   /** Goes by another topic than {@link #exists}, so it holds also while the catalog is gone. */
   public boolean hasStartedTables() {
     return topics.isWritten(Topic.SCHEMAS);
+  }
+
+  /** As {@link ShardLog#lastShapes}, for all shards. It fences nobody. */
+  public Map<TableName, Shape> lastShapes() {
+    Map<TableName, Shape> latest = new HashMap<>();
+    for (int shard = 0; shard < shards(); shard++) {
+      reads.committed(
+          names.partition(Topic.SCHEMAS, shard),
+          0,
+          record -> {
+            SchemaJson.shape(Slice.of(record.value()))
+                .ifPresent(one -> latest.put(one.name(), one));
+            return true;
+          });
+    }
+    return latest;
   }
 
   /** As fixed when the pipeline was created. */

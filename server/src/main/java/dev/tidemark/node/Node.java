@@ -12,6 +12,7 @@ import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.config.Config;
+import dev.tidemark.config.EarlierExclusions;
 import dev.tidemark.copy.CopyService;
 import dev.tidemark.kafka.ControlTopics;
 import dev.tidemark.kafka.Pipeline;
@@ -85,6 +86,11 @@ public final class Node implements AutoCloseable {
         () -> new MemoryBudgets(Runtime.getRuntime().maxMemory(), pipeline.shards()).check());
     kafkaWait.run(pipeline::create);
     kafkaWait.run(() -> Preflight.checkFixedSettings(config, pipeline));
+    kafkaWait.run(() -> {
+      if (config.excludesColumns() && !pipeline.isCatalogLost()) {
+        EarlierExclusions.record(config, pipeline.catalog(), pipeline::lastShapes);
+      }
+    });
     SecureRandom random = new SecureRandom();
     String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
     identity =

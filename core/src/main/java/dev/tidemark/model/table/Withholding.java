@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param section what the section of exactly this {@code name} listed, sorted; null if none did
  * @param formerNames those whose {@code exclude_columns} it keeps
  * @param order the names of all its columns when the coordinator last looked
+ * @param upgrade null unless a release before 0.5.0, which kept no such record, captured the table
  */
 public record Withholding(
     long relation,
@@ -24,7 +26,8 @@ public record Withholding(
     @Nullable List<String> section,
     List<TableName> formerNames,
     List<Withheld> columns,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> order) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> order,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Upgrade upgrade) {
   /** As {@link Withheld#listedAs}, for a column that may be an excluded one under a new name. */
   public static final String UNSURE = "";
 
@@ -35,7 +38,22 @@ public record Withholding(
       @Nullable List<String> section,
       List<TableName> formerNames,
       List<Withheld> columns) {
-    this(relation, version, name, section, formerNames, columns, List.of());
+    this(relation, version, name, section, formerNames, columns, List.of(), null);
+  }
+
+  /**
+   * What stands in for the numbers that the earlier release did not record.
+   *
+   * @param emitted the columns of its last schema for the table
+   * @param judged the numbers of the table's columns at the first look; empty until then
+   */
+  public record Upgrade(List<String> emitted, List<Integer> judged) {
+    /** Later columns, and those of the first look, are followed by their numbers. */
+    public boolean concerns(int number) {
+      return number == 0
+          || judged.isEmpty()
+          || (number < Collections.max(judged) && !judged.contains(number));
+    }
   }
 
   /**
@@ -83,16 +101,22 @@ public record Withholding(
   }
 
   public Withholding with(List<TableName> otherNames, List<Withheld> otherColumns) {
-    return new Withholding(relation, version, name, section, otherNames, otherColumns, order);
+    return new Withholding(
+        relation, version, name, section, otherNames, otherColumns, order, upgrade);
+  }
+
+  public Withholding with(Upgrade other) {
+    return new Withholding(relation, version, name, section, formerNames, columns, order, other);
   }
 
   /** As the record that replaces this version. */
   public Withholding next() {
-    return new Withholding(relation, version + 1, name, section, formerNames, columns, order);
+    return new Withholding(
+        relation, version + 1, name, section, formerNames, columns, order, upgrade);
   }
 
   /** For a source whose ids mean other things now. */
   public Withholding withoutRelation() {
-    return new Withholding(0, version, name, section, formerNames, columns, order);
+    return new Withholding(0, version, name, section, formerNames, columns, order, upgrade);
   }
 }

@@ -30,15 +30,17 @@ public final class Codecs {
 
   /**
    * Whether records under {@code next} would fail to replace those under {@code old} by their keys,
-   * although the rows are the same. A key's bytes can include its schema. Releases before 0.5.0
-   * minded that only in a compacted topic.
+   * although the rows are the same. A key's bytes can include its schema. In a table that a release
+   * before 0.5.0 began, that changes with an enum's labels too, which counts only if it is
+   * compacted.
    */
   public static boolean changesKeys(Capture old, Capture next) {
     if (old.isCompacted() || next.isCompacted()) {
       return !DebeziumCodec.haveSameKeys(old, next);
     }
     return old.settings().format() == Format.DEBEZIUM
-        && !old.settings().hasFormerKeys()
+        && (!old.settings().hasFormerKeys()
+            || old.settings().debeziumSchemas() != next.settings().debeziumSchemas())
         && !old.shape().key().isEmpty()
         && !DebeziumCodec.haveSameKeySchemas(old, next);
   }

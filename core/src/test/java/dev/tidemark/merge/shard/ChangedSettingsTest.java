@@ -15,6 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A start mark with other settings than the emitted rows have. */
 class ChangedSettingsTest {
@@ -73,6 +75,22 @@ class ChangedSettingsTest {
     shard.settle();
 
     assertThat(shard.lane().retracting()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void alsoInATableThatAnEarlierReleaseBegan(boolean hadSchemas) {
+    List<Column> columns = table.capture.shape().columns();
+    Settings old = new Settings(Format.DEBEZIUM, false, hadSchemas, false, false);
+    Settings next = new Settings(Format.DEBEZIUM, false, !hadSchemas, false, false);
+    table.capture = capture(PLACEMENT, old, columns, List.of(0));
+    table.goLive();
+    shard.insert("a");
+    table.start(capture(PLACEMENT, next, columns, List.of(0)), true);
+    shard.settle();
+
+    assertThat(shard.lane().retracting()).isTrue();
+    assertThat(shard.lane().settings()).isEqualTo(old);
   }
 
   @Test

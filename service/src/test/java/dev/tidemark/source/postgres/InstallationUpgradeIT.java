@@ -10,6 +10,7 @@ import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.LogRecorder.Marked;
+import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.postgres.connection.Names;
@@ -49,6 +50,20 @@ class InstallationUpgradeIT {
   @ValueSource(strings = {"0.3.0", "0.4.0"})
   void aSuperuserUpgradesItsOwnObjects(String release) throws IOException {
     assertFollowsFrom(database.source(), install(release, "postgres"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void whatItsRelaysConfirmedIsOnRecord(String release) throws IOException {
+    long confirmed = install(release, administrator.role());
+    administrator.setUp();
+    run("SELECT pg_replication_slot_advance('@name@', pg_current_wal_lsn())");
+    administrator.setUp();
+
+    try (LogTail tail = administrator.source().tail("relay")) {
+      assertThat(tail.confirmedAtLeast()).isEqualTo(confirmed);
+      assertThat(tail.confirmedBefore()).as("it does not vouch for the source").isZero();
+    }
   }
 
   @Test

@@ -178,7 +178,8 @@ final class ExclusionReview {
         section,
         List.copyOf(former),
         record.columns(),
-        table.names());
+        table.names(),
+        record.upgrade());
   }
 
   private boolean stays(Withheld withheld, Set<String> listed, TableColumns table) {
@@ -198,8 +199,8 @@ final class ExclusionReview {
         withheld.isSuspect()
             ? Optional.of(
                 ("in %s, the column %s may be an excluded one under a new name, as columns changed"
-                        + " while the source was restored or replaced; add it to exclude_columns,"
-                        + " from which it can be taken again once the table is live")
+                        + " during an upgrade, or while the source was restored or replaced; add it"
+                        + " to exclude_columns, from which it can be taken again once the table is live")
                     .formatted(table.name(), column.name()))
             : objection(table.name(), column, cause);
     objection.ifPresent(reason -> objections.putIfAbsent(table.relation(), reason));

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Finds tables' columns as they are now. It takes no lock on the tables. */
 public record ColumnLookup(Database database) {
@@ -69,13 +68,17 @@ public record ColumnLookup(Database database) {
                     row.getString(5),
                     row.getBoolean(6)),
             (Object) wanted)) {
-      Set<String> inputs =
-          generated
-              .getOrDefault(found.table().relation(), GeneratedColumns.NONE)
-              .inputsOf(found.name());
+      GeneratedColumns own =
+          generated.getOrDefault(found.table().relation(), GeneratedColumns.NONE);
       tables
           .computeIfAbsent(found.table(), _ -> new ArrayList<>())
-          .add(new Member(found.number(), found.name(), inputs, found.ungranted()));
+          .add(
+              new Member(
+                  found.number(),
+                  found.name(),
+                  own.inputsOf(found.name()),
+                  found.ungranted(),
+                  own.withoutInputs().contains(found.name())));
     }
     List<TableColumns> all = new ArrayList<>();
     tables.forEach(

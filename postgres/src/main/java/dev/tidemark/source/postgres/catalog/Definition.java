@@ -99,7 +99,8 @@ public record Definition(
                     each.number(),
                     each.name(),
                     generated.inputsOf(each.name()),
-                    ungranted.test(each)))
+                    ungranted.test(each),
+                    generated.withoutInputs().contains(each.name())))
             .toList());
   }
 

@@ -15,6 +15,13 @@ BEGIN
           FROM pg_control_system(), pg_database WHERE datname = current_database());
 END $$;
 
+-- Relays up to 0.4.0 did not sign their positions, so the slot that they leave is taken at its word.
+-- If it was advanced by hand, that costs a truncate where a gap would have done.
+SELECT setval('@name@.slot_seen', (confirmed_flush_lsn - '0/0')::bigint), setval('@name@.slot_home', @name@.home())
+FROM pg_replication_slots
+WHERE slot_name = '@name@' AND database = current_database() AND confirmed_flush_lsn IS NOT NULL
+  AND to_regproc('@name@.on_ddl') IS NOT NULL AND to_regproc('@name@.note_slot') IS NULL;
+
 -- Null unless a relay put the slot where it is, which it shows by confirming an odd position.
 CREATE OR REPLACE FUNCTION @name@.slot_confirmed() RETURNS bigint
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
