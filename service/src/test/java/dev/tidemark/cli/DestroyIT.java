@@ -34,6 +34,21 @@ class DestroyIT {
   }
 
   @Test
+  void itDoesNotSucceedWhileTheSlotRemainsInADatabaseThatWasRenamedAside() throws IOException {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build();
+        Operator operator = new Operator(rig.directory())) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute(
+          "CREATE DATABASE other", "SELECT pg_create_logical_replication_slot('tidemark_rig', 'pgoutput')");
+      String config = "name = '%s'\nkafka.bootstrap = '%s'\nsource.url = '%s'";
+      operator.configure(config.formatted(Rig.NAME, rig.bootstrap(), server.url("other")));
+
+      assertThat(operator.fails(1, "destroy", "--yes")).contains("belongs to the database postgres");
+      assertThat(rig.run("destroy", "--yes").succeeded().out()).contains("replication slot");
+    }
+  }
+
+  @Test
   void itIsRefusedUnderRunningNodesThoughTheirBrokerIsDown() {
     try (Rig rig = running()) {
       rig.brokers().getFirst().close();

@@ -274,6 +274,22 @@ class TopicsIT extends OnOneBroker {
   }
 
   @Test
+  void destroyLeavesATopicThatAHiddenPipelineHasMadeAgain() throws Exception {
+    String topic = lane("orders", Format.JSON).capture().placement().topic();
+    admin.deleteTopics(List.of(topic)).all().get();
+    await(() -> !pipeline.destroy(false).contains(topic));
+    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
+      var record = new ProducerRecord<byte[], byte[]>(topic, new byte[1]);
+      record.headers().add("pos", new byte[] {'1'});
+      producer.send(record).get();
+    }
+
+    assertThat(pipeline.destroy(true)).contains(name + "._catalog").doesNotContain(topic);
+  }
+
+  @Test
   void destroyRemovesOnlyThePipelinesTopics() throws Exception {
     lane("orders", Format.JSON);
     admin.createTopics(List.of(new NewTopic(name + ".foreign", 1, (short) 1))).all().get();

@@ -207,6 +207,15 @@ public final class TableTopicSet {
                 used,
                 () -> owned));
     found.keySet().removeAll(foreignTopicCheck.writtenByOthers(found.values()));
+    // A node would have recorded the new id. The records may be those of a pipeline that is hidden.
+    found
+        .keySet()
+        .removeAll(
+            foreignTopicCheck.written(
+                found.values().stream()
+                    .filter(
+                        topic -> !owned.getOrDefault(topic.name(), topic.topicId()).equals(topic.topicId()))
+                    .toList()));
     return found.keySet();
   }
 

@@ -74,6 +74,20 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
             e, "the slot is gone, but only a superuser may run " + String.join(" ", undo()));
       }
     }
+    // A database that was replaced by a copy keeps the slot, and leaves all else in the copy.
+    Optional<String> elsewhere =
+        database.find(
+            """
+            SELECT database FROM pg_replication_slots
+            WHERE slot_name = ? AND database <> current_database()
+            """,
+            names.object());
+    if (remove && elsewhere.isPresent()) {
+      throw new SourceException(
+          ("the replication slot %s belongs to the database %s, and keeps the server's log; if it is"
+                  + " this pipeline's, set source.url to that database and run destroy again")
+              .formatted(names.object(), elsewhere.get()));
+    }
     return found;
   }
 
