@@ -39,11 +39,13 @@ class DestroyIT {
         Operator operator = new Operator(rig.directory())) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
       server.execute(
-          "CREATE DATABASE other", "SELECT pg_create_logical_replication_slot('tidemark_rig', 'pgoutput')");
+          "CREATE DATABASE other",
+          "SELECT pg_create_logical_replication_slot('tidemark_rig', 'pgoutput')");
       String config = "name = '%s'\nkafka.bootstrap = '%s'\nsource.url = '%s'";
       operator.configure(config.formatted(Rig.NAME, rig.bootstrap(), server.url("other")));
 
-      assertThat(operator.fails(1, "destroy", "--yes")).contains("belongs to the database postgres");
+      assertThat(operator.fails(1, "destroy", "--yes"))
+          .contains("belongs to the database postgres");
       assertThat(rig.run("destroy", "--yes").succeeded().out()).contains("replication slot");
     }
   }

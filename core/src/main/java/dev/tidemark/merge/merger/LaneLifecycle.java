@@ -170,6 +170,10 @@ final class LaneLifecycle {
             && !lane.hasWatched(start.relation(), start.describedAfter()))) {
       return;
     }
+    if (lane.owesTruncate && mustStop(lane, start)) {
+      lane.fail(SHAPE_CHANGED, false);
+      return;
+    }
     LaneRestarter.resume(lane);
     boolean afterKeptRows = KeptRows.precede(lane, start);
     if (afterKeptRows) {
@@ -220,6 +224,17 @@ final class LaneLifecycle {
         lane.isWritten() ? LaneCopy.Mode.REPAIR : LaneCopy.Mode.FRESH,
         start.estimatedBytes(),
         start.estimatedRows());
+  }
+
+  /** Asked before the truncate that a loss or a restore has put off, as no copy would follow. */
+  private static boolean mustStop(LaneState lane, Mark.Start start) {
+    return lane.shard.journalIsCurrent
+        && lane.isKnown()
+        && lane.state() != TableState.RETIRED
+        && !lane.capture().shape().columns().isEmpty()
+        && start.capture().settings().stopOnSchemaChange()
+        && !lane.isApproved()
+        && !start.capture().shape().continues(lane.capture().shape());
   }
 
   private static void retire(LaneState lane, Mark.Retire retire) {

@@ -36,7 +36,7 @@ final class LaneRestarter {
   static void heal(LaneState lane, boolean isNew) {
     boolean lost = lane.damage() == LaneState.Damage.LOST;
     if (lane.isKnown() && lane.refusedMillis == 0) {
-      if (KeptRows.outlastALoss(lane)) {
+      if (KeptRows.outlastALoss(lane) || mayNeedAnOperator(lane)) {
         lane.noteWritten();
         lane.owesTruncate = true;
         lane.refusedMillis = lost ? lane.shard.wallMillis.getAsLong() : 0;
@@ -69,6 +69,14 @@ final class LaneRestarter {
       lane.following.restored(lane.shard.pos());
     }
     lane.healed();
+  }
+
+  /** Whether the lane has rows, and no copy may follow until an operator asks for one. */
+  private static boolean mayNeedAnOperator(LaneState lane) {
+    return lane.canTruncate()
+        && lane.shard.journalIsCurrent
+        && lane.emitter.save().digest().rows() != 0
+        && (lane.awaitsOperator() || lane.capture().settings().stopOnSchemaChange());
   }
 
   /**

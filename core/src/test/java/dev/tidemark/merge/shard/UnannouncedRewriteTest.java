@@ -86,12 +86,51 @@ class UnannouncedRewriteTest {
     restartAfter(true, 1);
     shard.mark(new Mark.Resnapshot(PLACEMENT));
     shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "no identity", true));
-    var renamed = List.of(Samples.column("other", "text"));
-    table.start(capture(PLACEMENT, table.capture.settings(), renamed, List.of()), true);
-    shard.settle();
+    startWithOtherColumns();
 
     assertThat(shard.lane().error()).contains("on_schema_change");
     assertThat(table.values()).containsExactly("old");
+  }
+
+  @Test
+  void aChangeThatComesWithARestoreStopsTheTableAndLeavesItsRows() {
+    failAndWait(true);
+    table.restore();
+    table.heartbeat();
+    startWithOtherColumns();
+
+    assertThat(shard.lane().error()).contains("on_schema_change");
+    assertThat(table.values()).containsExactly("old");
+  }
+
+  @Test
+  void aRestoreEmptiesAStoppedTableOnlyOnceItIsCopiedAgain() {
+    failAndWait(true);
+    startWithOtherColumns();
+    table.restore();
+    table.heartbeat();
+    shard.settle();
+    assertThat(table.values()).containsExactly("old");
+
+    shard.mark(new Mark.Resnapshot(PLACEMENT));
+    table.goLive();
+    assertThat(table.values()).containsExactly("old", "truncate");
+  }
+
+  @Test
+  void aRestoreAloneStopsNoTable() {
+    failAndWait(true);
+    table.restore();
+    table.heartbeat();
+    table.goLive();
+
+    assertThat(table.values()).containsExactly("old", "truncate");
+  }
+
+  private void startWithOtherColumns() {
+    var renamed = List.of(Samples.column("other", "text"));
+    table.start(capture(PLACEMENT, table.capture.settings(), renamed, List.of()), true);
+    shard.settle();
   }
 
   private void restartAfter(boolean stop, long file) {

@@ -213,8 +213,8 @@ public final class TableTopicSet {
         .removeAll(
             foreignTopicCheck.written(
                 found.values().stream()
-                    .filter(
-                        topic -> !owned.getOrDefault(topic.name(), topic.topicId()).equals(topic.topicId()))
+                    .filter(topic ->
+                        !owned.getOrDefault(topic.name(), topic.topicId()).equals(topic.topicId()))
                     .toList()));
     return found.keySet();
   }
