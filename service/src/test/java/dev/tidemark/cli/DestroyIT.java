@@ -41,8 +41,9 @@ class DestroyIT {
       server.execute(
           "CREATE DATABASE other",
           "SELECT pg_create_logical_replication_slot('tidemark_rig', 'pgoutput')");
-      String config = "name = '%s'\nkafka.bootstrap = '%s'\nsource.url = '%s'";
-      operator.configure(config.formatted(Rig.NAME, rig.bootstrap(), server.url("other")));
+      operator.configure(
+          "name = '%s'\nkafka.bootstrap = '%s'\nsource.url = '%s'"
+              .formatted(Rig.NAME, rig.bootstrap(), server.url("other")));
 
       assertThat(operator.fails(1, "destroy", "--yes"))
           .contains("belongs to the database postgres");
