@@ -12,6 +12,6 @@ A later tester showed it for `interval`, `timetz` and arrays, where a repair tha
 
 **Turned down.** Adding the types to that list. It would stop every compacted table with a `numeric` key at the upgrade, for a value that hardly any has.
 
-**Cost.** A sink that reads only the key's schema still sees equal values, as it does with Debezium. For tables that exist, see [the upgrade](upgrade-stranded-keys.md).
+**Cost.** [A later fix](list-of-ambiguous-keys-had-holes.md) goes by type, and declares the member. For tables that exist, see [the upgrade](upgrade-stranded-keys.md).
 
 **Test.** `AmbiguousKeysTest`.

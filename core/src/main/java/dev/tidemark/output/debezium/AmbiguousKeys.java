@@ -7,79 +7,86 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.json.JsonText;
+import dev.tidemark.output.json.PlainValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps Kafka keys distinct where Debezium's encoding gives a few values of a type alike. Those get
- * the source's text as a further member of the key, so every other key stays as Debezium has it.
+ * Keeps Kafka keys distinct where Debezium's encoding may give two values alike. Such a value gets
+ * the source's text as a further member of the key. Only the types that are known to need none go
+ * without, so an encoding that nobody has thought about is safe.
  */
 final class AmbiguousKeys {
-  private static final String BITS = "bit varying";
-  private static final Pattern LEADING_ZERO = Pattern.compile("0");
-  private static final Pattern INFINITE = Pattern.compile("-?Infinity");
+  /** A decimal has no encoding for these, and Kafka Connect reads such a float as zero. */
+  private static final Pattern NOT_FINITE = Pattern.compile("NaN|-?Infinity");
 
   /** The years in which microseconds pass 64 bits. */
   private static final Pattern LAST_YEARS = Pattern.compile("2942\\d\\d-");
 
-  /** The encoding counts a day as 24 hours, and a month as about 30 days. */
-  private static final Pattern DAYS_OR_MORE = Pattern.compile(".* (year|mon|day)");
-
-  private static final Pattern NOT_IN_UTC = Pattern.compile("(?!.*\\+00$)|24");
   private static final Pattern ANY = Pattern.compile("");
 
-  private record Suspect(int column, Pattern beginning, Slice member) {}
+  /** A column's text, which a key has if it begins so. */
+  record Member(int column, Pattern beginning, String name) {}
 
-  private final List<Suspect> suspects = new ArrayList<>();
+  private final List<Member> members = new ArrayList<>();
 
   AmbiguousKeys(Shape shape, Settings settings) {
     for (int index : settings.hasFormerKeys() ? List.<Integer>of() : shape.key()) {
       Column column = shape.columns().get(index);
-      Pattern beginning =
-          switch (typeOf(column)) {
-            case BITS -> LEADING_ZERO;
-            case "numeric" -> settings.decimalStrings() ? null : INFINITE;
-            case "timestamp without time zone" -> LAST_YEARS;
-            case "interval" -> DAYS_OR_MORE;
-            case "time with time zone" -> NOT_IN_UTC;
-            case BITS + "[]", "interval[]", "time with time zone[]" -> ANY;
-            case "numeric[]" -> settings.decimalStrings() ? null : ANY;
-            default -> null;
-          };
+      Pattern beginning = ambiguousIn(column, settings.decimalStrings());
       if (beginning != null) {
-        Slice member = Slice.utf8("," + JsonText.quote("__text_" + column.name()) + ":");
-        suspects.add(new Suspect(index, beginning, member));
+        members.add(new Member(index, beginning, "__text_" + column.name()));
       }
     }
   }
 
-  /** Half of all strings of bits are among those values. Those of other types are extremes. */
+  /** Half of all strings of bits share their encoding. In other types few values do. */
   static boolean areUsualIn(Shape shape) {
-    return shape.key().stream().anyMatch(index -> typeOf(shape.columns().get(index)).equals(BITS));
+    return shape.key().stream()
+        .anyMatch(index -> typeOf(shape.columns().get(index)).equals("bit varying"));
   }
 
   boolean isEmpty() {
-    return suspects.isEmpty();
+    return members.isEmpty();
   }
 
-  private static String typeOf(Column column) {
-    return column
-        .type()
-        .replaceFirst("\\(\\d+\\)", "")
-        .replaceFirst("^interval [a-z ]+", "interval");
+  /** Those that this row's key has. */
+  List<Member> of(Cells cells) {
+    return isEmpty()
+        ? List.of()
+        : members.stream()
+            .filter(member -> !cells.isNull(member.column()))
+            .filter(member ->
+                member.beginning().matcher(cells.slice(member.column()).text()).lookingAt())
+            .toList();
   }
 
   /** {@code out} ends with the key's object. */
-  void tellApart(ByteWriter out, Cells cells) {
-    for (Suspect suspect : suspects) {
-      if (!cells.isNull(suspect.column())
-          && suspect.beginning().matcher(cells.slice(suspect.column()).text()).lookingAt()) {
-        out.setLength(out.length() - 1);
-        out.write(suspect.member());
-        JsonText.write(out, cells.slice(suspect.column()));
-        out.writeByte('}');
-      }
-    }
+  static void add(ByteWriter out, Member member, Cells cells) {
+    out.setLength(out.length() - 1);
+    out.writeByte(',');
+    JsonText.write(out, Slice.utf8(member.name()));
+    out.writeByte(':');
+    JsonText.write(out, cells.slice(member.column()));
+    out.writeByte('}');
+  }
+
+  /** Null if unequal values always have different encodings. */
+  private static @Nullable Pattern ambiguousIn(Column column, boolean decimalStrings) {
+    return switch (typeOf(column)) {
+      case "bit", "bytea", "money", "date", "time without time zone", "timestamp with time zone" ->
+          null;
+      // With a precision it cannot be infinite, so NaN alone has no encoding.
+      case "numeric" -> decimalStrings || column.type().contains("(") ? null : NOT_FINITE;
+      case "real", "double precision" -> NOT_FINITE;
+      case "timestamp without time zone" -> LAST_YEARS;
+      default -> Encodings.of(column, decimalStrings).value() instanceof PlainValue ? null : ANY;
+    };
+  }
+
+  private static String typeOf(Column column) {
+    return column.type().replaceFirst("\\([-,\\d]+\\)", "");
   }
 }

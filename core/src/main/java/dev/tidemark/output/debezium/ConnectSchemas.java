@@ -44,9 +44,16 @@ final class ConnectSchemas {
             + capture.name().table();
   }
 
-  String key() {
-    return struct(prefix + ".Key", false, columns(keyEncodings, shape.key().stream(), Set.of()))
-        + "}";
+  /**
+   * Kafka Connect drops a member that the schema lacks. Only a key that has one of the {@code
+   * texts} declares it, as a sink may make each field a column of its primary key.
+   */
+  String key(List<AmbiguousKeys.Member> texts) {
+    Stream<String> fields =
+        Stream.concat(
+            columns(keyEncodings, shape.key().stream(), Set.of()),
+            texts.stream().map(text -> field(text.name(), "string", false)));
+    return struct(prefix + ".Key", false, fields) + "}";
   }
 
   /**
@@ -111,6 +118,7 @@ final class ConnectSchemas {
   }
 
   private static String field(String name, String type, boolean optional) {
-    return "{\"type\":\"%s\",\"optional\":%s,\"field\":\"%s\"}".formatted(type, optional, name);
+    return "{\"type\":\"%s\",\"optional\":%s,\"field\":%s}"
+        .formatted(type, optional, JsonText.quote(name));
   }
 }

@@ -70,7 +70,7 @@ public final class DebeziumCodec implements Codec {
     compacted = capture.isCompacted();
     tombstones = compacted || (settings.tombstones() && !key.isEmpty());
     schemas = new ConnectSchemas(capture, encodings);
-    keyOpening = settings.debeziumSchemas() ? opening(schemas.key()) : EMPTY;
+    keyOpening = settings.debeziumSchemas() ? opening(schemas.key(List.of())) : EMPTY;
     valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(Set.of(), false)) : EMPTY;
     sourceOpening =
         Slice.utf8(
@@ -153,9 +153,13 @@ public final class DebeziumCodec implements Codec {
   /** From the image that was split last. */
   private void writeKey(ByteWriter out, Cells cells) {
     if (!key.isEmpty()) {
-      out.write(keyOpening);
+      List<AmbiguousKeys.Member> texts = ambiguousKeys.of(cells);
+      out.write(
+          texts.isEmpty() || keyOpening.length() == 0 ? keyOpening : opening(schemas.key(texts)));
       key.write(out, cells);
-      ambiguousKeys.tellApart(out, cells);
+      for (AmbiguousKeys.Member text : texts) {
+        AmbiguousKeys.add(out, text, cells);
+      }
       Writer.close(out, keyOpening);
     }
   }
