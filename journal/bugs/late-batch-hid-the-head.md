@@ -8,9 +8,10 @@
 so said that nothing had been compared. The merger's last transaction lay below the slot's position, and was not sent again either.
 
 **Fix.** A relay that cannot compare a head names the slot's position, which already vouches for the log up to there. The merger compares the rest.
+If the log has expired too, the gap begins at that position. It used to reach back to the late batch, which the simulator found once it held such gaps to the stretch in doubt.
 
 **Turned down.** Reading back for the furthest batch. It may have been trimmed.
 
 **Cost.** None.
 
-**Test.** `RestoreDetectorTest.norIsALateBatchThatHidesTheHead`.
+**Test.** `RestoreDetectorTest.norIsALateBatchThatHidesTheHead` and `SequencerTest.aGapLeavesOutWhatTheSlotVouchesFor`.

@@ -94,7 +94,7 @@ final class Database {
   final List<Wipe> wipes = new ArrayList<>();
   final List<Doubt> doubts = new ArrayList<>();
 
-  /** The positions of wipes that no slot ever had, and of commits that expired unconfirmed. */
+  /** The positions of wipes that no slot ever had, and of commits that no merger can get. */
   final Set<Long> unlogged = new HashSet<>();
 
   /** The last position at which each name had a table. */

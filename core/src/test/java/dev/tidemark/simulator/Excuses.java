@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The faults that may cost more than time. Without one of these, the oracle allows no gap, no
@@ -117,6 +119,11 @@ final class Excuses {
     }
     if (restarted && furthest.to().pos() > lineage.headPos() && lineage.comparedPos() == 0) {
       uncomparedMicros.put(shard, database.micros());
+    }
+    if (Epochs.hasLaterHistory(lineage.epoch(), furthest.lineage().epoch())) {
+      // In a new history, a merger passes over all that is older than the relay.
+      LongStream.rangeClosed(batch.from().pos() + 1, lineage.openedPos())
+          .forEach(database.unlogged::add);
     }
   }
 

@@ -138,10 +138,13 @@ public final class Sequencer {
     return boot == UNKNOWN_BOOT ? lineage.timeline() > 1 : restarted && lacksBatches(lineage);
   }
 
-  /** The head may be of the new run itself, and above what that has in common with the last. */
+  /**
+   * The head may be of the new run itself, and above what that has in common with the last. Or it
+   * may be a late repeat, and below what the slot vouches for.
+   */
   private static long vouchedPos(Batch.Lineage lineage) {
     long comparedPos = lineage.comparedPos();
-    return comparedPos == 0 ? lineage.headPos() : Math.min(comparedPos, lineage.headPos());
+    return comparedPos == 0 ? lineage.headPos() : comparedPos;
   }
 
   private boolean lacksBatches(Batch.Lineage lineage) {

@@ -146,6 +146,17 @@ class SequencerTest implements Sequencer.Listener {
     assertThat(heard).containsExactly("15", "30", "50");
   }
 
+  /** The head that its relay saw was a late repeat, and the log up to 60 has expired. */
+  @Test
+  void aGapLeavesOutWhatTheSlotVouchesFor() {
+    before.commit(30, TXID).send(40);
+    Batch.Lineage vouched = new Batch.Lineage(1, 2, 35, 20, 0);
+    byte[] batch = new BatchBuilder().finish(vouched, 60, Cursor.after(60), Cursor.after(70), 0);
+    sequencer.accept(BatchParser.parse(Slice.of(batch)), this);
+
+    assertThat(heard).containsExactly("15", "30", "gap from 35 to 60");
+  }
+
   @Override
   public void accept(Entry entry) {
     if (entry instanceof Entry.Begin begin) {
