@@ -74,7 +74,7 @@ final class Router implements LogListener {
     boolean dropped = now instanceof Description.Dropped;
     // A start mark that brings on_drop to the mergers may lie beyond the drop, or never come.
     Description told = dropped ? routes.drop(relation) : now;
-    for (int shard : routes.of(relation)) {
+    for (int shard : routes.of(relation, now)) {
       batcher.builder(shard, number).altered(number, relation, told, imagesChanged);
     }
     if (dropped) {
@@ -99,6 +99,8 @@ final class Router implements LogListener {
       starts = true;
     } else if (mark instanceof Mark.Watch watch) {
       routes.add(watch.relation(), watch.placement());
+    } else if (mark instanceof Mark.Forget forget) {
+      routes.forget(forget.placement().table());
     }
     int[] shards = mark instanceof Mark.ForTable one ? Routes.lanes(one.placement()) : allShards;
     for (int shard : shards) {

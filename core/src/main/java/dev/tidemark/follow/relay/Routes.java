@@ -19,6 +19,7 @@ final class Routes {
   private static final int[] NONE = {};
 
   private final Map<Long, int[]> shardsByRelation = new HashMap<>();
+  private final Map<TableName, int[]> shardsByName = new HashMap<>();
   private final Map<Long, Map<TableName, Boolean>> keepsByName = new HashMap<>();
   private final Function<Placement, Optional<Boolean>> keepsOnDrop;
 
@@ -33,8 +34,13 @@ final class Routes {
             keepsByName
                 .computeIfAbsent(relation, _ -> new TreeMap<>())
                 .put(placement.table(), keeps));
-    IntStream both = IntStream.concat(IntStream.of(of(relation)), IntStream.of(lanes(placement)));
-    shardsByRelation.put(relation, both.distinct().toArray());
+    shardsByRelation.put(relation, union(of(relation), lanes(placement)));
+    shardsByName.put(placement.table(), lanes(placement));
+  }
+
+  /** The name's lanes are gone, and its next table will add a route. */
+  void forget(TableName table) {
+    shardsByName.remove(table);
   }
 
   void remove(long relation) {
@@ -53,6 +59,21 @@ final class Routes {
 
   int[] of(long relation) {
     return shardsByRelation.getOrDefault(relation, NONE);
+  }
+
+  /** With the lanes of the name that it has now, which must not take that name for vacant. */
+  int[] of(long relation, Description now) {
+    int[] named =
+        switch (now) {
+          case Description.Usable usable -> shardsByName.getOrDefault(usable.shape().name(), NONE);
+          case Description.Refused refused -> shardsByName.getOrDefault(refused.name(), NONE);
+          case Description.Dropped _ -> NONE;
+        };
+    return union(of(relation), named);
+  }
+
+  private static int[] union(int[] some, int[] others) {
+    return IntStream.concat(IntStream.of(some), IntStream.of(others)).distinct().toArray();
   }
 
   static int[] lanes(Placement placement) {

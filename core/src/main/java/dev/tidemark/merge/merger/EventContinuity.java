@@ -35,11 +35,15 @@ final class EventContinuity {
   /** Whether no table is known to have had the name since it stopped, so that nothing is missed. */
   private boolean vacant;
 
+  /** Whether the table that has vacated the name has had changes under another. */
+  private boolean strayed;
+
   EventContinuity(SavedLane saved) {
     phase = !saved.following() ? Phase.STOPPED : saved.joining() ? Phase.JOINING : Phase.STEADY;
     eventsTo = saved.followedToPos();
     gap = saved.gap();
     vacant = saved.vacant();
+    strayed = saved.strayed();
   }
 
   /** Whether the relation's changes belong to this table. */
@@ -70,6 +74,7 @@ final class EventContinuity {
     eventsTo = phase == Phase.STEADY ? pos : Math.min(eventsTo, pos);
     phase = Phase.STOPPED;
     vacant = false;
+    strayed = false;
   }
 
   /** As {@link #stop}, because the table has left its name or is no longer wanted. */
@@ -86,6 +91,23 @@ final class EventContinuity {
 
   boolean isVacant() {
     return vacant;
+  }
+
+  /** The log has a change of the relation that last had the name. */
+  void overhearChange() {
+    strayed = vacant;
+  }
+
+  /**
+   * The log has DDL on that relation. Its changes under another name are left to the first gap of
+   * that name, but there is none if it loses that name too before the coordinator has seen it.
+   */
+  void overhearDdl() {
+    vacant &= !strayed;
+  }
+
+  boolean hasStrayed() {
+    return strayed;
   }
 
   void resume(long pos) {

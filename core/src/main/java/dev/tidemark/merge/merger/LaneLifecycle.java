@@ -58,6 +58,7 @@ final class LaneLifecycle {
       case Mark.Retire retire -> retire(lane, retire);
       case Mark.Refuse refuse -> {
         if (heeds(lane, refuse.basis())) {
+          lane.following.doubtVacancy();
           lane.fail(new LaneState.Failure(refuse.reason(), refuse.retry(), refuse.relation()));
         }
       }

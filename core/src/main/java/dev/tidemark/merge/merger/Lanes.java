@@ -118,10 +118,23 @@ final class Lanes {
 
   /** Some entries also concern lanes that do not follow their table. */
   void overhear(Entry entry) {
-    if (entry instanceof Entry.Altered altered) {
+    if (entry instanceof Entry.Row row) {
+      of(row.relation()).forEach(Lanes::overhearChange);
+    } else if (entry instanceof Entry.Altered altered) {
       all().forEach(lane -> lane.overhear(altered));
+      of(altered.relation()).forEach(lane -> lane.following.overhearDdl());
     } else if (entry instanceof Entry.Truncate truncate) {
-      of(truncate.relation()).forEach(KeptRows::truncated);
+      for (LaneState lane : of(truncate.relation())) {
+        KeptRows.truncated(lane);
+        overhearChange(lane);
+      }
+    }
+  }
+
+  /** A lane that deletes its rows has had a mark whose writer saw the relation's new name. */
+  private static void overhearChange(LaneState lane) {
+    if (lane.copy() == null) {
+      lane.following.overhearChange();
     }
   }
 

@@ -117,6 +117,7 @@ public record MergerState(
         null,
         false,
         false,
+        false,
         lane.state() == TableState.RETIRED && lane.error() != null,
         0);
   }

@@ -38,6 +38,7 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean vacant,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean strayed,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean incomplete,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy) {
@@ -67,6 +68,7 @@ record SavedLane(
         0,
         false,
         null,
+        false,
         false,
         false,
         false,
@@ -101,6 +103,7 @@ record SavedLane(
         lane.owesTruncate,
         lane.debts.equals(Debts.NONE) ? null : lane.debts,
         lane.following.isVacant(),
+        lane.following.hasStrayed(),
         lane.standing.disowned,
         lane.standing.incomplete,
         lane.alteredBy);

@@ -48,17 +48,7 @@ class ConsumerFactsTest implements Output {
 
   @BeforeEach
   void startATable(@TempDir Path spills) {
-    merger =
-        new Merger(
-            0,
-            MergerState.EMPTY,
-            _ -> Optional.empty(),
-            new MemoryWindowStore(),
-            this,
-            1 << 20,
-            spills,
-            () -> 0);
-    merger.setJournalIsCurrent(true);
+    merger = resume(MergerState.EMPTY, spills);
     mark(new Mark.Start(CAPTURE, 0, 0, false, 0, 0));
   }
 
@@ -199,6 +189,48 @@ class ConsumerFactsTest implements Output {
   }
 
   @Test
+  void soDoesOneThatIsRefusedAndThenDropped() {
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true, RELATION + 1));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(101, 104));
+  }
+
+  @Test
+  void soDoesATableThatIsRenamedWrittenToAndDropped(@TempDir Path spills) {
+    commit(renamedTo("aside"));
+    insert();
+    merger = resume(merger.save(), spills);
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(101, 105));
+  }
+
+  @Test
+  void soDoesOneThatIsTruncatedBetweenTwoRenames() {
+    commit(renamedTo("aside"));
+    commit(new Entry.Truncate(1, RELATION));
+    commit(renamedTo("excluded"));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(101, 105));
+  }
+
+  @Test
+  void aTableThatKeepsItsNewNameLeavesTheGapToThatName() {
+    commit(renamedTo("aside"));
+    insert();
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
+  }
+
+  @Test
   void aNewKeyGetsASchema() {
     Shape old = CAPTURE.shape();
     List<Integer> key = old.key().isEmpty() ? List.of(0) : List.of();
@@ -297,6 +329,14 @@ class ConsumerFactsTest implements Output {
 
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true, new Token(pos, List.of())));
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  private Merger resume(MergerState state, Path spills) {
+    Merger resumed =
+        new Merger(
+            0, state, _ -> Optional.empty(), new MemoryWindowStore(), this, 1 << 20, spills, () -> 0);
+    resumed.setJournalIsCurrent(true);
+    return resumed;
   }
 
   private static Shape withEnum(String... labels) {

@@ -1,0 +1,105 @@
+package dev.tidemark.follow.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which shards hear that a relation has taken a name. */
+class RouterTest implements JournalWriter {
+  private static final long RELATION = 7;
+  private static final Placement FORMER = Samples.placement("p", "former", 0);
+  private static final Placement TAKEN = Samples.placement("p", "taken", 0, 2);
+
+  private final List<Integer> told = new ArrayList<>();
+
+  @TempDir Path spills;
+
+  @Test
+  void theLanesOfThatNameHearItOnceEach() {
+    alter(usable(TAKEN.table()));
+
+    assertThat(told).containsExactly(0, 2);
+  }
+
+  @Test
+  void soTheyDoIfTheTableIsRefused() {
+    alter(new Description.Refused(TAKEN.table(), "no identity"));
+
+    assertThat(told).containsExactly(0, 2);
+  }
+
+  @Test
+  void aNameWithNoLanesConcernsNoOtherShard() {
+    alter(usable(new TableName("public", "new")));
+
+    assertThat(told).containsExactly(0);
+  }
+
+  private static Description usable(TableName name) {
+    return new Description.Usable(new Shape(name, RELATION, 1, List.of(), List.of(), List.of()));
+  }
+
+  private void alter(Description now) {
+    Batch.Lineage lineage = new Batch.Lineage(1, 2, 3, 4, 5);
+    try (Outbox outbox = new Outbox(this, spills)) {
+      Batcher batcher = new Batcher(outbox, List.of(lineage, lineage, lineage), 0, 1 << 20);
+      List<Route> routes = List.of(new Route(RELATION, FORMER), new Route(RELATION + 1, TAKEN));
+      Router router = new Router(batcher, shards(), routes, _ -> Optional.empty(), Long.MAX_VALUE);
+      router.begin(10, 5, 0);
+      router.altered(RELATION, now, false);
+      router.commit();
+      batcher.flush(true);
+    }
+  }
+
+  @Override
+  public int shards() {
+    return 3;
+  }
+
+  @Override
+  public Optional<Slice> last(int shard) {
+    return Optional.empty();
+  }
+
+  @Override
+  public void append(int shard, byte[] batch) {
+    for (Entry entry : BatchParser.parse(Slice.of(batch)).entries()) {
+      if (entry instanceof Entry.Altered) {
+        told.add(shard);
+      }
+    }
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return false;
+  }
+
+  @Override
+  public void awaitDurable() {}
+
+  @Override
+  public long durable() {
+    return 0;
+  }
+
+  @Override
+  public void close() {}
+}
