@@ -114,7 +114,9 @@ public final class FixedSettings {
         .findFirst()
         .map(first ->
             new Problem(
-                first + more + ", as a table stays in the topic where it began",
+                first
+                    + more
+                    + ", as a table stays in the topic where it began, and gets another if its own is taken",
                 "have consumers read the topics that tidemark status --json gives",
                 true));
   }

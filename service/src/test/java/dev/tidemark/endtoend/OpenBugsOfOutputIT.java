@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
@@ -51,6 +53,30 @@ class OpenBugsOfOutputIT {
     awaitLive();
 
     assertThat(topic("rig.early")).anyMatch(value -> value.contains("\"id\":4711"));
+  }
+
+  @Test
+  @KnownIssue("a topic that was made for one table cannot be shared")
+  void aTableThatBecomesPartitionedKeepsItsTopic() {
+    server.execute(
+        "CREATE TABLE orders (id int PRIMARY KEY); ALTER TABLE orders REPLICA IDENTITY FULL");
+    awaitLive();
+    server.execute(
+        """
+        DROP TABLE orders; CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE orders_1 PARTITION OF orders DEFAULT
+        """);
+    rig.run("status", "--wait-live=20");
+    List<String> topics =
+        rig.watch().shards().stream()
+            .flatMap(shard -> shard.lanes().stream())
+            .map(LaneProgress::placement)
+            .filter(table -> table.table().table().equals("orders_1"))
+            .map(Placement::topic)
+            .toList();
+    server.execute("DROP TABLE orders");
+
+    assertThat(topics).containsExactly("rig.public.orders");
   }
 
   private static void awaitLive() {

@@ -334,7 +334,14 @@ class ConsumerFactsTest implements Output {
   private Merger resume(MergerState state, Path spills) {
     Merger resumed =
         new Merger(
-            0, state, _ -> Optional.empty(), new MemoryWindowStore(), this, 1 << 20, spills, () -> 0);
+            0,
+            state,
+            _ -> Optional.empty(),
+            new MemoryWindowStore(),
+            this,
+            1 << 20,
+            spills,
+            () -> 0);
     resumed.setJournalIsCurrent(true);
     return resumed;
   }

@@ -287,11 +287,14 @@ public final class TableReconciler implements AutoCloseable {
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
     ExclusionGuard guard = review.widen(exclusions);
+    TakenTopics taken = new TakenTopics(config.topics(), placements.all(), catalog, progress);
     return batch.stream()
         .map(table ->
             markChooser.choose(
                 table,
-                review.of(descriptions.getOrDefault(table.name(), new Description.Dropped())),
+                taken.review(
+                    table.placement(),
+                    review.of(descriptions.getOrDefault(table.name(), new Description.Dropped()))),
                 epoch,
                 guard))
         .toList();
