@@ -144,8 +144,11 @@ final class LaneRestarter {
     if (!Transition.RESNAPSHOT.leaves(lane.state())) {
       return;
     }
-    lane.move(Transition.RESNAPSHOT);
     lane.approveNextStart();
+    if (fresh && wouldCancelDeletes(lane)) {
+      return;
+    }
+    lane.move(Transition.RESNAPSHOT);
     // The table may be gone, which only the coordinator's next mark tells.
     if (fresh || !KeptRows.outlastAChange(lane)) {
       resume(lane);
@@ -155,7 +158,35 @@ final class LaneRestarter {
     } else if (fresh && lane.isWritten()) {
       // An earlier release's fresh copy has left rows below firstSeq, but so has a kept namesake.
       abandon(lane, KeptRows.areWanted(lane) ? lane.emitter.save().firstSeq() : 1);
+      if (lane.shard.journalIsCurrent && !lane.isWritten()) {
+        // The table may go before its start, and then no other record has the new fresh_seq.
+        LaneState.Next next = lane.next();
+        lane.emitter.schema(lane.lane(), next == null ? null : next.lane().capture().shape());
+      }
     }
+  }
+
+  /**
+   * Whether it is to delete all its rows, and only its count can tell which. Any table that
+   * follows is copied whole anyway. If the deletes fail, so does the lane, and this is false.
+   */
+  private static boolean wouldCancelDeletes(LaneState lane) {
+    LaneCopy copy = lane.copy();
+    boolean emptying =
+        copy == null
+            ? lane.state() == TableState.PENDING && lane.following.isVacant()
+            : copy.retracting() && !lane.isFollowing();
+    return emptying
+        && lane.shard.journalIsCurrent
+        && lane.isWritten()
+        && !lane.canTruncate()
+        && !mayHaveKey(lane);
+  }
+
+  /** A salvaged lane may not know its columns. */
+  private static boolean mayHaveKey(LaneState lane) {
+    Shape shape = lane.capture().shape();
+    return !shape.key().isEmpty() || shape.columns().isEmpty();
   }
 
   /**
@@ -166,9 +197,7 @@ final class LaneRestarter {
     long owedSeq = lane.debts.abandonedSeq();
     long fromSeq = owedSeq != 0 ? owedSeq : firstSeq;
     lane.abandonOutput();
-    Shape shape = lane.capture().shape();
-    // A salvaged lane may not know its columns.
-    if (lane.shard.journalIsCurrent && (!shape.key().isEmpty() || shape.columns().isEmpty())) {
+    if (lane.shard.journalIsCurrent && mayHaveKey(lane)) {
       lane.debts = lane.debts.withAbandonedSeq(fromSeq);
       lane.noteWritten();
     }
