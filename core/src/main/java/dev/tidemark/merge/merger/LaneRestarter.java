@@ -167,8 +167,8 @@ final class LaneRestarter {
   }
 
   /**
-   * Whether it is to delete all its rows, and only its count can tell which. Any table that
-   * follows is copied whole anyway. If the deletes fail, so does the lane, and this is false.
+   * Whether it is to delete all its rows, and only its count can tell which. Any table that follows
+   * is copied whole anyway. If the deletes fail, so does the lane, and this is false.
    */
   private static boolean wouldCancelDeletes(LaneState lane) {
     LaneCopy copy = lane.copy();
