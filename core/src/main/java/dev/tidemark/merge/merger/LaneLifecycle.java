@@ -278,6 +278,9 @@ final class LaneLifecycle {
             && shape.continues(old.shape())
             && !Codecs.changesKeys(
                 old, new Capture(shape, lane.placement, old.settings(), List.of()));
+    if (sameRows && lane.fingerprint != null) {
+      lane.fingerprint = lane.fingerprint.retyped(old.shape(), shape);
+    }
     if (!sameRows) {
       invalidate(lane);
     } else if (lane.state() == TableState.PENDING

@@ -1,6 +1,7 @@
 package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,7 +53,7 @@ public record Fingerprint(
   /**
    * One column.
    *
-   * @param identity a hash of its place, name and type
+   * @param identity a hash of its place, name and type; zero as {@link #retyped} leaves it
    * @param version changes whenever anything about it does
    * @param filled whether rows older than the column read as its default
    * @param unlimited as {@code identity}, but without a limit on the type's length or precision;
@@ -68,13 +69,30 @@ public record Fingerprint(
     }
 
     private boolean readsAs(Field older) {
-      return identity == older.identity || (unlimited != 0 && unlimited == older.unlimited);
+      return identity == older.identity
+          || (unlimited != 0 && (unlimited == older.unlimited || older.identity == 0));
     }
   }
 
   /** For comparing across a stretch in which changes are known to have stayed out of the log. */
   public Fingerprint acrossAGap() {
     return new Fingerprint(relation, file, overflowFile, fields, facts, labels, 0);
+  }
+
+  /**
+   * After the log has announced a shape that continues the old one. Up to 0.3.0 a field had no
+   * {@code unlimited}, so only the log can tell that no more than its limit has changed.
+   */
+  public Fingerprint retyped(Shape old, Shape next) {
+    List<Field> kept = new ArrayList<>(fields);
+    for (int index = 0; index < Math.min(kept.size(), old.columns().size()); index++) {
+      Field field = kept.get(index);
+      if (field.unlimited == 0
+          && !old.columns().get(index).type().equals(next.columns().get(index).type())) {
+        kept.set(index, new Field(0, field.version, field.filled));
+      }
+    }
+    return new Fingerprint(relation, file, overflowFile, kept, facts, labels, logging);
   }
 
   /** Whether rows that no logged change has touched are sure to read as they did then. */

@@ -106,6 +106,11 @@ final class ScriptedShard implements ShardLog, Output {
     append(nextTransaction(), batch -> batch.truncate(1, 1));
   }
 
+  /** As when only the definition changes. */
+  void alter(Shape shape) {
+    append(nextTransaction(), batch -> batch.altered(1, 1, new Description.Usable(shape), false));
+  }
+
   /** As when a column's values are converted. */
   void rewrite(Shape shape) {
     append(nextTransaction(), batch -> batch.altered(1, 1, new Description.Usable(shape), true));
