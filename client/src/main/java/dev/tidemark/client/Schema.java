@@ -8,7 +8,7 @@ import java.util.List;
  * @param table as {@code schema.table}
  * @param key the primary key's columns; empty for a keyless table
  * @param lanes how many lanes the table has. With several, an update can come as a delete and an
- *     insert.
+ *     insert. One that moves a row between partitions always does.
  */
 public record Schema(
     String table,

@@ -20,15 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a verdict on every change that the source's users make, once each, also while tables are
- * being copied. A change is held for review if it moves a row's {@code amount} by 1,000 or more, or
- * if that cannot be read.
+ * being copied. A change is held for review if it moves a row's {@code amount} by 1,000 or more, if it may be half of such a move, or
+ * if the amount cannot be read.
  */
 public final class FraudConsumer {
   private static final BigDecimal LIMIT = BigDecimal.valueOf(1_000);
 
   /**
-   * An update that changes lane comes as a delete and an insert, and nothing pairs them. If it
-   * reaches the limit, then one of the two reaches half of it.
+   * An update that changes lane or partition comes as a delete and an insert, and nothing pairs
+   * them. If it reaches the limit, then one of the two reaches half of it. This holds for every
+   * table, as any may have been attached as a partition.
    */
   private static final BigDecimal HALF = LIMIT.divide(BigDecimal.valueOf(2));
 
@@ -73,8 +74,7 @@ public final class FraudConsumer {
   static String verdict(Change change) {
     BigDecimal before = amount(change.before());
     BigDecimal after = amount(change.after());
-    BigDecimal limit =
-        change.schema().lanes() > 1 && change.op() != Change.Op.UPDATE ? HALF : LIMIT;
+    BigDecimal limit = change.op() == Change.Op.UPDATE ? LIMIT : HALF;
     boolean held =
         before == null || after == null || after.subtract(before).abs().compareTo(limit) >= 0;
     return "%s %d %d %s %s"
