@@ -6,10 +6,13 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Gives a table of the mirror the columns of the source's.
@@ -63,19 +66,25 @@ final class MirrorColumns {
     Map<String, String> present = present(database, table);
     present.remove(LANE);
     present.remove(FINGERPRINT);
+    Set<String> wanted =
+        schema.columns().stream().map(Schema.Column::name).collect(Collectors.toCollection(HashSet::new));
+    if (!onlyWiden) {
+      for (String column : present.keySet()) {
+        if (!wanted.contains(column)) {
+          Sql.run(database, "ALTER TABLE %s DROP %s".formatted(table, Sql.quote(column)));
+        }
+      }
+    }
+    wanted.removeAll(present.keySet());
+    ColumnRoom.make(database, schema, wanted.size());
     for (Schema.Column column : schema.columns()) {
       String name = Sql.quote(column.name());
       String type = isKnown(database, column.type()) ? column.type() : "text";
-      String old = present.remove(column.name());
+      String old = present.get(column.name());
       if (old == null) {
         Sql.run(database, "ALTER TABLE %s ADD %s %s".formatted(table, name, type));
       } else {
         retype(database, table, name, old, onlyWiden ? holdingBoth(old, type) : type);
-      }
-    }
-    if (!onlyWiden) {
-      for (String dropped : present.keySet()) {
-        Sql.run(database, "ALTER TABLE %s DROP %s".formatted(table, Sql.quote(dropped)));
       }
     }
   }

@@ -1,7 +1,9 @@
 package dev.tidemark.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.Schema;
 import dev.tidemark.testing.PostgresServer;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schemas of a table's lanes come in any order, and none may cost another lane's values. */
 class MirrorTableIT {
@@ -140,6 +144,57 @@ class MirrorTableIT {
         .isEqualTo("f");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 1_598})
+  void aTableIsFollowedThroughAnyNumberOfColumnNames(int width) throws SQLException {
+    for (int month = 0; month < 5; month++) {
+      Schema next = wide("m" + month + "_", width);
+      truncate(0, next);
+      insertFirstColumn(0, next, month);
+      table.conform(next);
+    }
+
+    assertThat(server.query("SELECT sum(m4_0) || ' ' || count(*) FROM t")).isEqualTo("4 1");
+  }
+
+  @Test
+  void oneThatIsMadeAnewForThatKeepsItsRowsIndexesAndGrants() throws SQLException {
+    server.execute("GRANT SELECT ON t TO pg_monitor, PUBLIC");
+    table.conform(wide("gone", 1_590));
+    Schema narrow = wide("kept", 1);
+    insertFirstColumn(0, narrow, 7);
+    insertFirstColumn(1, wide("kept", 20), 8);
+
+    assertThat(server.query("SELECT sum(kept0) FROM t")).isEqualTo("15");
+    assertThat(server.query("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"))
+        .isEqualTo("1");
+    assertThat(server.query("SELECT relacl FROM pg_class WHERE oid = 't'::regclass"))
+        .contains("pg_monitor=r/", ",=r/");
+  }
+
+  @Test
+  @KnownIssue("a mirrored table has no room for more than 1,598 columns at once")
+  void twoLanesMayHaveMoreColumnsBetweenThemThanATableHolds() throws SQLException {
+    insertFirstColumn(0, wide("old", 800), 1);
+    insertFirstColumn(1, wide("old", 800), 2);
+    Schema next = wide("new", 800);
+    truncate(0, next);
+
+    assertThatCode(() -> insertFirstColumn(0, next, 3)).doesNotThrowAnyException();
+  }
+
+  private void insertFirstColumn(int lane, Schema schema, long value) throws SQLException {
+    insert(lane, schema, Map.of(schema.columns().getFirst().name(), value));
+  }
+
+  private static Schema wide(String prefix, int width) {
+    List<Schema.Column> columns =
+        IntStream.range(0, width)
+            .mapToObj(index -> new Schema.Column(prefix + index, "integer", true))
+            .toList();
+    return new Schema("public.t", "public", "t", POS, columns, List.of());
+  }
+
   private void truncate(int lane, Schema schema) throws SQLException {
     table.apply(
         new Change(
@@ -149,6 +204,10 @@ class MirrorTableIT {
   private void insert(int lane, Schema schema, String... values) throws SQLException {
     Map<String, Object> row = new LinkedHashMap<>();
     Stream.of(values).forEach(value -> row.put("c" + row.size(), value));
+    insert(lane, schema, row);
+  }
+
+  private void insert(int lane, Schema schema, Map<String, Object> row) throws SQLException {
     table.apply(
         new Change(
             schema, lane, 1, POS, Change.Op.INSERT, 1, null, row, 7, 1, Change.Origin.SOURCE));
