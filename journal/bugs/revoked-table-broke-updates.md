@@ -13,6 +13,6 @@ An excluded table was in the same state if Tidemark logged in as a superuser.
 
 **Cost.** A table that Tidemark never captured can lose a full identity that its owner chose, with a warning, but only while PostgreSQL would refuse its updates.
 
-**Not covered.** A table that is no longer published, if Tidemark's administrator may no longer alter it. One that is both left out and unreadable, if an upgrade brings the conflict: the set-up script and the nodes must leave others' tables alone.
+**Not covered.** See [the tables that could not give way](unpublished-table-could-not-give-way.md).
 
 **Test.** `OtherPublicationsIT.soDoesOneThatWasRevokedAndExcludedSince` and the test after it.

@@ -39,6 +39,8 @@ class OtherPublicationsIT {
 
   private static final String ATTACH = "ALTER TABLE middle ATTACH PARTITION people DEFAULT;";
 
+  private static final String LISTED = "CREATE PUBLICATION theirs FOR TABLE people (id, mail)";
+
   private static final String LISTED_ROOT =
       "CREATE PUBLICATION theirs FOR TABLE upper.root (id) WITH (publish_via_partition_root);";
 
@@ -123,8 +125,7 @@ class OtherPublicationsIT {
   @MethodSource("clashes")
   void soDoesOneThatWasRevokedAndExcludedSince(String clash) {
     captureAndRevoke();
-    database.execute(
-        Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{public.people}')"));
+    exclude("public.people");
 
     String warnings = administrator.run(clash);
 
@@ -132,22 +133,26 @@ class OtherPublicationsIT {
     assertThat(warnings).contains("replica identity of public.people");
   }
 
-  /** Turning the triggers off stands for an upgrade of PostgreSQL. */
-  @ParameterizedTest
-  @CsvSource({"public.other, d", "public.people, f"})
-  void aClashThatNoCommandBroughtIsMendedInARevokedTableUnlessThatIsExcluded(
-      String excluded, String identity) {
+  @Test
+  void aClashThatNoCommandBroughtIsMendedInARevokedTable() {
     captureAndRevoke();
-    Names names = Names.of(database.name);
-    database.execute(
-        names.sql("SELECT @name@.select_tables('{*}', '{" + excluded + "}')"),
-        names.sql("ALTER EVENT TRIGGER @name@_clash DISABLE"),
-        "CREATE PUBLICATION theirs FOR TABLE people (id, mail)");
 
-    administrator.run(names.sql("SELECT @name@.protect_writes()"));
+    assertThat(identityAfterAnUpgradeThatExcludes("public.other")).isEqualTo("d");
+  }
 
-    assertThat(database.query("SELECT relreplident FROM pg_class WHERE relname = 'people'"))
-        .isEqualTo(identity);
+  @Test
+  @KnownIssue("nothing tells an excluded, unreadable table from one that was never captured")
+  void soItIsInOneThatIsExcludedToo() {
+    captureAndRevoke();
+
+    assertThat(identityAfterAnUpgradeThatExcludes("public.people")).isEqualTo("d");
+  }
+
+  @Test
+  void butNotInSomebodyElsesTable() {
+    replaceByAnothersTable();
+
+    assertThat(identityAfterAnUpgradeThatExcludes("public.people")).isEqualTo("f");
   }
 
   @ParameterizedTest
@@ -155,19 +160,42 @@ class OtherPublicationsIT {
   void theClashIsRefusedIfTheTriggersMayNotAlterTheTable(String clash) {
     administrator.setUp();
     capture("people");
-    String owner = "admin_" + database.name;
-    database.execute(
-        "CREATE ROLE " + owner,
-        "GRANT pg_read_all_data, pg_write_all_data TO " + owner,
-        Names.of(database.name).sql("ALTER FUNCTION @name@.on_clash() OWNER TO " + owner),
-        Names.of(database.name).sql("GRANT ALL ON ALL FUNCTIONS IN SCHEMA @name@ TO " + owner));
 
-    assertThatThrownBy(() -> administrator.run(clash))
-        .hasMessageContaining("theirs would make updates of public.people fail");
+    assertRefusedWithoutTheRightToAlter(clash);
+  }
 
-    write();
-    administrator.run("ALTER TABLE people REPLICA IDENTITY DEFAULT; " + clash);
-    write();
+  @ParameterizedTest
+  @MethodSource("clashes")
+  void soItIsIfTheTableWasRevoked(String clash) {
+    captureAndRevoke();
+
+    assertRefusedWithoutTheRightToAlter(clash);
+  }
+
+  @Test
+  void orExcluded() {
+    administrator.setUp();
+    exclude("public.people");
+
+    assertRefusedWithoutTheRightToAlter(LISTED);
+  }
+
+  @Test
+  @KnownIssue("nothing tells an excluded, unreadable table from one that was never captured")
+  void orBoth() {
+    captureAndRevoke();
+    exclude("public.people");
+
+    assertRefusedWithoutTheRightToAlter(LISTED);
+  }
+
+  @Test
+  void butNotForSomebodyElsesTable() {
+    replaceByAnothersTable();
+    exclude("public.people");
+    loseTheRightToAlter();
+
+    assertThat(administrator.run(LISTED)).isEmpty();
   }
 
   @Test
@@ -355,6 +383,49 @@ class OtherPublicationsIT {
     capture("people");
     database.execute("REVOKE SELECT ON people FROM " + administrator.role());
     assertThat(capture("people")).isInstanceOf(Description.Refused.class);
+  }
+
+  private void replaceByAnothersTable() {
+    administrator.setUp();
+    database.execute(
+        "DROP TABLE people",
+        "CREATE TABLE people (id int PRIMARY KEY, mail text, age int)",
+        "REVOKE SELECT ON people FROM " + administrator.role(),
+        "ALTER TABLE people REPLICA IDENTITY FULL");
+  }
+
+  private void exclude(String table) {
+    database.execute(
+        Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{" + table + "}')"));
+  }
+
+  /** Turning the triggers off stands for an upgrade of PostgreSQL. */
+  private String identityAfterAnUpgradeThatExcludes(String table) {
+    Names names = Names.of(database.name);
+    exclude(table);
+    database.execute(names.sql("ALTER EVENT TRIGGER @name@_clash DISABLE"), LISTED);
+    administrator.run(names.sql("SELECT @name@.protect_writes()"));
+    return database.query("SELECT relreplident FROM pg_class WHERE relname = 'people'");
+  }
+
+  private void loseTheRightToAlter() {
+    String owner = "admin_" + database.name;
+    database.execute(
+        "CREATE ROLE " + owner,
+        "GRANT pg_read_all_data, pg_write_all_data TO " + owner,
+        Names.of(database.name).sql("ALTER FUNCTION @name@.on_clash() OWNER TO " + owner),
+        Names.of(database.name).sql("GRANT ALL ON ALL FUNCTIONS IN SCHEMA @name@ TO " + owner));
+  }
+
+  private void assertRefusedWithoutTheRightToAlter(String clash) {
+    loseTheRightToAlter();
+
+    assertThatThrownBy(() -> administrator.run(clash))
+        .hasMessageContaining("theirs would make updates of public.people fail");
+
+    write();
+    administrator.run("ALTER TABLE people REPLICA IDENTITY DEFAULT; " + clash);
+    write();
   }
 
   private void assertUntouched() {

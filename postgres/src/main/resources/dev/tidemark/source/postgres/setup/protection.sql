@@ -39,7 +39,7 @@ END $$;
 -- A table with no key is left: PostgreSQL refuses its updates under any identity.
 -- The blamed publications are those that the running command concerns. For a clash with one of them
 -- any table gives way, as nothing records which ones Tidemark once gave that identity. If this role
--- may not alter a captured table, the command is refused instead.
+-- may not alter a table that is captured, readable or selected, the command is refused instead.
 CREATE OR REPLACE FUNCTION @name@.give_way(relations oid[], blamed name[]) RETURNS void
 LANGUAGE plpgsql STABLE SET lock_timeout = '500ms'
 SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -50,6 +50,7 @@ DECLARE
   identity text;
   alterable boolean;
   captured boolean;
+  concerned boolean;
 BEGIN
   FOR relation, publication, alterable IN
     SELECT oid, @clash@ ->> 'publication', pg_has_role(relowner, 'USAGE') FROM pg_class c
@@ -57,9 +58,9 @@ BEGIN
   LOOP
     CONTINUE WHEN publication IS NULL;
     captured := @name@.published(relation) IS NOT NULL;
-    CONTINUE WHEN publication <> ALL (blamed) AND NOT captured
-      AND has_any_column_privilege(reader, relation, 'SELECT') IS NOT TRUE
-      AND (NOT @name@.listed(relation, 'include') OR @name@.listed(relation, 'exclude'));
+    concerned := captured OR has_any_column_privilege(reader, relation, 'SELECT') IS TRUE
+      OR (@name@.listed(relation, 'include') AND NOT @name@.listed(relation, 'exclude'));
+    CONTINUE WHEN publication <> ALL (blamed) AND NOT concerned;
     -- The best key is one that every column list includes, and that has no generated column.
     SELECT CASE WHEN indisprimary THEN 'DEFAULT' ELSE format('USING INDEX %I', relname) END
     INTO identity FROM pg_index JOIN pg_class ON oid = indexrelid, LATERAL (
@@ -76,11 +77,11 @@ BEGIN
       indisprimary DESC, indexrelid LIMIT 1;
     CONTINUE WHEN NOT FOUND;
     IF NOT alterable THEN
-      CONTINUE WHEN publication <> ALL (blamed) OR NOT captured;
+      CONTINUE WHEN publication <> ALL (blamed) OR NOT concerned;
       RAISE object_not_in_prerequisite_state USING MESSAGE = format(
         'the publication %s would make updates of %s fail, and Tidemark may not take REPLICA IDENTITY FULL back from it',
         publication, relation),
-        HINT = format('First run ALTER TABLE %s REPLICA IDENTITY %s. Tidemark then no longer captures it.',
+        HINT = format('First run ALTER TABLE %s REPLICA IDENTITY %s. Tidemark then does not capture it.',
           relation, identity);
     END IF;
     PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity));
