@@ -312,14 +312,20 @@ public final class Subscription implements AutoCloseable {
         feeds.add(partition, records, nextOffset);
       } else if (progressPartitions.contains(partition)) {
         int epoch = progress.epoch(partition.partition());
-        records.forEach(record -> progress.add(partition.partition(), record.value()));
+        own(records).forEach(record -> progress.add(partition.partition(), record.value()));
         missedReports |= progress.epoch(partition.partition()) != epoch;
       } else {
-        for (ConsumerRecord<byte[], byte[]> record : records) {
+        for (ConsumerRecord<byte[], byte[]> record : own(records)) {
           tallies.get(partition.partition()).add(record.offset());
           describe(record.value());
         }
       }
+    }
+
+    /** Every record of the pipeline has this header, so a damaged one is still told apart. */
+    private static List<ConsumerRecord<byte[], byte[]>> own(
+        List<ConsumerRecord<byte[], byte[]>> records) {
+      return records.stream().filter(record -> record.headers().lastHeader("pos") != null).toList();
     }
 
     private void describe(byte[] value) {

@@ -110,7 +110,7 @@ class ExactCutTest {
     script.topics.append(
         new TopicPartition("p.progress", 0),
         "{'version':1,'epoch':2,'unnamed_epoch':2,'full':false}".replace('\'', '"'),
-        Map.of());
+        FakeTopics.OWN);
     script.report();
     script.open(wanted());
     script.drain();

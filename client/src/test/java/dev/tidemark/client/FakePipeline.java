@@ -131,7 +131,7 @@ final class FakePipeline {
         json(
             "{'version':1,'epoch':%d,'pos':%d,'ts':0,'full':%b,'lanes':[%s]}",
             reached.epoch(), reached.pos(), full, laneReports),
-        Map.of());
+        FakeTopics.OWN);
   }
 
   /** As retention would. */
@@ -161,7 +161,7 @@ final class FakePipeline {
         json(
             "{'version':1,'table':'%s','schema':'s','name':'t','lane':%d,'seq':1,'pos':0,'key':[],'columns':[{'name':'n','type':'bigint'}]}",
             table, index),
-        Map.of());
+        FakeTopics.OWN);
   }
 
   private void commit(SourcePosition at, List<Step> steps) {

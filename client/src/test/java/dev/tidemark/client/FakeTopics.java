@@ -17,6 +17,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Partitions in memory. Each poll gives a few records of some of them, so any can fall behind. */
 final class FakeTopics {
+  /** The header that every record of the pipeline has. */
+  static final Map<String, ?> OWN = Map.of("pos", 0);
+
   private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> logs = new HashMap<>();
   private final Map<TopicPartition, Long> starts = new HashMap<>();
   private final Random random;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.Script.Table;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +34,9 @@ class HeldSchemasTest {
   void thoseOfATableThatIsNotWantedAreNotRead() {
     script.table("s.t").insert(1);
     script.topics.append(
-        new TopicPartition("p.schemas", 0), "{\"version\":1,\"table\":\"s.other\"}", Map.of());
+        new TopicPartition("p.schemas", 0),
+        "{\"version\":1,\"table\":\"s.other\"}",
+        FakeTopics.OWN);
     script.report();
     script.open(wanted().tables(List.of("s.t")));
     script.drain();

@@ -51,7 +51,7 @@ final class Script {
           json(
               "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
               name, seq + 1, earlySeq + 1, pos, format, column),
-          Map.of());
+          FakeTopics.OWN);
     }
 
     /** The table's topic keeps the column "n". */
@@ -61,7 +61,7 @@ final class Script {
           json(
               "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'json','key':[],'columns':[{'name':'n','type':'bigint'}],'early':{'key':[],'columns':[{'name':'%s','type':'bigint'}]}}",
               name, seq + 1, earlySeq + 1, pos, column),
-          Map.of());
+          FakeTopics.OWN);
     }
 
     void insert(long value) {
@@ -107,7 +107,7 @@ final class Script {
           json(
               "{'version':1,'last_report':{'shard':0,'epoch':%d,'pos':%d,'lanes':[%s]}}",
               epoch, pos, report()),
-          Map.of());
+          FakeTopics.OWN);
       loseReports();
     }
 
@@ -147,7 +147,7 @@ final class Script {
     topics.append(
         new TopicPartition("p.progress", 0),
         json("{'version':1,'epoch':%d,'pos':%d,'ts':0,'lanes':[]}", epoch, pos++),
-        Map.of());
+        FakeTopics.OWN);
   }
 
   void report(long rollCallPos, String... absent) {
@@ -162,7 +162,7 @@ final class Script {
             rollCallPos,
             List.of(absent).stream().map(name -> "'" + name + "'").collect(Collectors.joining(",")),
             tables.values().stream().map(Table::report).collect(Collectors.joining(","))),
-        Map.of());
+        FakeTopics.OWN);
   }
 
   static SubscriptionBuilder wanted() {

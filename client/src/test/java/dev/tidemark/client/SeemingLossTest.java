@@ -165,6 +165,35 @@ class SeemingLossTest {
     assertThat(script.cuts.getLast().isExact()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"p.schemas", "p.progress"})
+  void norDoesOneAmongTheSchemasOrReports(String topic) {
+    script.table("s.t").insert(1);
+    script.report();
+    for (String stray : new String[] {"hello", "", "{}", "{\"version\":2}"}) {
+      script.topics.append(new TopicPartition(topic, 0), stray, Map.of());
+    }
+    script.table("s.later").insert(2);
+    script.report();
+
+    script.open(wanted());
+    script.drain();
+
+    assertThat(script.values()).containsExactly(1L, 2L);
+    assertThat(script.cuts.getLast().isExact()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p.schemas", "p.progress"})
+  void aDamagedOneOfThePipelinesOwnDoes(String topic) {
+    script.table("s.t").insert(1);
+    script.topics.append(new TopicPartition(topic, 0), "hello", FakeTopics.OWN);
+    script.report();
+    script.open(wanted());
+
+    assertThatThrownBy(script::drain).hasMessageContaining("is damaged");
+  }
+
   @Test
   void aDroppedTablesTopicMayBeDeleted() {
     Table table = script.table("s.t");

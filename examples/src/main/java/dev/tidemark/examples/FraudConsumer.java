@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a verdict on every change that the source's users make, once each, also while tables are
- * being copied. A change is held for review if it moves a row's {@code amount} by 1,000 or more, if it may be half of such a move, or
- * if the amount cannot be read.
+ * being copied. A change is held for review if it moves a row's {@code amount} by 1,000 or more, if
+ * it may be half of such a move, or if the amount cannot be read.
  */
 public final class FraudConsumer {
   private static final BigDecimal LIMIT = BigDecimal.valueOf(1_000);

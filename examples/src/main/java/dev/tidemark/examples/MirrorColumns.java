@@ -67,7 +67,9 @@ final class MirrorColumns {
     present.remove(LANE);
     present.remove(FINGERPRINT);
     Set<String> wanted =
-        schema.columns().stream().map(Schema.Column::name).collect(Collectors.toCollection(HashSet::new));
+        schema.columns().stream()
+            .map(Schema.Column::name)
+            .collect(Collectors.toCollection(HashSet::new));
     if (!onlyWiden) {
       for (String column : present.keySet()) {
         if (!wanted.contains(column)) {

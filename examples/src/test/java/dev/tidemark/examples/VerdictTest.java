@@ -55,7 +55,13 @@ class VerdictTest {
 
   /** A table with one lane may be a partition. */
   @ParameterizedTest
-  @CsvSource({"4, 900, review", "4, -500, review", "4, 499, pass", "1, 900, review", "1, 499, pass"})
+  @CsvSource({
+    "4, 900, review",
+    "4, -500, review",
+    "4, 499, pass",
+    "1, 900, review",
+    "1, 499, pass"
+  })
   void soIsWhatMayBeHalfOfALargeUpdate(int lanes, long amount, String verdict) {
     Schema schema = new Schema("public.t", "public", "t", 1, List.of(), List.of(), lanes);
     Map<String, Object> row = Map.of("amount", amount);

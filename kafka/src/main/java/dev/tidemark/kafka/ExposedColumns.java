@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.output.arrow.ArrowCodec;
@@ -63,9 +64,11 @@ public final class ExposedColumns {
         topics.names().partition(Topic.SCHEMAS, shard),
         0,
         record -> {
-          JsonNode schema = JsonMapper.shared().readTree(record.value());
-          Optional.ofNullable(lanes.get(schema.path("table").asString()))
-              .ifPresent(lane -> lane.add(schema));
+          if (ForeignRecords.isOwn(record)) {
+            JsonNode schema = JsonMapper.shared().readTree(record.value());
+            Optional.ofNullable(lanes.get(schema.path("table").asString()))
+                .ifPresent(lane -> lane.add(schema));
+          }
           return true;
         });
     Map<String, Long> earlyCuts = new HashMap<>();

@@ -98,10 +98,10 @@ class ProgressSkipIT extends OnOneBroker {
   }
 
   private long send(String report) throws Exception {
-    return producer
-        .send(new ProducerRecord<>(partition.topic(), 0, null, report.getBytes(UTF_8)))
-        .get()
-        .offset();
+    var record =
+        new ProducerRecord<byte[], byte[]>(partition.topic(), 0, null, report.getBytes(UTF_8));
+    record.headers().add("pos", "0".getBytes(UTF_8));
+    return producer.send(record).get().offset();
   }
 
   private KafkaProducer<byte[], byte[]> producer() {

@@ -122,6 +122,10 @@ public record TopicAccess(Rig rig) {
     for (String name : List.of("seq", "pos")) {
       record.headers().add(name, value.get(name).toString().getBytes(UTF_8));
     }
+    send(record);
+  }
+
+  public void send(ProducerRecord<String, String> record) {
     try (var producer =
         new KafkaProducer<>(
             Map.<String, Object>of("bootstrap.servers", rig.bootstrap()),

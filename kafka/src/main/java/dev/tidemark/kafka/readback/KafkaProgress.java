@@ -3,6 +3,7 @@ package dev.tidemark.kafka.readback;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LatestProgress;
@@ -141,7 +142,11 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
         }
         try {
           var records = consumer.poll(POLL);
-          records.forEach(record -> latest.add(ProgressJson.decode(record.value())));
+          for (var record : records) {
+            if (ForeignRecords.isOwn(record)) {
+              latest.add(ProgressJson.decode(record.value()));
+            }
+          }
           if (records.count() < POLL_RECORDS && caughtUp.isDone()) {
             // A poll goes through every partition, and each of them would wake it for every commit.
             LockSupport.parkNanos(

@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.BrokerProduct;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Committer;
 import dev.tidemark.kafka.protocol.send.Destinations;
@@ -242,13 +243,7 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public Optional<ShardProgress> lastReport() {
     LatestProgress latest = new LatestProgress();
-    reads.committed(
-        partition(Topic.PROGRESS),
-        0,
-        record -> {
-          latest.add(ProgressJson.decode(record.value()));
-          return true;
-        });
+    readOwn(Topic.PROGRESS, value -> latest.add(ProgressJson.decode(value)));
     return latest
         .shard(shard)
         .or(() -> hasRun() ? Optional.of(ShardProgress.none(shard)) : Optional.empty());
@@ -284,11 +279,17 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   private void readSchemas(Consumer<Slice> values) {
+    readOwn(Topic.SCHEMAS, value -> values.accept(Slice.of(value)));
+  }
+
+  private void readOwn(Topic topic, Consumer<byte[]> values) {
     reads.committed(
-        partition(Topic.SCHEMAS),
+        partition(topic),
         0,
         record -> {
-          values.accept(Slice.of(record.value()));
+          if (ForeignRecords.isOwn(record)) {
+            values.accept(record.value());
+          }
           return true;
         });
   }
@@ -327,7 +328,10 @@ public final class KafkaShardLog implements ShardLog {
         new AtomicBoolean(
             Stream.of(Topic.CHECKPOINTS, Topic.JOURNAL)
                 .anyMatch(trimmed -> topics.extent(partition(trimmed)).start() > 0));
-    reads.committed(partition(Topic.SCHEMAS), 0, _ -> any.compareAndSet(false, true));
+    reads.committed(
+        partition(Topic.SCHEMAS),
+        0,
+        record -> !ForeignRecords.isOwn(record) || any.compareAndSet(false, true));
     return any.get();
   }
 

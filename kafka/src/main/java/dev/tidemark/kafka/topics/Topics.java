@@ -254,7 +254,14 @@ public final class Topics {
     fromLeader(
         partition,
         fetches -> {
-          fetches.all(partition, sink);
+          fetches.all(
+              partition,
+              record -> {
+                // In a public topic, a record without that header is another program's.
+                if (record.hasPos() || (topic != Topic.PROGRESS && topic != Topic.SCHEMAS)) {
+                  sink.accept(record.value());
+                }
+              });
           return partition;
         });
   }

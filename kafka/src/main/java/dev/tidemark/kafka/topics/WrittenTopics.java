@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Finds the tables' topics without the catalog, by what consumers have been told of them. */
 public final class WrittenTopics {
+  private static final Logger LOG = LoggerFactory.getLogger(WrittenTopics.class);
+
   private WrittenTopics() {}
 
   /**
@@ -44,8 +48,9 @@ public final class WrittenTopics {
             value -> {
               try {
                 sink.accept(JsonMapper.shared().readTree(value.toArray()));
-              } catch (JacksonException anotherPrograms) {
-                // It names none of the pipeline's topics.
+              } catch (JacksonException damaged) {
+                LOG.warn(
+                    "A record of {} is damaged, so a table's topic may be missed", existing.name());
               }
             });
       }

@@ -51,7 +51,7 @@ public final class Fetches {
   private final Runnable recreateTopics;
 
   /** A transaction's marker has an empty value. */
-  public record Fetched(long offset, Slice value) {}
+  public record Fetched(long offset, Slice value, boolean hasPos) {}
 
   public Fetches(BrokerClient brokerClient, Runnable recreateTopics) {
     this.brokerClient = brokerClient;
@@ -68,13 +68,13 @@ public final class Fetches {
   }
 
   /**
-   * Gives the value of each record that was there before the call, and is not trimmed meanwhile.
+   * Gives each record with a value that was there before the call, and is not trimmed meanwhile.
    */
-  public void all(TopicPartition partition, Consumer<Slice> sink) {
+  public void all(TopicPartition partition, Consumer<Fetched> sink) {
     long end = end(partition);
     for (long offset = 0; offset < end; ) {
       List<Fetched> records = from(partition, offset, BULK_BYTES);
-      records.stream().map(Fetched::value).filter(value -> value.length() > 0).forEach(sink);
+      records.stream().filter(record -> record.value().length() > 0).forEach(sink);
       offset =
           records.isEmpty()
               ? Math.max(offset + 1, start(partition))
@@ -219,7 +219,10 @@ public final class Fetches {
               openedBytes[0] += value.remaining();
               int start = value.arrayOffset() + value.position();
               records.add(
-                  new Fetched(record.offset(), new Slice(value.array(), start, value.remaining())));
+                  new Fetched(
+                      record.offset(),
+                      new Slice(value.array(), start, value.remaining()),
+                      ForeignRecords.hasPos(record.headers())));
             }
             return openedBytes[0] < OPENED_BYTES;
           };

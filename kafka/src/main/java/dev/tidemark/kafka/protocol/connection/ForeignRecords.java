@@ -4,7 +4,9 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -46,6 +48,15 @@ public final class ForeignRecords {
     return false;
   }
 
+  /** For a public topic. A damaged record of Tidemark's own still has its header. */
+  public static boolean isOwn(ConsumerRecord<?, ?> record) {
+    return hasPos(record.headers().toArray());
+  }
+
+  static boolean hasPos(Header[] headers) {
+    return Stream.of(headers).anyMatch(header -> header.key().equals(Headers.POS.text()));
+  }
+
   private static boolean isForeign(RecordBatch batch) {
     boolean[] foreign = {false};
     StoredRecords.visit(
@@ -59,7 +70,7 @@ public final class ForeignRecords {
 
   private static boolean isTidemarks(Record record) {
     // A merger writes an empty value to staging to find the true leader, so that is Tidemark's too.
-    return Stream.of(record.headers()).anyMatch(header -> header.key().equals(Headers.POS.text()))
+    return hasPos(record.headers())
         || record.valueSize() == 0
         || (record.hasValue() && Envelope.isIntact(Slice.of(Utils.toArray(record.value()))));
   }

@@ -1,0 +1,48 @@
+package dev.tidemark.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TopicAccess;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another program writes to the topics that nodes and commands read back. */
+class StrayRecordsIT {
+  @AutoClose private final Secrets secrets = new Secrets(1);
+  private final Rig rig = secrets.rig;
+  private final TopicAccess topics = new TopicAccess(rig);
+
+  @BeforeEach
+  void startAndStop() {
+    secrets.createCards("cards");
+    rig.startNodes();
+    secrets.awaitLive();
+    rig.killNodes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".schemas", ".progress"})
+  void thePipelineRecoversPastThem(String topic) {
+    for (int shard = 0; shard < 2; shard++) {
+      for (String value : new String[] {"hello", "{\"topic\":\"theirs\"}", null}) {
+        topics.send(new ProducerRecord<>(Rig.NAME + topic, shard, null, value));
+      }
+    }
+    topics.delete(Rig.NAME + "._catalog");
+    topics.delete(Rig.NAME + "._checkpoints");
+    secrets.exclude(Map.of("cards", List.of("pan")));
+
+    rig.startNodes();
+
+    rig.run("resnapshot", "--restore-catalog").succeeded();
+    rig.run("status", "--wait-live=120").succeeded();
+    rig.run("purge", "--yes").succeeded();
+    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
+  }
+}
