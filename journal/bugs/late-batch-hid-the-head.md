@@ -9,9 +9,10 @@ so said that nothing had been compared. The merger's last transaction lay below 
 
 **Fix.** A relay that cannot compare a head names the slot's position, which already vouches for the log up to there. The merger compares the rest.
 If the log has expired too, the gap begins at that position. It used to reach back to the late batch, which the simulator found once it held such gaps to the stretch in doubt.
+For the same reason, a merger that already has entries of the present run ignores a fork that a relay names for such a batch.
 
 **Turned down.** Reading back for the furthest batch. It may have been trimmed.
 
 **Cost.** None.
 
-**Test.** `RestoreDetectorTest.norIsALateBatchThatHidesTheHead` and `SequencerTest.aGapLeavesOutWhatTheSlotVouchesFor`.
+**Test.** `RestoreDetectorTest.norIsALateBatchThatHidesTheHead`, `SequencerTest.aGapLeavesOutWhatTheSlotVouchesFor` and `norDoesItReachBackForALateWriteThatWasPassedOver`.

@@ -98,6 +98,8 @@ final class KeptRowsOracle {
       if (wipe.table().equals(table)
           && wipe.pos() <= pos
           && relationAt(lane, wipe.pos()) == wipe.relation()
+          // A namesake that has started since has never had these rows.
+          && (wipe.relation() == lane.relation() || wipe.pos() <= lane.generation())
           && !mayBeMissed(wipe, lane)) {
         world.count("rows kept since a wipe");
         Set<Slice> stale = new HashSet<>(rows);

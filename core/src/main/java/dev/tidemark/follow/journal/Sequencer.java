@@ -195,7 +195,11 @@ public final class Sequencer {
       listener.restart(lineage.epoch(), resumePos);
     } else if (forgotten) {
       long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
-      listener.gap(Math.min(vouchedPos, belowTheFork(lineage, reached)), resumePos);
+      // Once it has entries of this run, it has compared all before them. A fork then concerns only
+      // late batches that it has passed over.
+      boolean compared = lineage.boot() == boot && last != null;
+      listener.gap(
+          Math.min(vouchedPos, compared ? reached : belowTheFork(lineage, reached)), resumePos);
     } else {
       return false;
     }

@@ -157,6 +157,18 @@ class SequencerTest implements Sequencer.Listener {
     assertThat(heard).containsExactly("15", "30", "gap from 35 to 60");
   }
 
+  /** A relay took the late write for the head, but this shard has never had its entries. */
+  @Test
+  void norDoesItReachBackForALateWriteThatWasPassedOver() {
+    after.commit(15, TXID).commit(45, TXID).send(50);
+    new Feed(before.lineage.introduced(), 20).commit(30, TXID).send(40);
+    Batch.Lineage doubting = new Batch.Lineage(1, 2, 0, 40, 0, 1, 20);
+    byte[] batch = new BatchBuilder().finish(doubting, 60, Cursor.after(60), Cursor.after(70), 0);
+    sequencer.accept(BatchParser.parse(Slice.of(batch)), this);
+
+    assertThat(heard).containsExactly("15", "45", "gap from 50 to 60");
+  }
+
   @Override
   public void accept(Entry entry) {
     if (entry instanceof Entry.Begin begin) {

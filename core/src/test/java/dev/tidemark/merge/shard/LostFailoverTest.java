@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import java.nio.file.Path;
@@ -116,6 +117,34 @@ class LostFailoverTest {
     shard.settle();
 
     assertThat(shard.gaps).anyMatch(gap -> gap.from() <= forkPos && gap.to() >= 500);
+  }
+
+  @Test
+  @KnownIssue("after lost checkpoints, a gap reaches back to a fork that was announced before")
+  void aSalvageLeavesOutAForkThatEarlierReportsHaveAnnounced(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    shard.lineage = shard.lineage.introduced();
+    table = new ScriptedTable(shard);
+    table.goLive();
+    forkPos = shard.cursor.pos();
+    table.heartbeat();
+    shard.lineage = new Batch.Lineage(1, 2, 0, shard.cursor.pos(), 0, 2, forkPos);
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    table.beginRead();
+    shard.settle();
+    shard.lineage = new Batch.Lineage(1, 3, shard.cursor.pos(), shard.cursor.pos(), 0, 2, 0);
+    shard.commitMicros = 2;
+    table.heartbeat();
+    shard.settle();
+    assertThat(shard.lane().eventsTo()).isNull();
+    shard.loseCheckpoints();
+    shard.takeOver();
+    table.heartbeat();
+    table.beginRead();
+    shard.settle();
+
+    assertThat(shard.gaps.getLast().from()).isGreaterThan(500);
   }
 
   private void assertGapCoversTheFork() {
