@@ -2,6 +2,7 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TopicAccess;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,5 +46,20 @@ class StrayRecordsIT {
     rig.run("status", "--wait-live=120").succeeded();
     rig.run("purge", "--yes").succeeded();
     assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
+  }
+
+  @Test
+  void aDamagedReportOfThePipelinesOwnIsNotPassedOver() {
+    var damaged = new ProducerRecord<String, String>(Rig.NAME + ".progress", 0, null, "hello");
+    damaged.headers().add("pos", new byte[] {'1'});
+    // A new node ends the killed one's transaction, which hides later records. It also trims.
+    rig.startNodes();
+
+    Programs.await(
+        "status names the damage",
+        () -> {
+          topics.send(damaged);
+          return rig.run("status").err().contains("a progress record is not of version");
+        });
   }
 }
