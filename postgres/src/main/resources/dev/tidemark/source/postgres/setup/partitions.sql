@@ -71,6 +71,13 @@ BEGIN
     WHERE @name@.listed(relid, 'exclude') AND @name@.closest(relid, 'include') = inclusion);
 END $$;
 
+CREATE OR REPLACE FUNCTION @name@.may_read(reader oid, relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN has_any_column_privilege(reader, relation, 'SELECT') AND EXISTS (
+    SELECT FROM pg_class WHERE oid = relation AND has_schema_privilege(reader, relnamespace, 'USAGE'));
+END $$;
+
 -- The table whose grant a new partition may copy: one above it, through which Tidemark's role could
 -- read the partition anyway, or else a captured partition of the same table. Null if there is none.
 CREATE OR REPLACE FUNCTION @name@.precedent(relation oid) RETURNS oid
@@ -94,24 +101,18 @@ BEGIN
       SELECT member FROM family WHERE EXISTS (
         SELECT FROM pg_publication_rel WHERE prrelid = member
           AND prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[]))) found (member)
-    WHERE has_any_column_privilege(reader, member, 'SELECT') LIMIT 1);
+    WHERE @name@.may_read(reader, member) LIMIT 1);
 END $$;
 
--- The statements that let Tidemark's role read a new partition as it does its precedent. Null if the
--- partition is not to be captured.
-CREATE OR REPLACE FUNCTION @name@.grants_for(relation regclass) RETURNS text
-LANGUAGE plpgsql STABLE AS $$
+-- The statements that let a role read a new partition as it does the precedent. Null if it may not read
+-- that, or if the use of the partition's schema would open other tables, as after a REVOKE.
+CREATE OR REPLACE FUNCTION @name@.grants_to(reader regrole, relation regclass, precedent oid) RETURNS text
+LANGUAGE plpgsql STABLE SET jit = off AS $$
 DECLARE
   namespace CONSTANT regnamespace := (SELECT relnamespace FROM pg_class WHERE oid = relation);
-  reader CONSTANT regrole := @name@.capture_role();
-  precedent oid;
   statements text := '';
 BEGIN
-  IF @name@.has_secret() AND @name@.selected(relation) AND @name@.capturable(relation)
-     AND @name@.shows_every_row(relation) THEN
-    precedent := @name@.precedent(relation);
-  END IF;
-  IF precedent IS NULL THEN
+  IF NOT @name@.may_read(reader, precedent) THEN
     RETURN NULL;
   END IF;
   IF NOT has_any_column_privilege(reader, relation, 'SELECT') THEN
@@ -121,10 +122,36 @@ BEGIN
         AND attrelid = precedent AND attnum > 0 AND NOT attisdropped
         AND has_column_privilege(reader, precedent, attnum, 'SELECT')), relation, reader);
   END IF;
-  IF NOT has_schema_privilege(reader, namespace, 'USAGE') THEN
-    statements := statements || format('GRANT USAGE ON SCHEMA %s TO %s;', namespace, reader);
+  IF has_schema_privilege(reader, namespace, 'USAGE') THEN
+    RETURN statements;
   END IF;
-  RETURN statements;
+  RETURN CASE WHEN NOT EXISTS (
+    SELECT FROM pg_class WHERE relnamespace = namespace AND relkind IN ('r', 'p') AND oid <> relation
+      AND has_any_column_privilege(reader, oid, 'SELECT') AND @name@.shut_out(reader, oid, namespace))
+  THEN statements || format('GRANT USAGE ON SCHEMA %s TO %s;', namespace, reader) END;
+END $$;
+
+-- Those for Tidemark's role, or null if the partition is not to be captured. During a change of role,
+-- nodes log in as two, which both have what only the set-up script grants.
+CREATE OR REPLACE FUNCTION @name@.grants_for(relation regclass) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  reader CONSTANT oid := @name@.capture_role();
+  precedent oid;
+BEGIN
+  IF @name@.has_secret() AND @name@.selected(relation) AND @name@.capturable(relation)
+     AND @name@.shows_every_row(relation) THEN
+    precedent := @name@.precedent(relation);
+  END IF;
+  IF precedent IS NULL THEN
+    RETURN NULL;
+  END IF;
+  RETURN @name@.grants_to(reader, relation, precedent) || (
+    SELECT coalesce(string_agg(@name@.grants_to(grantee, relation, precedent), ''), '') FROM (
+      SELECT grantee FROM pg_class, aclexplode(relacl)
+      WHERE oid = '@name@.tidemark_state'::regclass AND grantee NOT IN (relowner, reader, 0)
+      INTERSECT
+      SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = '@name@.note_capture_role'::regproc) others);
 END $$;
 
 -- A vacuum can leave a table that had rows with no page, but then it has counted them.
