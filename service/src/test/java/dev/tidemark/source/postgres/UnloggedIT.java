@@ -55,6 +55,34 @@ class UnloggedIT {
     assertThat(published()).isEqualTo("public");
   }
 
+  @Test
+  void aTextOfManyCommandsIsReadOnce() {
+    TestDatabase.Client migration = database.client();
+    migration.execute("SET track_functions = 'all'", "BEGIN");
+
+    // The driver would split a text at its semicolons.
+    migration.execute(
+        """
+        DO $$ BEGIN
+          CREATE UNLOGGED TABLE cache ();
+          FOR n IN 1..20 LOOP EXECUTE format('ALTER TABLE cache ADD c%s int', n); END LOOP;
+        END $$
+        """);
+
+    // Once for each call stack, and once for the text.
+    assertThat(
+            migration.query(
+                "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'unlogged_names'"))
+        .isEqualTo("21");
+  }
+
+  @Test
+  void theNextTextIsReadAnew() {
+    run("BEGIN|ALTER TABLE t DROP IF EXISTS unlogged|ALTER TABLE ONLY public.t SET UNLOGGED|COMMIT");
+
+    assertThat(published()).isEqualTo("other");
+  }
+
   private void run(String statements) {
     application.execute(statements.split("(?<![ |])\\|", -1));
   }

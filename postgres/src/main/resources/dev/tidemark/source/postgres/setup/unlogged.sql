@@ -9,17 +9,41 @@ BEGIN
   PERFORM pg_catalog.set_config('@name@.path', pg_catalog.current_schemas(true)::pg_catalog.text, true);
 END $$;
 
--- The user's tables that these statements make unlogged.
-CREATE OR REPLACE FUNCTION @name@.to_be_unlogged(statements text) RETURNS oid[]
+-- The names of the tables that these statements make unlogged, as they are written.
+CREATE OR REPLACE FUNCTION @name@.unlogged_names(statements text) RETURNS text[]
 LANGUAGE plpgsql STABLE SET jit = off AS $$
 DECLARE
   word CONSTANT text := '(?:(?:"[^"]*")+|[^ ".,;*()]+)';
+BEGIN
+  RETURN ARRAY(SELECT hit[1] FROM regexp_matches(regexp_replace(statements, '[[:space:]]', ' ', 'g'), format(
+    E'\\mALTER +TABLE +(?:IF +EXISTS +)?(?:ONLY +)?(%1$s(?: *[.] *%1$s)*)(?:[^;]*,)?[ *]*\\mSET +UNLOGGED',
+    word), 'gi') hit);
+END $$;
+
+-- Those in the client's own text, where comments, strings and the bodies of functions do not count.
+-- It may hold thousands of commands, so it is read once. A user who forges the note could as well
+-- have sent such a text.
+CREATE OR REPLACE FUNCTION @name@.clients_names() RETURNS text[] LANGUAGE plpgsql AS $body$
+DECLARE
+  inert CONSTANT text :=
+    E'--[^\n]*|/[*](?:[^*]|[*]+[^*/])*[*]+/|''[^'']*''|[$][a-z_]*[$](?:[^$]|[$][0-9])*[$][a-z_]*[$]';
+  sent CONSTANT text := concat(extract(epoch FROM statement_timestamp()), ' ', octet_length(current_query()));
+BEGIN
+  IF current_setting('@name@.text_read', true) IS DISTINCT FROM sent THEN
+    PERFORM set_config('@name@.text_read', sent, true), set_config('@name@.text_names',
+      @name@.unlogged_names(regexp_replace(current_query(), inert, ' ', 'gi'))::text, true);
+  END IF;
+  RETURN current_setting('@name@.text_names');
+END $body$;
+
+-- The user's published tables that have these names.
+CREATE OR REPLACE FUNCTION @name@.to_be_unlogged(names text[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+DECLARE
   path CONSTANT name[] := current_setting('@name@.path');
 BEGIN
   RETURN @name@.followed(ARRAY(
-    SELECT named.oid FROM regexp_matches(statements, format(
-      E'\\mALTER +TABLE +(?:IF +EXISTS +)?(?:ONLY +)?(%1$s(?: *[.] *%1$s)*)(?:[^;]*,)?[ *]*\\mSET +UNLOGGED',
-      word), 'gi') hit, parse_ident(hit[1]) parts, LATERAL (
+    SELECT named.oid FROM unnest(names) written, parse_ident(written) parts, LATERAL (
       SELECT c.oid, relowner
       FROM unnest(CASE cardinality(parts) WHEN 1 THEN path ELSE ARRAY[parts[cardinality(parts) - 1]::name] END)
         WITH ORDINALITY schemas (nspname, place)
@@ -29,13 +53,10 @@ BEGIN
     WHERE pg_has_role(session_user, relowner, 'MEMBER')));
 END $$;
 
--- The call stack has a statement that a function runs. In the client's own text, comments, strings
--- and the bodies of functions do not count.
+-- The call stack has a statement that a function runs.
 CREATE OR REPLACE FUNCTION @name@.make_way() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  inert CONSTANT text :=
-    E'--[^\n]*|/[*](?:[^*]|[*]+[^*/])*[*]+/|''[^'']*''|[$][a-z_]*[$](?:[^$]|[$][0-9])*[$][a-z_]*[$]';
   stack text;
   relation regclass;
 BEGIN
@@ -44,8 +65,8 @@ BEGIN
     RETURN;
   END IF;
   BEGIN
-    FOREACH relation IN ARRAY @name@.latest('@name@.to_be_unlogged(%L)', regexp_replace(
-      concat(stack, ';', regexp_replace(current_query(), inert, ' ', 'gi')), '[[:space:]]', ' ', 'g'))::oid[]
+    FOREACH relation IN ARRAY @name@.latest('@name@.to_be_unlogged(%L::text[])',
+      (@name@.unlogged_names(stack) || @name@.clients_names())::text)::oid[]
     LOOP
       -- The command would wait for this table too, so the wait has no limit of Tidemark's.
       EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', relation);
@@ -56,4 +77,4 @@ BEGIN
   WHEN OTHERS THEN
     RAISE WARNING 'Tidemark could not tell which table is to be unlogged (%)', SQLERRM;
   END;
-END $body$;
+END $$;
