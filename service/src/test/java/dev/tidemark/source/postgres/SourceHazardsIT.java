@@ -75,10 +75,12 @@ class SourceHazardsIT {
   void checkNamesARoleThatCanReadTheSecret() {
     String role = "analyst_" + database.name;
     database.execute("CREATE ROLE " + role + " LOGIN IN ROLE pg_read_all_data");
-    String problems = database.source().admin().check().toString();
+    String problems = new Administrator(database).source().admin().check().toString();
+    String underASuperuser = database.source().admin().check().toString();
     database.execute("DROP ROLE " + role);
 
     assertThat(problems).contains(role + " can read Tidemark's secret");
+    assertThat(underASuperuser).contains(role + " can read Tidemark's secret");
   }
 
   @Test
