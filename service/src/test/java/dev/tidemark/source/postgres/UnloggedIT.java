@@ -78,7 +78,8 @@ class UnloggedIT {
 
   @Test
   void theNextTextIsReadAnew() {
-    run("BEGIN|ALTER TABLE t DROP IF EXISTS unlogged|ALTER TABLE ONLY public.t SET UNLOGGED|COMMIT");
+    run(
+        "BEGIN|ALTER TABLE t DROP IF EXISTS unlogged|ALTER TABLE ONLY public.t SET UNLOGGED|COMMIT");
 
     assertThat(published()).isEqualTo("other");
   }

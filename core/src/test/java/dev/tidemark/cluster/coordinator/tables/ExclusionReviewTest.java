@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Shape;
@@ -188,6 +189,23 @@ class ExclusionReviewTest {
     review(CARDS, true);
 
     assertThat(heldAgainstABackup()).containsExactly("pan");
+  }
+
+  @Test
+  @KnownIssue("a name that is taken off the list is let in, even if its column was dropped first")
+  void itStillDoesIfItLeftTheListOnlyBecauseItWasDropped() {
+    restoreAs("holder", "pan_old", "pan", "note");
+    review(CARDS, true);
+    review("'public.cards'.exclude_columns = ['pan', 'pan_old']", true);
+
+    List<TableColumns.Member> left =
+        world.columns.getFirst().columns().stream()
+            .filter(column -> !column.name().equals("pan_old"))
+            .toList();
+    world.columns.set(0, new TableColumns(RELATION, name, left));
+    review(CARDS, true);
+
+    assertThat(heldAgainstABackup()).contains("pan_old");
   }
 
   @Test
