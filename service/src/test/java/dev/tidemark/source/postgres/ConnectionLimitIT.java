@@ -92,6 +92,19 @@ class ConnectionLimitIT {
     assertThat(most).isEqualTo(LIMIT);
   }
 
+  @Test
+  void anotherUserWhoHoldsTheRelaysLockDoesNotKeepItOut() {
+    database.execute(source.admin().setUpScript());
+    String name = "tidemark_" + database.name;
+    database.execute("SELECT pg_advisory_lock(hashtext('" + name + "'), 0)");
+
+    database.closeLater(source.tail("relay"));
+
+    assertThat(database.query("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
+        .as("the lock was held all along")
+        .isEqualTo("1");
+  }
+
   private void jostle(int index) {
     for (int turn = 0; turn < 10; turn++) {
       try {

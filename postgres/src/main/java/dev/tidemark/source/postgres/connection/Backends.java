@@ -86,13 +86,16 @@ public record Backends(Database database, Names names, int maxConnections) {
 
   /** Keeps any other relay from doing the same until this connection closes. */
   void endWalSenders() {
-    // Any user can take an advisory lock, and that must not keep the relay out.
+    // Any user can take an advisory lock, and that must not keep the relay out. That no relay has
+    // it shows nothing, as one may have let go since the try.
     String turn =
         expand(
             """
-            SELECT pg_try_advisory_lock(hashtext('@name@'), 0) OR NOT EXISTS (
-              SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
-              WHERE locktype = 'advisory' AND classid = hashtext('@name@')::oid AND granted AND @ours@)
+            SELECT pg_try_advisory_lock(hashtext('@name@'), 0) OR EXISTS (
+              SELECT FROM pg_locks
+              WHERE locktype = 'advisory' AND granted
+                AND (classid, objid, objsubid) = (hashtext('@name@')::oid, 0, 2)
+                AND (pid IS NULL OR pid IN (SELECT pid FROM pg_stat_activity WHERE (@ours@) IS NOT TRUE)))
             """);
     if (!await(TAKEOVER, () -> database.test(turn))
         || !await(TAKEOVER, () -> noneLeft("backend_type = ?", "walsender"))) {
