@@ -12,7 +12,7 @@ Each batch carries that position. A merger whose cursor lies below it treats the
 **Turned down.** A truncate for every slot beyond the journal would punish a lost slot. Judging in the relay fails, as a shard's last batch can be a late one of a replaced relay.
 A first version sent a record that was held back inside a transaction as the last at its position. The simulator found that consumers could have had it with other flags, so it is now dropped.
 
-**Cost.** Journal batches have version 4. A `debezium` table needs `resnapshot --fresh` after such a restore. The source is the only witness: if it is restored as well, the loss goes unnoticed.
+**Cost.** Journal batches have version 4. A `debezium` table needs `resnapshot --fresh` after such a restore. The source is the only witness: if it is [restored as well](both-restored-reused-seqs.md), the loss goes unnoticed.
 
 **Test.** `OtherHistoryTest`, `WentBackIT` and the simulator.
 

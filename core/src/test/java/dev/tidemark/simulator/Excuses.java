@@ -228,7 +228,7 @@ final class Excuses {
    * Without the log or any one shard's journal, nothing shows that a restart was no restore. And
    * without a journal, only the binding says that there was no restart.
    */
-  private boolean mayBeRestored(Placement table) {
+  boolean mayBeRestored(Placement table) {
     boolean restarted = isRecent(table, database.crashedMicros);
     return isRecent(table, database.restoredMicros)
         || (restarted && isRecent(table, database.expiredMicros))

@@ -208,6 +208,7 @@ final class Oracle {
     boolean first = lastSeq == 0 && excuses.hasEverLost(shard);
     return sent.row().seq() > lastSeq + LOSS_SKIP
         && (first
+            || (!sent.early() && excuses.mayBeRestored(placement(sent, shard)))
             || (sent.early()
                 ? mirror(sent.id()).earlyMayJump || excuses.hasLost(shard)
                 : excuses.takeJump(shard, sent.id())));
@@ -286,7 +287,8 @@ final class Oracle {
       require(
           lane.earlySeq() <= earlySeq
               || awaitsTruncate
-              || (lane.earlySeq() >= earlySeq + LOSS_SKIP && excuses.hasEverLost(report.shard())),
+              || (lane.earlySeq() >= earlySeq + LOSS_SKIP
+                  && (mirror(id).earlyMayJump || excuses.hasEverLost(report.shard()))),
           "progress is ahead of early: %s",
           lane);
       // A lane that has only ever been emptied can be forgotten when Kafka loses data.

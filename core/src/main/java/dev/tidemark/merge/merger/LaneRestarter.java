@@ -41,7 +41,7 @@ final class LaneRestarter {
         lane.owesTruncate = true;
         lane.refusedMillis = lost ? lane.shard.wallMillis.getAsLong() : 0;
       } else {
-        if (lost) {
+        if (hasLostCount(lane)) {
           lane.emitter.jump(lane.shard.wallMillis.getAsLong(), lane.shard.unreplayedSeqs());
         }
         // Even an empty table needs the record, as only a truncate may move seq or pos like this.
@@ -69,6 +69,18 @@ final class LaneRestarter {
       lane.following.restored(lane.shard.pos());
     }
     lane.healed();
+  }
+
+  /**
+   * Whether seq jumps if the damaged lane is emptied now. Only the source can show that Kafka was
+   * restored, so a restored source leaves that in doubt. Releases before 0.5.0 did not jump for it.
+   */
+  static boolean hasLostCount(LaneState lane) {
+    return lane.damage() == LaneState.Damage.LOST
+        || (lane.damage() == LaneState.Damage.RESTORED
+            && lane.isKnown()
+            && lane.canTruncate()
+            && lane.shard.journalIsCurrent);
   }
 
   /** Whether the lane has rows, and no copy may follow until an operator asks for one. */

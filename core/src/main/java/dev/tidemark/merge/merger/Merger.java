@@ -458,11 +458,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     damaged = false;
     hasDamagedNewcomer = false;
     for (LaneState lane : lanes.all()) {
-      if (lane.damage() == LaneState.Damage.LOST && replaying) {
+      if (LaneRestarter.hasLostCount(lane) && replaying) {
         damaged = true;
       } else if (lane.damage() != LaneState.Damage.NONE) {
         touch(lane);
-        replayable &= lane.damage() != LaneState.Damage.LOST;
+        replayable &= !LaneRestarter.hasLostCount(lane);
         LaneRestarter.heal(lane, newcomers);
         eventful = true;
         reshaped = true;

@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Epochs;
@@ -12,6 +13,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Tombstone;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +48,37 @@ class OtherHistoryTest {
     Sent truncate = shard.committed.getLast();
     assertThat(truncate.seq()).isGreaterThan(1_000_000_000);
     assertThat(truncate.pos()).isGreaterThan(OPENED_POS);
+  }
+
+  @Test
+  void soDoesARestoredSourceWhichCannotShowWhetherKafkaWentBackToo() {
+    table.goLive();
+    shard.insert("kept");
+    table.restore();
+    table.heartbeat();
+    shard.settle();
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept", "truncate");
+    assertThat(shard.committed.getLast().seq()).isGreaterThan(1_000_000_000);
+  }
+
+  @Test
+  @KnownIssue(
+      "with the source and Kafka both restored, a table that is not emptied at once reuses seqs")
+  void soItDoesInATableThatKeepsItsRowsUntilItsCopy() {
+    Capture plain = table.capture;
+    table.capture =
+        new Capture(plain.shape(), PLACEMENT, plain.settings().withKeepOnDrop(true), List.of());
+    table.goLive();
+    shard.insert("kept");
+    table.restore();
+    table.heartbeat();
+    table.goLive();
+
+    assertThat(shard.committed.getLast().seq()).isGreaterThan(1_000_000_000);
   }
 
   @Test

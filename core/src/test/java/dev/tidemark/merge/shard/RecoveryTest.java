@@ -51,7 +51,8 @@ class RecoveryTest {
     table.heartbeat();
     shard.settle();
 
-    assertThat(shard.committed).containsExactly(new Sent(1, 51, "truncate", RecordFlags.LAST));
+    long seq = shard.lane().seq();
+    assertThat(shard.committed).containsExactly(new Sent(seq, 51, "truncate", RecordFlags.LAST));
   }
 
   @Test
