@@ -10,9 +10,11 @@ It is lost if all replicas crash before then.
 **Fix.** `purge --yes` reads that interval from every broker, waits it out, and then checks each first offset. If one has gone back, it exits 1.
 Tidemark's own broker saves every 5 s. A shorter interval alone would have left a window, and done nothing for other brokers.
 
-**Cost.** `purge --yes` takes 7 s longer on Tidemark's broker, and 62 s with Kafka's defaults.
+**What the fix missed.** After a `purge` that was interrupted in the wait, a second one found nothing to delete and succeeded at once, and a crash still brought the values back.
+One that finds nothing now waits too, and then looks again.
 
-**Limits.** No request shows that a broker has saved, so the wait trusts its timer, with 2 s to spare. A `purge` that is interrupted in the wait
-has not made the deletion last, and a second one finds nothing to wait for.
+**Cost.** `purge --yes` takes 7 s longer on Tidemark's broker, and 62 s with Kafka's defaults, even with nothing to delete.
 
-**Test.** `PurgeIT.theValuesStayGoneAfterABrokerCrash`. A crash during the wait has no test.
+**Limit.** No request shows that a broker has saved, so the wait trusts its timer, with 2 s to spare.
+
+**Test.** `PurgeIT.theValuesStayGoneAfterABrokerCrash` and `soTheyDoIfThePurgeWasInterruptedAndRunAgain`. A crash during the wait has no test.

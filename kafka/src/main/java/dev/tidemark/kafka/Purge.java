@@ -122,13 +122,22 @@ public final class Purge {
     cuts.forEach(
         (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
     Futures.await("delete records", clients.admin().deleteRecords(request).all());
+    await(delay, waiting);
+    cuts.forEach(this::requireDeleted);
+  }
+
+  /** Waits as long for an earlier deletion, as whoever asked for it may not have. */
+  public void awaitEarlier(Consumer<Duration> waiting) {
+    await(DeletionDelay.of(clients, topics), waiting);
+  }
+
+  private static void await(Duration delay, Consumer<Duration> waiting) {
     waiting.accept(delay);
     try {
       Thread.sleep(delay);
     } catch (InterruptedException e) {
       throw PipelineException.of("wait for the brokers to save the deletion", e);
     }
-    cuts.forEach(this::requireDeleted);
   }
 
   private void requireDeleted(TopicPartition partition, long cut) {

@@ -8,6 +8,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.status.Units;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -37,6 +38,11 @@ final class PurgeCommand implements Runnable {
     try (StatusReader reader = new StatusReader(config)) {
       List<Placement> tables = TableChoice.among(config, reader.placementsEver(), names);
       Purge purge = new ExcludedColumnCheck(config, reader.pipeline(), tables).purge();
+      if (delete && purge.plan().isEmpty()) {
+        // A purge that was interrupted may have deleted records that a crash would bring back.
+        purge.awaitEarlier(delay -> announceWait(delay, out));
+        purge = new ExcludedColumnCheck(config, reader.pipeline(), tables).purge();
+      }
       if (purge.plan().isEmpty()) {
         out.println(
             purge.leavesStaged()
@@ -54,6 +60,11 @@ final class PurgeCommand implements Runnable {
     }
   }
 
+  private static void announceWait(Duration delay, PrintWriter out) {
+    out.println("Waiting " + delay.toSeconds() + " s for the brokers to save the deletion.");
+    out.flush();
+  }
+
   private void carryOut(Purge purge, PrintWriter out) {
     List<String> laggingConsumers =
         purge.laggingConsumers().stream().map(Units::printable).toList();
@@ -61,10 +72,7 @@ final class PurgeCommand implements Runnable {
       throw new IllegalStateException("nothing was deleted, as " + laggingConsumers.getFirst());
     }
     if (delete) {
-      purge.delete(delay -> {
-        out.println("Waiting " + delay.toSeconds() + " s for the brokers to save the deletion.");
-        out.flush();
-      });
+      purge.delete(delay -> announceWait(delay, out));
     }
     out.println(delete ? "Deleted:" : "To be deleted:");
     purge.plan().forEach(line -> out.println("  " + line));

@@ -114,16 +114,36 @@ class PurgeIT {
   @Test
   void theValuesStayGoneAfterABrokerCrash() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
-      captureWithTheColumn(rig);
-      rig.set("tables.\"public.in_*\".exclude_columns", List.of("phone"));
-      rig.restartNodesInTurn();
-      rig.run("status", "--wait-live=120").succeeded();
+      excludeAfterCapture(rig);
 
       rig.run("purge", "--yes").succeeded();
       rig.brokers().getFirst().restart();
 
       assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
     }
+  }
+
+  @Test
+  void soTheyDoIfThePurgeWasInterruptedAndRunAgain() throws Exception {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
+      excludeAfterCapture(rig);
+      Thread first = Thread.ofPlatform().start(() -> rig.run("purge", "--yes"));
+      Programs.await("it has deleted", () -> rig.run("purge").out().contains("No record holds"));
+      first.interrupt();
+      first.join();
+
+      assertThat(rig.run("purge", "--yes").succeeded().out()).contains("No record holds");
+      rig.brokers().getFirst().restart();
+
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+    }
+  }
+
+  private static void excludeAfterCapture(Rig rig) {
+    captureWithTheColumn(rig);
+    rig.set("tables.\"public.in_*\".exclude_columns", List.of("phone"));
+    rig.restartNodesInTurn();
+    rig.run("status", "--wait-live=120").succeeded();
   }
 
   /** A change during a paused repair goes to early. */
