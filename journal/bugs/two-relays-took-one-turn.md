@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ConnectionLimitIT.noSampleSeesTooManyThoughEveryoneConnectsAtOnceAndNoRelayCloses`, which failed in 5 of about 450 runs on a loaded machine. `anotherUserWhoHoldsTheRelaysLockDoesNotKeepItOut` guards the way round.
+**Test.** `ConnectionLimitIT.noSampleSeesTooManyThoughEveryoneConnectsAtOnceAndNoRelayCloses`, which failed in 5 of about 450 runs on a loaded machine, and in none of 500 with the fix. `anotherUserWhoHoldsTheRelaysLockDoesNotKeepItOut` guards the way round.

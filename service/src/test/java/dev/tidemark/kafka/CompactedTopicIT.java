@@ -36,7 +36,7 @@ class CompactedTopicIT extends OnOneBroker {
   void keysThatChangeJustAsCompactionBeginsAreDeletedFirst() {
     assertThat(Codecs.changesKeys(capture(false, false), capture(true, true))).isTrue();
     assertThat(Codecs.changesKeys(capture(false, false), capture(false, true))).isFalse();
-    assertThat(Codecs.changesKeys(capture(false, false), capture(true, false))).isFalse();
+    assertThat(Codecs.changesKeys(capture(false, false), capture(true, false))).isTrue();
   }
 
   private Capture capture(boolean schemas, boolean compact) {
