@@ -17,6 +17,6 @@ A developer then closed three more ways:
 **Cost.** An unrelated new table with a column of such a name fails until it has a section. If its list has the first name, it lacks that column until the name has been listed and taken off again.
 With any exclusion in the config, a new table starts one round of marks later.
 
-**Limit.** A name that came and went within a gap is in no log, so nothing holds its copy back.
+**Still open.** A name that came and went within a gap is in no log, so nothing holds its copy back. Holding back every new table after a gap was not tried. `LateRelayIT.soItIsIfThatLogIsLost` shows it.
 
 **Test.** `ExclusionReviewTest.aNameThatTheColumnHasGivenUpStillHoldsABackupBack` and `soItIsWithheldFromACopyThatListsTheFirstName`, `LateRelayIT`, `WithholdingsTest`.

@@ -10,7 +10,8 @@
 
 **Turned down.** Comparing the placements with `progress`. That misses lost tombstones and lost notes of excluded columns.
 
-**Left.** If both partitions go back to the same moment and nothing else does, they agree. [The source shows](lost-kafka-lost-the-exclusions.md) such a loss only if it takes an epoch or a withheld column.
+**Still open.** If both partitions go back to the same moment and nothing else does, they agree. [The source shows](lost-kafka-lost-the-exclusions.md) such a loss only if it takes an epoch or a withheld column.
+`CatalogGoesBackIT.soItDoesIfItsReceiptsGoBackWithIt` shows it. Comparing with `progress` as well would find lost placements, and was not tried.
 
 **Cost.** One more topic, with one partition. Each look at the catalog takes three more small requests, and each change one more write.
 

@@ -14,6 +14,6 @@ the relay meets the new table first. Before it judges a table with no list, the 
 
 **Cost.** Another table that lists the same old name loses a column that has the new name. If a column is renamed twice and a new one takes the name in between, a copy can withhold that one too, and fails once the first name leaves the list.
 
-**Cannot be known.** A column that is renamed in a copy before Tidemark has seen that copy.
+**Cannot be known.** A column that is renamed in a copy before Tidemark has seen that copy. To Tidemark those are values in a column of another name, which [are captured](../../docs/configuration.md#excluded-columns), as in every release.
 
 **Test.** `MovingExclusionsIT`: `aRenamedColumnStaysOutOfNewPartitionsAndOfACopyThatTakesItsTablesName` and the two after it. `RandomExclusionsIT` now draws partitions and copies.

@@ -9,8 +9,8 @@
 **Fix.** A command on a type that changes no row describes the type's tables at the commit, from a deferred trigger (`deferred.sql`). Locking the tables instead would have queued their writers behind the second migration.
 `ALTER SCHEMA` and `ALTER EXTENSION` wait for the commit too, except for the tables that they give a new name, which must come before the next rows. A schema's new owner is not announced at all.
 
-**What is left.** A needless copy, never a wrong row, if the other migration commits between that trigger and the commit. That is a moment, unless the transaction is prepared or makes its constraints
-immediate after the command.
+**Still open.** A needless copy, never a wrong row, if the other migration commits between that trigger and the commit. That is a moment, unless the transaction is prepared or makes its constraints
+immediate after the command. `OverlappingDdlIT.soItIsIfDeferredTriggersFireBeforeTheCommit` shows the definition that is out of date.
 
 **Cost.** One more unlogged table.
 

@@ -15,6 +15,7 @@ Now they stay only if a table of the restored source still has that id, as it ma
 
 **Still open, with no fix possible.** A truncate in a gap, or of a table that is not published, reaches no lane, and a lane forgets one if Kafka loses its checkpoints.
 The source remembers nothing of it after the drop. The rows stay, and the lane's last report [says](kept-table-lacked-its-last-rows.md) that they may be out of date.
+`UnseenTruncateTest.itIsEmptiedAllTheSame` shows it.
 
 **Cost.** Rows that were written after the truncate are deleted too, if the drop comes before the repair ends. They cannot be told from the older ones without the table. The last report says so.
 

@@ -3,8 +3,11 @@ package dev.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.local.Broker;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;
@@ -43,6 +46,34 @@ class CatalogGoesBackIT {
 
       assertThat(running.catalogLoss()).isEmpty();
       assertThat(running.catalog().binding().orElseThrow().epoch()).isGreaterThan(2);
+    }
+  }
+
+  @Test
+  @KnownIssue("a catalog that goes back together with its receipts passes for whole")
+  void soItDoesIfItsReceiptsGoBackWithIt(@TempDir Path directory) {
+    Path data = directory.resolve("broker/data");
+    List<String> both = List.of("p._catalog-0", "p._receipts-0");
+    try (Broker broker = Broker.start(directory.resolve("broker"));
+        Pipeline running = Observe.create(broker.bootstrap(), "p", Map.of())) {
+      running.catalog().bind(new Catalog.Binding("a", "x", 1));
+      broker.close();
+      both.forEach(one -> Programs.copy(data.resolve(one), directory.resolve(one)));
+      broker.restart();
+      Placement table = running.catalog().add(route(0)).getFirst().placement();
+      try (ShardLog log = running.openShard(0, "node")) {
+        Observe.commit(running, log, 10, Samples.live(Samples.capture(table, Format.JSON), 1));
+      }
+      broker.close();
+      for (String one : both) {
+        Programs.delete(data.resolve(one));
+        Programs.copy(directory.resolve(one), data.resolve(one));
+      }
+      broker.restart();
+
+      try (Pipeline fresh = Observe.create(broker.bootstrap(), "p", Map.of())) {
+        assertThatThrownBy(() -> fresh.catalog().add(route(1))).hasMessageContaining("p._catalog");
+      }
     }
   }
 

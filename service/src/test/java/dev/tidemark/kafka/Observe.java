@@ -65,7 +65,7 @@ public final class Observe {
   }
 
   /** Commits shard 0 at this position, and waits until that shows. */
-  static void commit(Pipeline pipeline, ShardLog log, long pos, LaneProgress... lanes) {
+  public static void commit(Pipeline pipeline, ShardLog log, long pos, LaneProgress... lanes) {
     byte[] place = String.valueOf(pos).getBytes(UTF_8);
     log.commit(place, place, new ShardProgress(0, 0, pos, 0, 0, true, List.of(lanes)));
     await(() -> {

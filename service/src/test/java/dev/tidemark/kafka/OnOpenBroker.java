@@ -19,8 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives a class's tests one broker that allows everything, until they deny something. */
-abstract class OnOpenBroker {
-  static Broker broker;
+public abstract class OnOpenBroker {
+  protected static Broker broker;
   static Admin admin;
 
   @BeforeAll
@@ -31,7 +31,9 @@ abstract class OnOpenBroker {
             Ports.freeAddress(),
             Map.of(
                 "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
-                "allow.everyone.if.no.acl.found", "true"));
+                "allow.everyone.if.no.acl.found", "true",
+                // So that a test can leave a record that no marker will reach.
+                "transaction.partition.verification.enable", "false"));
     admin = Admin.create(Map.of("bootstrap.servers", broker.bootstrap()));
     rule("*", AclOperation.ALL, AclPermissionType.ALLOW);
   }
@@ -42,11 +44,11 @@ abstract class OnOpenBroker {
     broker.close();
   }
 
-  static AclBinding deny(String topic, AclOperation operation) {
+  protected static AclBinding deny(String topic, AclOperation operation) {
     return rule(topic, operation, AclPermissionType.DENY);
   }
 
-  static void revoke(AclBinding rule) {
+  protected static void revoke(AclBinding rule) {
     Futures.await("revoke", admin.deleteAcls(List.of(rule.toFilter())).all());
     Observe.await(() -> !holds(rule));
   }

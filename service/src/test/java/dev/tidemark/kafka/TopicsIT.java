@@ -7,6 +7,7 @@ import static dev.tidemark.output.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
@@ -276,6 +277,23 @@ class TopicsIT extends OnOneBroker {
   @Test
   void destroyLeavesATopicThatAHiddenPipelineHasMadeAgain() throws Exception {
     String topic = lane("orders", Format.JSON).capture().placement().topic();
+    makeAgainAsAHiddenPipeline(topic);
+
+    assertThat(pipeline.destroy(true)).contains(name + "._catalog").doesNotContain(topic);
+  }
+
+  @Test
+  @KnownIssue("a running node takes a topic that a hidden pipeline has made again for its own")
+  void soDoesARunningNode() throws Exception {
+    Placement table = lane("orders", Format.JSON).capture().placement();
+    makeAgainAsAHiddenPipeline(table.topic());
+
+    pipeline.reviewTopics();
+
+    assertThat(pipeline.topicRefusal(table)).isPresent();
+  }
+
+  private void makeAgainAsAHiddenPipeline(String topic) throws Exception {
     admin.deleteTopics(List.of(topic)).all().get();
     await(() -> !pipeline.destroy(false).contains(topic));
     admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
@@ -285,8 +303,6 @@ class TopicsIT extends OnOneBroker {
       record.headers().add("pos", new byte[] {'1'});
       producer.send(record).get();
     }
-
-    assertThat(pipeline.destroy(true)).contains(name + "._catalog").doesNotContain(topic);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -108,6 +109,21 @@ class OverlappingDdlIT {
     old.execute("ALTER TABLE t REPLICA IDENTITY DEFAULT", "COMMIT");
 
     assertThat(database.query("UPDATE t SET n = 2 RETURNING n")).isEqualTo("2");
+  }
+
+  @Test
+  @KnownIssue("a table that could not leave a busy publication loses its identity with its index")
+  void soCanOneThatLosesItsIndexWhileItIsStillPublished() {
+    assumeTrue(SERVER.majorVersion() >= 15, "version 14 does not lock a publication");
+    database.execute("ALTER TABLE t ALTER n SET NOT NULL", "CREATE UNIQUE INDEX i ON t (n)");
+    String add = Names.of(database.name).sql("ALTER PUBLICATION @name@ ADD TABLE one");
+    Client backfill = database.client().execute("BEGIN", "CREATE TABLE one ()", add);
+    database.execute("ALTER TABLE t REPLICA IDENTITY USING INDEX i");
+    backfill.execute("COMMIT");
+
+    database.execute("DROP INDEX i");
+
+    assertThatCode(() -> database.execute("UPDATE t SET n = 2")).doesNotThrowAnyException();
   }
 
   @Test
@@ -264,6 +280,23 @@ class OverlappingDdlIT {
     List<Column> columns = alterations.getLast().now().usableShape().orElseThrow().columns();
     assertThat(columns).extracting(Column::name).containsExactly("n", "m", "c");
     assertThat(columns.get(1).labels()).containsExactly("sad", "glad");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SET CONSTRAINTS ALL IMMEDIATE, COMMIT",
+    "PREPARE TRANSACTION 'label', COMMIT PREPARED 'label'"
+  })
+  @KnownIssue("a new label's tables are described too early if deferred triggers fire early")
+  void soItIsIfDeferredTriggersFireBeforeTheCommit(String after, String commit) {
+    Client adding = database.client().execute("BEGIN", "ALTER TYPE mood ADD VALUE 'glad'", after);
+    database.execute("ALTER TABLE t ADD c int");
+
+    adding.execute(commit);
+
+    assertThat(database.alterations(shape).getLast().now().usableShape().orElseThrow().columns())
+        .extracting(Column::name)
+        .containsExactly("n", "m", "c");
   }
 
   @Test

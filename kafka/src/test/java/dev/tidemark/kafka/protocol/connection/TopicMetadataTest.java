@@ -2,8 +2,10 @@ package dev.tidemark.kafka.protocol.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -31,24 +33,36 @@ class TopicMetadataTest {
     assertThat(leadersHeard(Set.of(0, 1))).isEmpty();
   }
 
+  @Test
+  @KnownIssue("two brokers that are cut off settle who leads a partition that was moved off them")
+  void norDoTwoThatNoLongerHaveThePartition() {
+    assertThat(leadersHeard(Set.of(0, 1, 2, 3, 4), List.of(0, 1, 2), List.of(2, 3, 4))).contains(3);
+  }
+
   private static List<Integer> leadersHeard(Set<Integer> reachable) {
+    return leadersHeard(reachable, List.of(0, 3, 4), List.of(0, 3, 4));
+  }
+
+  private static List<Integer> leadersHeard(
+      Set<Integer> reachable, List<Integer> formerReplicas, List<Integer> replicas) {
+    IntFunction<MetadataResponse> view =
+        broker -> broker < 2 ? ledBy(0, formerReplicas) : ledBy(3, replicas);
     return TopicMetadata.askAround(
             new Node(0, "b0", 9092),
-            broker -> reachable.contains(broker.id()) ? ledBy(broker.id() < 2 ? 0 : 3) : null)
+            broker -> reachable.contains(broker.id()) ? view.apply(broker.id()) : null)
         .stream()
         .map(answer -> answer.buildCluster().leaderFor(new TopicPartition("t", 0)).id())
         .toList();
   }
 
-  private static MetadataResponse ledBy(int leader) {
+  private static MetadataResponse ledBy(int leader, List<Integer> replicas) {
     MetadataResponseData answer = new MetadataResponseData();
     for (int id = 0; id < 5; id++) {
       answer
           .brokers()
           .add(new MetadataResponseBroker().setNodeId(id).setHost("b" + id).setPort(9092));
     }
-    var partition =
-        new MetadataResponsePartition().setLeaderId(leader).setReplicaNodes(List.of(0, 3, 4));
+    var partition = new MetadataResponsePartition().setLeaderId(leader).setReplicaNodes(replicas);
     answer.topics().add(new MetadataResponseTopic().setName("t").setPartitions(List.of(partition)));
     return new MetadataResponse(answer, ApiKeys.METADATA.latestVersion());
   }
