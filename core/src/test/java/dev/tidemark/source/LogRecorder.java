@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ public final class LogRecorder implements LogListener, AutoCloseable {
 
   private final LogTail tail;
   private final List<Commit> commits = new ArrayList<>();
+  private final List<TableName> latecomers = new ArrayList<>();
   private Commit open;
   private long lastPos;
 
@@ -41,6 +44,11 @@ public final class LogRecorder implements LogListener, AutoCloseable {
 
   public LogTail tail() {
     return tail;
+  }
+
+  /** The new tables that may have had changes before the source began to log them. */
+  public List<TableName> latecomers() {
+    return List.copyOf(latecomers);
   }
 
   /** Writes a mark and returns the commits that were delivered before it, since the last call. */
@@ -117,6 +125,14 @@ public final class LogRecorder implements LogListener, AutoCloseable {
   @Override
   public void altered(long relation, Description now, boolean imagesChanged) {
     open.events().add(new Altered(relation, now, imagesChanged));
+  }
+
+  @Override
+  public void created(Shape shape, List<TableName> parents, long sibling, boolean late) {
+    if (late) {
+      latecomers.add(shape.name());
+    }
+    LogListener.super.created(shape, parents, sibling, late);
   }
 
   @Override

@@ -237,17 +237,22 @@ class PartitionsIT {
   @Test
   void aTableThatAVacuumHasEmptiedIsNotNew() {
     database.execute(
-        "CREATE TABLE used (id int); CREATE TABLE unused (id int)",
+        WHOLE,
+        "CREATE TABLE used (LIKE whole); CREATE TABLE unused (LIKE whole)",
         "INSERT INTO used VALUES (1)",
         "DELETE FROM used");
     TestDatabase.Client client = database.client();
     TestDatabase.await(
         () -> client.execute("VACUUM used").query("SELECT pg_relation_size('used')").equals("0"));
-    database.session();
-    String isNew = Names.of(database.name).sql("SELECT @name@.never_written('%s'::regclass)");
+    database.events();
 
-    assertThat(database.query(isNew.formatted("used"))).isEqualTo("f");
-    assertThat(database.query(isNew.formatted("unused"))).isEqualTo("t");
+    database.execute(
+        "ALTER TABLE whole ATTACH PARTITION used FOR VALUES IN (1)",
+        "ALTER TABLE whole ATTACH PARTITION unused FOR VALUES IN (2)");
+    database.events();
+
+    assertThat(published()).isEqualTo("unused used");
+    assertThat(database.log().latecomers()).containsExactly(new TableName("public", "used"));
   }
 
   @Test
