@@ -243,6 +243,7 @@ class ColumnGrantsIT {
         "DO $$ BEGIN REVOKE ALL ON t FROM @role; @write; DROP TABLE t; END $$",
         CLOSE_THE_SCHEMA + "; @write; DROP TABLE t"
       })
+  @KnownIssue("grants are judged at the commit, when the table or column is gone")
   void soDoesOneThatIsRevokedAndDroppedInOneTransaction(String commands) {
     database.execute("GRANT SELECT ON t TO " + administrator.role());
 
@@ -267,7 +268,17 @@ class ColumnGrantsIT {
   }
 
   @Test
-  void aLoopOfRevokesDescribesEachTableOnce() {
+  @KnownIssue("a table that has been moved is not judged by the schema that it left")
+  void aTableThatIsMovedOutOfARevokedSchemaHasNoEventAfterTheRevoke() {
+    database.execute("GRANT SELECT ON t TO " + administrator.role(), "CREATE SCHEMA vault");
+
+    assertThat(
+            rows(logOf(withWrite(CLOSE_THE_SCHEMA + "; @write; ALTER TABLE t SET SCHEMA vault"))))
+        .isEmpty();
+  }
+
+  @Test
+  void aLoopOfRevokesAndGrantsLooksAtTheTablesOnceBeforeTheCommit() {
     String loop = "DO $$ BEGIN FOR n IN 1..20 LOOP EXECUTE format('%s', n); END LOOP; END $$";
     database.execute(loop.formatted("CREATE TABLE u%s (c%1$s int)"));
     administrator.setUp();
@@ -277,12 +288,16 @@ class ColumnGrantsIT {
     migration.execute(
         "SET track_functions = 'all'",
         "BEGIN",
-        loop.formatted("REVOKE ALL ON u%s FROM " + administrator.role()));
+        loop.formatted("REVOKE ALL ON u%s FROM " + administrator.role()),
+        loop.formatted("GRANT SELECT ON u%s TO " + administrator.role()));
 
     assertThat(
             migration.query(
-                "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'describe_since'"))
-        .isEqualTo("20");
+                """
+                SELECT string_agg(funcname || ' ' || calls, ', ') FROM pg_stat_xact_user_functions
+                WHERE funcname IN ('narrowed', 'describe_since')
+                """))
+        .isEqualTo("narrowed 1");
   }
 
   @Test

@@ -40,9 +40,9 @@ BEGIN
   END IF;
 END $$;
 
--- Nodes call this too, on finding a right gone of which no trigger was told.
+-- For a node that has found a right gone, of which no trigger was told.
 CREATE OR REPLACE FUNCTION @name@.announce_grants(relations oid[]) RETURNS void
-LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 AS $$ SELECT @name@.announce(@name@.followed(relations), 'GRANTS') $$;
 
 CREATE OR REPLACE FUNCTION @name@.on_commit() RETURNS trigger
@@ -75,33 +75,16 @@ BEGIN
   PERFORM @name@.announce_at_commit(0, 0);
 END $$;
 
--- A table or a column may be gone by the commit, so a REVOKE is also told at once, and so is a GRANT
--- that may undo it. Only the command's own tables are, or a loop would describe each many times.
--- This runs under the command's snapshot, in which the catalog rows that it replaced have an xmax.
-CREATE OR REPLACE FUNCTION @name@.follow_grants(tag text, on_schema boolean) RETURNS void
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
-SET enable_seqscan = off AS $$
-DECLARE
-  suspects CONSTANT oid[] := CASE tag WHEN 'GRANT' THEN @name@.take_notes('revoked')
-                                      ELSE @name@.latest('@name@.narrowed()')::oid[] END;
-  changed oid[];
+-- While a trigger waits for the commit, its table cannot be altered, so none waits in vain. Once one
+-- does, there is no need to look at every table again.
+CREATE OR REPLACE FUNCTION @name@.follow_revoke() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  -- While a trigger waits for the commit, its table cannot be altered, so none waits in vain.
-  IF suspects = '{}' THEN
-    RETURN;
+  IF @name@.take_notes('revoked') = '{}' THEN
+    IF @name@.latest('@name@.narrowed()') = '{}' THEN
+      RETURN;
+    END IF;
   END IF;
-  changed := ARRAY(
-    SELECT unnest(suspects)
-    EXCEPT
-    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid = ANY (suspects) AND CASE WHEN on_schema THEN n.xmax = '0' ELSE c.xmax = '0'
-      AND NOT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = c.oid AND a.xmax <> '0') END);
-  PERFORM @name@.latest('@name@.announce_grants(%L)', changed::text);
-  IF tag = 'GRANT' THEN
-    PERFORM @name@.note('revoked', suspects);
-  ELSE
-    PERFORM @name@.note('revoked', changed), @name@.note_grants(changed);
-  END IF;
+  PERFORM @name@.note('revoked', '{1}'), @name@.note_grants('{}');
 END $$;
 
 DO $$

@@ -14,7 +14,7 @@ BEGIN
     ('@name@_drop', 'sql_drop', NULL, 'on_ddl'),
     ('@name@_end', 'ddl_command_end', 'ALTER TABLE, ALTER TYPE, ALTER DOMAIN, ALTER SCHEMA, '
        'ALTER EXTENSION, ALTER INDEX, ALTER SEQUENCE, ALTER VIEW, CREATE VIEW, '
-       'ALTER MATERIALIZED VIEW, ALTER FOREIGN TABLE, REVOKE, GRANT', 'on_ddl'),
+       'ALTER MATERIALIZED VIEW, ALTER FOREIGN TABLE, REVOKE', 'on_ddl'),
     ('@name@_clash', 'ddl_command_end', 'CREATE PUBLICATION, ALTER PUBLICATION, ALTER TABLE', 'on_clash'),
     ('@name@_partition', 'ddl_command_end', 'CREATE TABLE, ALTER TABLE, CREATE SCHEMA', 'on_partition'),
     ('@name@_path', 'ddl_command_start', 'ALTER TABLE', 'note_path'),

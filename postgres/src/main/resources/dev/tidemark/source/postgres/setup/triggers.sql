@@ -166,9 +166,10 @@ BEGIN
   WHEN 'commit' THEN
     PERFORM @name@.latest('@name@.announce_deferred(%s)', tag);
   ELSE
-    IF tag IN ('REVOKE', 'GRANT') THEN
-      PERFORM @name@.follow_grants(tag, object_type = 'SCHEMA')
-      FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA');
+    IF tag = 'REVOKE' THEN
+      IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA')) THEN
+        PERFORM @name@.follow_revoke();
+      END IF;
       RETURN;
     END IF;
     PERFORM @name@.spread(tag, coalesce(array_agg(classid), '{}'), coalesce(array_agg(objid), '{}'))
