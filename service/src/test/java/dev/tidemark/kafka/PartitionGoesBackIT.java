@@ -29,6 +29,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +53,7 @@ class PartitionGoesBackIT {
   }
 
   @Test
-  void nothingIsCommittedOnTopOfAHoleAndNothingTwice() {
+  void nothingIsCommittedOnTopOfAHoleAndNothingTwice() throws Exception {
     Case stopped = new Case("stopped", "public.t", true);
     Case plain = new Case("plain", "public.t", false);
     Case running = new Case("running", "public.t", true);
@@ -76,6 +79,12 @@ class PartitionGoesBackIT {
         .hasMessageContaining("lost its last records");
     assertThat(running.takeOver().tails.holes().tables()).containsExactly("public.t");
     assertThat(running.seqs()).containsExactly(1L, 2L);
+
+    // With those records goes all that the partition shows of the hole.
+    running.deleteRecords();
+    assertThat(running.takeOver().tails.holes().tables()).containsExactly("public.t");
+    running.answerWith(21);
+    assertThat(running.takeOver().tails.holes()).isEqualTo(Holes.NONE);
 
     forgetful.takeOver().tails.beginAfter(Cursor.after(20));
     forgetful.commitUpTo(3, 5);
@@ -221,6 +230,19 @@ class PartitionGoesBackIT {
         log.output().change(lane, insert(seq, 10 * seq, image("" + seq)), RecordFlags.LAST);
       }
       commit(pipeline, log, 10 * lastSeq);
+    }
+
+    void answerWith(long seq) {
+      tails.close();
+      commitUpTo(seq, seq);
+      await(() -> seqs().contains(seq));
+    }
+
+    void deleteRecords() throws Exception {
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker.bootstrap()))) {
+        var all = Map.of(new TopicPartition(table.topic(), 0), RecordsToDelete.beforeOffset(-1));
+        admin.deleteRecords(all).all().get();
+      }
     }
 
     void forget(long lastSeq) {

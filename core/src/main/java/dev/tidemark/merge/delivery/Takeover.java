@@ -116,6 +116,9 @@ public final class Takeover {
       return new Tails(scans, holes(), partitions.journalEnd());
     }
     Map<Destination, CommitScan> scans = check(counted, ends);
+    if (saved != null && !wentBack.isEmpty()) {
+      saveHoles(saved);
+    }
     if (!wentBack.isEmpty() || scans.values().stream().anyMatch(scan -> !scan.tables().isEmpty())) {
       // This owner keeps to transactions, as a fence would save other offsets before it has
       // answered.
@@ -177,6 +180,18 @@ public final class Takeover {
     return scans;
   }
 
+  /** What shows a hole may be deleted before this owner has answered it, if it ever does. */
+  private void saveHoles(Offsets saved) {
+    SortedMap<Destination, Offsets.Next> next = new TreeMap<>(saved.next());
+    next.replaceAll((one, at) -> wentBack.contains(one) ? outOfReach(at) : at);
+    partitions.commitOver(Set.of(), new Offsets(saved.producers(), next));
+  }
+
+  /** A partition of the same topic ends before this, however it is filled. */
+  private static Offsets.Next outOfReach(Offsets.Next at) {
+    return new Offsets.Next(at.topicId(), Long.MAX_VALUE);
+  }
+
   private Map<Destination, TailScan> shutOut(
       boolean hasCheckpoint,
       List<Long> earlierProducers,
@@ -204,11 +219,7 @@ public final class Takeover {
       }
       scans.put(one, new TailScan(own, partitions.producerEpoch(), producers, from));
       // The markers of takeovers must not fill a hole.
-      start
-          .next()
-          .put(
-              one,
-              wentBack.contains(one) ? new Offsets.Next(from.topicId(), Long.MAX_VALUE) : from);
+      start.next().put(one, wentBack.contains(one) ? outOfReach(from) : from);
     }
     // The same offsets are saved again: until the tails are made anew, a successor needs them too.
     fenceAndRead(scans, hasCheckpoint ? start : null);

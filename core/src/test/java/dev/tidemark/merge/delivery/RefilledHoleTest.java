@@ -1,0 +1,165 @@
+package dev.tidemark.merge.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** A partition goes back, aborted records fill it up again, and then those are deleted. */
+class RefilledHoleTest {
+  private static final Destination TOPIC = new Destination("p.public.t", 0);
+  private static final Destination EARLY = new Destination("p.early", 0);
+
+  private enum Stored {
+    RECORD,
+    COMMIT,
+    ABORT
+  }
+
+  private final Kafka kafka = new Kafka();
+
+  @Test
+  void aHoleThatOneOwnerHasSeenIsKnownToTheNext() {
+    kafka.loseTheLastCommit();
+    kafka.abort(5);
+    assertThat(takeOver().tables()).containsExactly("public.t");
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(new Holes(Set.of(TOPIC.topic()), Set.of("public.t"), false));
+  }
+
+  @Test
+  @KnownIssue("a hole goes unnoticed if the records that filled it are deleted before a takeover")
+  void soIsOneThatNoOwnerHasSeen() {
+    kafka.loseTheLastCommit();
+    kafka.abort(5);
+    kafka.deleteAll();
+
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void abortedRecordsThatAreDeletedAreNoHole() {
+    kafka.abort(5);
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void aHoleEndsWithItsTopic() {
+    kafka.loseTheLastCommit();
+    assertThat(takeOver().tables()).containsExactly("public.t");
+    kafka.topicId++;
+    kafka.log.clear();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  /** The owner ends before it has merged anything. */
+  private Holes takeOver() {
+    return new Takeover(kafka, new Delivery(() -> 0, 1000)).run(true, kafka.saved, false).holes();
+  }
+
+  /** One table's partition, with two commits of one record each. */
+  private static final class Kafka implements Takeover.Partitions {
+    private final List<Stored> log =
+        new ArrayList<>(List.of(Stored.RECORD, Stored.COMMIT, Stored.RECORD, Stored.COMMIT));
+    private int topicId = 1;
+    private int start;
+    private Offsets saved = new Offsets(List.of(), new TreeMap<>(ends(Set.of(TOPIC))));
+
+    void loseTheLastCommit() {
+      log.subList(2, 4).clear();
+    }
+
+    void abort(int records) {
+      log.addAll(Collections.nCopies(records, Stored.RECORD));
+      log.add(Stored.ABORT);
+    }
+
+    void deleteAll() {
+      start = log.size();
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
+      return Map.of(TOPIC, new Offsets.Next(topicId, log.size()));
+    }
+
+    @Override
+    public Set<Destination> commitOver(Set<Destination> destinations, Offsets offsets) {
+      if (destinations.contains(TOPIC)) {
+        log.add(Stored.COMMIT);
+      }
+      saved = Offsets.decode(Slice.of(offsets.encode()));
+      return destinations;
+    }
+
+    @Override
+    public void read(Map<Destination, ? extends Scan> scans) {
+      for (Scan scan : scans.values()) {
+        int from = Math.clamp(scan.from(), start, log.size());
+        scan.begin(from);
+        for (int at = from; !scan.isDone(at, log.size()); at++) {
+          if (log.get(at) == Stored.RECORD) {
+            scan.record(at, producerId(), "public.t", at, at, 0);
+          } else {
+            scan.marker(at, producerId(), 1, log.get(at) == Stored.COMMIT);
+          }
+        }
+      }
+    }
+
+    @Override
+    public long producerId() {
+      return 1;
+    }
+
+    @Override
+    public int producerEpoch() {
+      return 2;
+    }
+
+    @Override
+    public int epochsLeft() {
+      return Short.MAX_VALUE;
+    }
+
+    @Override
+    public Set<Destination> destinations() {
+      return Set.of(TOPIC, EARLY);
+    }
+
+    @Override
+    public Destination early() {
+      return EARLY;
+    }
+
+    @Override
+    public Set<String> tablesIn(Destination destination) {
+      return destination.equals(TOPIC) ? Set.of("public.t") : Set.of();
+    }
+
+    @Override
+    public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
+      return Map.of(TOPIC, topicId);
+    }
+
+    @Override
+    public long journalEnd() {
+      return 0;
+    }
+
+    @Override
+    public void pause(long millis) {}
+  }
+}
