@@ -8,6 +8,8 @@
 
 **Fix.** `destroy` leaves a topic that has had records, and whose id is not the recorded one. A running node records the id of a topic that was made again.
 
+**Failed attempt.** It first took an id that a restored catalog lacks for another id, and left those topics behind. `DroppedPartitionsIT` showed that.
+
 **Cost.** A topic that was restored under another id while no node ran must be deleted by hand.
 
 **Still open.** Nodes of the old pipeline that still run take a hidden successor's topic for their own, as records do not name their pipeline. `TopicsIT.soDoesARunningNode` shows it. No fix was tried.

@@ -208,15 +208,16 @@ public final class TableTopicSet {
                 () -> owned));
     found.keySet().removeAll(foreignTopicCheck.writtenByOthers(found.values()));
     // A node would have recorded the new id. The records may be those of a pipeline that is hidden.
-    found
-        .keySet()
-        .removeAll(
-            foreignTopicCheck.written(
-                found.values().stream()
-                    .filter(topic ->
-                        !owned.getOrDefault(topic.name(), topic.topicId()).equals(topic.topicId()))
-                    .toList()));
+    List<TopicDescription> remade =
+        found.values().stream().filter(topic -> hasOtherId(topic, owned)).toList();
+    found.keySet().removeAll(foreignTopicCheck.written(remade));
     return found.keySet();
+  }
+
+  /** A restored catalog, and one of an earlier release, has zero for the ids that it lacks. */
+  private static boolean hasOtherId(TopicDescription topic, Map<String, Uuid> owned) {
+    Uuid recorded = owned.getOrDefault(topic.name(), Uuid.ZERO_UUID);
+    return !recorded.equals(Uuid.ZERO_UUID) && !recorded.equals(topic.topicId());
   }
 
   private List<Placement> placements() {
