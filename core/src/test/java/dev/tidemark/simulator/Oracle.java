@@ -177,7 +177,7 @@ final class Oracle {
         "a repair that no fault explains: %s",
         sent);
     kept.committed(sent, counted.getOrDefault(sent.id(), mirror), mirror);
-    mirror.earlyMayJump |= lost;
+    mirror.earlyMayJump |= lost && excuses.hasEverLost(shard);
     if (jump) {
       world.count("seq jump");
     }
@@ -287,8 +287,7 @@ final class Oracle {
       require(
           lane.earlySeq() <= earlySeq
               || awaitsTruncate
-              || (lane.earlySeq() >= earlySeq + LOSS_SKIP
-                  && (mirror(id).earlyMayJump || excuses.hasEverLost(report.shard()))),
+              || (lane.earlySeq() >= earlySeq + LOSS_SKIP && excuses.hasEverLost(report.shard())),
           "progress is ahead of early: %s",
           lane);
       // A lane that has only ever been emptied can be forgotten when Kafka loses data.

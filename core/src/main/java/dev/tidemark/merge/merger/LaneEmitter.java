@@ -148,6 +148,13 @@ final class LaneEmitter {
     earlySeq = beyond(Math.max(earlySeq + unreplayed, shard.seqFloor), millis);
   }
 
+  /** Leaves early's seq alone, as the client of 0.4.0 takes a jump there for lost events. */
+  void jumpInTopic(long wallMillis) {
+    long kept = earlySeq;
+    jump(wallMillis, 0);
+    earlySeq = kept;
+  }
+
   /**
    * Goes by the time, which nothing else in the merge does, as that holds even if all that was
    * stored is lost. But an earlier jump may have gone by a faster clock. Then the time is added to

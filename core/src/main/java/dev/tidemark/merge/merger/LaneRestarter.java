@@ -36,13 +36,15 @@ final class LaneRestarter {
   static void heal(LaneState lane, boolean isNew) {
     boolean lost = lane.damage() == LaneState.Damage.LOST;
     if (lane.isKnown() && lane.refusedMillis == 0) {
-      if (KeptRows.outlastALoss(lane) || mayNeedAnOperator(lane)) {
+      if (KeptRows.outlastALoss(lane) || (!lost && mayNeedAnOperator(lane))) {
         lane.noteWritten();
         lane.owesTruncate = true;
         lane.refusedMillis = lost ? lane.shard.wallMillis.getAsLong() : 0;
       } else {
-        if (hasLostCount(lane)) {
+        if (lost) {
           lane.emitter.jump(lane.shard.wallMillis.getAsLong(), lane.shard.unreplayedSeqs());
+        } else if (hasLostCount(lane)) {
+          lane.emitter.jumpInTopic(lane.shard.wallMillis.getAsLong());
         }
         // Even an empty table needs the record, as only a truncate may move seq or pos like this.
         lane.owesTruncate = false;
@@ -83,7 +85,10 @@ final class LaneRestarter {
             && lane.shard.journalIsCurrent);
   }
 
-  /** Whether the lane has rows, and no copy may follow until an operator asks for one. */
+  /**
+   * Whether the lane has rows, and no copy may follow until an operator asks for one. After a loss
+   * it must be emptied all the same, as it no longer knows what it has emitted.
+   */
   private static boolean mayNeedAnOperator(LaneState lane) {
     return lane.canTruncate()
         && lane.shard.journalIsCurrent

@@ -96,8 +96,8 @@ class ConsumerFactsTest implements Output {
             "schema from early 1",
             "early 1 after 0 in epoch 0",
             "record 1000001 in epoch 2",
-            "schema from early 1000002",
-            "early 1000002 after 1000001 in epoch 2");
+            "schema from early 2",
+            "early 2 after 1000001 in epoch 2");
   }
 
   @Test

@@ -52,6 +52,7 @@ class RecoveryTest {
     shard.settle();
 
     long seq = shard.lane().seq();
+    assertThat(seq).isGreaterThan(JUMPED);
     assertThat(shard.committed).containsExactly(new Sent(seq, 51, "truncate", RecordFlags.LAST));
   }
 

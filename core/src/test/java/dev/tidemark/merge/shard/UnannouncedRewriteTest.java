@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -114,6 +115,27 @@ class UnannouncedRewriteTest {
 
     shard.mark(new Mark.Resnapshot(PLACEMENT));
     table.goLive();
+    assertThat(table.values()).containsExactly("old", "truncate");
+  }
+
+  @Test
+  @KnownIssue("a loss in Kafka empties a table that is to stop, and lets a change of schema pass")
+  void aChangeThatComesWithALossInKafkaStopsTheTableToo() {
+    failAndWait(true);
+    table.loseABatch();
+    table.heartbeat();
+    startWithOtherColumns();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+  }
+
+  @Test
+  void aLossInKafkaLeavesNoRowsThatTheReportsDoNotCount() {
+    failAndWait(true);
+    table.loseABatch();
+    table.heartbeat();
+    shard.settle();
+
     assertThat(table.values()).containsExactly("old", "truncate");
   }
 
