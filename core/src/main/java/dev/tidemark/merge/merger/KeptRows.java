@@ -20,7 +20,7 @@ final class KeptRows {
     return lane.isKnown() && lane.capture().settings().keepOnDrop();
   }
 
-  /** The log says that the table is dropped. */
+  /** The log says that the table is dropped. A stopped lane's deletes wait for its operator. */
   static void dropped(LaneState lane, Description.Dropped drop) {
     boolean named = drop.keptAs().contains(lane.placement.table());
     if (named || drop.emptiedAs().contains(lane.placement.table())) {
@@ -37,7 +37,7 @@ final class KeptRows {
     // Releases before 0.5.0 kept even the rows that awaited their deletes.
     if (keeps && !(lane.standing.disowned && lane.shard.journalIsCurrent)) {
       leave(lane);
-    } else {
+    } else if (!(keeps && lane.awaitsOperator())) {
       lane.tryToEmpty();
     }
   }
