@@ -117,7 +117,11 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   void drop() {
-    append(nextTransaction(), batch -> batch.altered(1, 1, new Description.Dropped(), false));
+    alter(new Description.Dropped());
+  }
+
+  void alter(Description now) {
+    append(nextTransaction(), batch -> batch.altered(1, 1, now, false));
   }
 
   /** Adds a row to the open transaction, or opens one. */

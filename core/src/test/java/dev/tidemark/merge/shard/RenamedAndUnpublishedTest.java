@@ -1,0 +1,58 @@
+package dev.tidemark.merge.shard;
+
+import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A live table is renamed, written to and dropped before the coordinator sees its new name. */
+class RenamedAndUnpublishedTest {
+  private static final TableName ASIDE = new TableName("public", "aside");
+
+  private ScriptedShard shard;
+
+  @BeforeEach
+  void renameALiveTable(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    ScriptedTable table = new ScriptedTable(shard);
+    table.goLive();
+    List<Column> columns = table.capture.shape().columns();
+    shard.rewrite(new Shape(ASIDE, 1, 1, columns, List.of(), List.of()));
+  }
+
+  @Test
+  void itsOldNameHasAGap() {
+    shard.insert("logged");
+    dropAndRetire();
+
+    assertThat(shard.lane().gap()).isNotNull();
+  }
+
+  @Test
+  @KnownIssue("a renamed table that leaves the publication and is dropped announces no gap")
+  void soItHasIfTheTableLostItsIdentityFirst() {
+    shard.alter(new Description.Refused(ASIDE, "no identity"));
+    // Its writes from here on are not logged.
+    dropAndRetire();
+
+    assertThat(shard.lane().gap()).isNotNull();
+  }
+
+  private void dropAndRetire() {
+    shard.drop();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.settle();
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+}
