@@ -14,6 +14,7 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import dev.tidemark.kafka.protocol.connection.QuotaProbe;
 import dev.tidemark.kafka.protocol.connection.SizeLimits;
@@ -149,8 +150,10 @@ public final class Pipeline implements AutoCloseable {
           names.partition(Topic.SCHEMAS, shard),
           0,
           record -> {
-            SchemaJson.shape(Slice.of(record.value()))
-                .ifPresent(one -> latest.put(one.name(), one));
+            if (ForeignRecords.isOwn(record)) {
+              SchemaJson.shape(Slice.of(record.value()))
+                  .ifPresent(one -> latest.put(one.name(), one));
+            }
             return true;
           });
     }

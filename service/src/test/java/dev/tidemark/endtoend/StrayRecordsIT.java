@@ -2,6 +2,8 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TopicAccess;
@@ -46,6 +48,27 @@ class StrayRecordsIT {
     rig.run("status", "--wait-live=120").succeeded();
     rig.run("purge", "--yes").succeeded();
     assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
+  }
+
+  /** A node reads these at its first start after an upgrade. */
+  @Test
+  void theLastShapesAreReadPastThem() {
+    // A new node ends the killed one's transaction, which hides later records.
+    rig.startNodes();
+    for (int shard = 0; shard < 2; shard++) {
+      for (String value : new String[] {"hello", "{\"topic\":\"theirs\"}", null}) {
+        topics.send(new ProducerRecord<>(Rig.NAME + ".schemas", shard, null, value));
+      }
+    }
+    secrets.createCards("later");
+    secrets.awaitLive();
+
+    try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      Programs.await(
+          "the later table's shape is read",
+          () -> pipeline.lastShapes().containsKey(new TableName("public", "later")));
+      assertThat(pipeline.lastShapes()).containsKey(new TableName("public", "cards"));
+    }
   }
 
   @Test
