@@ -67,7 +67,7 @@ public record TopicTemplate(String text) {
   }
 
   /** Whether a topic is the wanted one, or what {@link #withSuffix} makes of it. */
-  static boolean standsFor(String topic, String wanted) {
+  public static boolean standsFor(String topic, String wanted) {
     return topic.equals(wanted) || topic.matches(Pattern.quote(stem(wanted)) + "-[0-9a-f]{8}");
   }
 

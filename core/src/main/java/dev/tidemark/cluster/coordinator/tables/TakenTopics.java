@@ -1,6 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.config.TopicNaming;
+import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
@@ -35,7 +36,10 @@ final class TakenTopics {
   /** The description, or a refusal in its place. */
   Description review(Placement table, Description description) {
     String meant = naming.place(table.table(), table.parents(), table.shards()).topic();
-    if (meant.equals(table.topic()) || !(description instanceof Description.Usable)) {
+    // A table that was placed under an earlier config stays where it is, with no suffix.
+    boolean suffixed =
+        !meant.equals(table.topic()) && TopicTemplate.standsFor(table.topic(), meant);
+    if (!suffixed || !(description instanceof Description.Usable)) {
       return description;
     }
     return objections

@@ -66,6 +66,14 @@ class TakenTopicsTest {
     assertThat(firstMark(partition("orders_1"), "n.{root}")).isInstanceOf(Mark.Start.class);
   }
 
+  @Test
+  void aTableStartsInItsOwnTopicAfterTopicsHaveBecomeShared() {
+    place(new Placement(new TableName("public", "later"), "n.tables", true, List.of(0)));
+
+    assertThat(firstMark(new Placement(ROOT, MEANT, false, List.of(0)), "{name}.tables"))
+        .isInstanceOf(Mark.Start.class);
+  }
+
   private static Placement partition(String table) {
     return new Placement(new TableName("public", table), GIVEN, true, List.of(0), List.of(ROOT));
   }
