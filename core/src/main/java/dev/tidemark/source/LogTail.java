@@ -33,9 +33,12 @@ public interface LogTail extends AutoCloseable {
 
   /**
    * Raises that number, if this tail may have added to the catalog since the last call. Call it
-   * before confirming, as the log cannot teach the same again afterwards.
+   * before confirming, as the log cannot teach the same again afterwards. Returns false if the
+   * source has no room for that now, and then nothing may be confirmed.
    */
-  default void keepCatalogReach(LongSupplier reach) {}
+  default boolean keepCatalogReach(LongSupplier reach) {
+    return true;
+  }
 
   /** Where the log ended when the tail opened: at or above every position ever delivered. */
   long end();

@@ -33,8 +33,8 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   }
 
   @Override
-  public void keepCatalogReach(LongSupplier reach) {
-    tail.keepCatalogReach(reach);
+  public boolean keepCatalogReach(LongSupplier reach) {
+    return tail.keepCatalogReach(reach);
   }
 
   @Override

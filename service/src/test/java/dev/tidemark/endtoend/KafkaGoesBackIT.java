@@ -12,10 +12,14 @@ import dev.tidemark.local.Broker;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestNode;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -29,6 +33,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The broker's whole disk is put back, so that only the source knows how far the catalog had come.
  */
 class KafkaGoesBackIT {
+  private static final String REACH = "SELECT tidemark_rig.catalog_reach(0)";
+  private static final String CONFIRMED =
+      "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = 'tidemark_rig'";
+
   @AutoClose private final Secrets secrets = new Secrets(1);
   private final Rig rig = secrets.rig;
   private final Path disk = rig.directory().resolve("broker/data");
@@ -87,7 +95,49 @@ class KafkaGoesBackIT {
       }
 
       assertThat(catalog.withholdings().toString()).contains("pan_old");
-      assertThat(number("SELECT tidemark_rig.catalog_reach(0)")).isEqualTo(catalog.reach());
+      assertThat(number(REACH)).isEqualTo(catalog.reach());
+    }
+  }
+
+  @Test
+  void aRelayThatGetsNoConnectionForItsProofGoesOnWithoutConfirming() {
+    secrets.createCards("cards");
+    secrets.exclude(Map.of("cards", List.of("pan")));
+    start();
+    rig.killNodes();
+
+    try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      Catalog catalog = pipeline.catalog();
+      var placer = new NewTablePlacer(rig.config(), catalog, pipeline.shards());
+      Source source = Sources.open(rig.config(), catalog);
+      try (Relay relay =
+          new Relay(source, "lone", pipeline.journalWriter(), catalog, placer, rig.directory())) {
+        relayAllSoFar(relay);
+        List<Database> crowd = new ArrayList<>();
+        try {
+          Database application = takeEveryConnection(crowd);
+          application.execute(
+              "ALTER TABLE public.cards RENAME pan TO pan_old; ALTER TABLE public.cards ADD pan text");
+          long renamed = application.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
+          for (int round = 0; round < 10; round++) {
+            String holder = "holder " + round;
+            application.execute("INSERT INTO public.cards (holder) VALUES ('" + holder + "')");
+            Programs.await(
+                "the row is in the journal",
+                () -> {
+                  relay.step(System.currentTimeMillis());
+                  return !Secrets.filesThatHold(rig, holder).isEmpty();
+                });
+          }
+          assertThat(application.number(REACH)).isLessThan(catalog.reach());
+          assertThat(application.number(CONFIRMED)).isLessThan(renamed);
+        } finally {
+          crowd.forEach(Database::close);
+        }
+        relayAllSoFar(relay);
+      }
+
+      assertThat(number(REACH)).isEqualTo(catalog.reach());
     }
   }
 
@@ -143,6 +193,26 @@ class KafkaGoesBackIT {
     }
   }
 
+  /** Returns one of them. Waits for backends that are on their way out, as they free a place. */
+  private Database takeEveryConnection(List<Database> crowd) {
+    var url = new PostgresUrl(secrets.server().url());
+    crowd.add(Database.openAny(url, "crowd"));
+    long places = crowd.getFirst().number("SHOW max_connections");
+    Programs.await(
+        "no connection is free",
+        () -> {
+          try {
+            while (crowd.size() < places) {
+              crowd.add(Database.openAny(url, "crowd"));
+            }
+          } catch (SourceException e) {
+            assertThat(e.isCrowded()).isTrue();
+          }
+          return crowd.size() == places;
+        });
+    return crowd.getFirst();
+  }
+
   private void relayAllSoFar(Relay relay) {
     long end = number("SELECT pg_current_wal_insert_lsn() - '0/0'");
     Programs.await(
@@ -150,7 +220,7 @@ class KafkaGoesBackIT {
         () -> {
           secrets.sql("INSERT INTO cards (holder) VALUES ('visible')");
           relay.step(System.currentTimeMillis());
-          return number("SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots") >= end;
+          return number(CONFIRMED) >= end;
         });
   }
 

@@ -137,9 +137,10 @@ public final class Relay implements AutoCloseable {
   private void confirm() {
     long durable = outbox.durable();
     while (!rounds.isEmpty() && rounds.getFirst().appends() <= durable) {
-      tail.keepCatalogReach(catalog::reach);
-      tail.confirm(durablePos);
-      batcher.confirmed(durablePos);
+      if (tail.keepCatalogReach(catalog::reach)) {
+        tail.confirm(durablePos);
+        batcher.confirmed(durablePos);
+      }
       durablePos = rounds.removeFirst().pos();
     }
   }

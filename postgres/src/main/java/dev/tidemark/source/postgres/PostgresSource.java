@@ -66,9 +66,8 @@ public final class PostgresSource implements Source {
       admin.checks(ordinary).enforce();
       database = connector.openReplication(ordinary, owner);
     }
-    return database.orClose(() ->
-        new PostgresTail(
-            database, installation, options, () -> connector.open(owner), lastingErrors));
+    return database.orClose(
+        () -> new PostgresTail(database, installation, options, connector, owner, lastingErrors));
   }
 
   @Override

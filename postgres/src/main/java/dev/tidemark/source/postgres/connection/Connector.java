@@ -46,7 +46,8 @@ public record Connector(PrimaryFinder primary, Names names, int maxConnections) 
     return primary.openReplication(ordinary, names.application(owner));
   }
 
-  private Database connect(String owner) {
+  /** Asks once, for a caller that must not wait for a place. */
+  public Database connect(String owner) {
     return primary.open(names.application(owner));
   }
 

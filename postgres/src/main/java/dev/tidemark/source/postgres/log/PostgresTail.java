@@ -5,6 +5,7 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.Timeline;
+import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
@@ -27,6 +28,7 @@ public final class PostgresTail implements LogTail {
 
   private static final int POLL_BYTES = 1 << 20;
   private static final Duration PING = Duration.ofMillis(500);
+  private static final Duration CROWDED_PAUSE = Duration.ofMillis(500);
 
   /** The server asks for a reply once it has heard nothing for half of this, and then hangs up. */
   private static final Duration SERVER_PATIENCE = Duration.ofSeconds(4);
@@ -43,6 +45,7 @@ public final class PostgresTail implements LogTail {
 
   private final Database database;
   private final Supplier<Database> connect;
+  private final Supplier<Database> connectAtOnce;
   private final Names names;
   private final String identity;
   private final long start;
@@ -64,17 +67,20 @@ public final class PostgresTail implements LogTail {
   private long confirmed;
   private long keptRevision = -1;
   private long keptReach;
+  private long crowdedUntilNanos = System.nanoTime();
   private long unheardUntilNanos = System.nanoTime();
 
-  /** {@code connect} opens an ordinary connection, as this one takes no query while it streams. */
+  /** {@code connector} opens ordinary connections, as this one takes no query while it streams. */
   public PostgresTail(
       Database database,
       Installation installation,
       SourceOptions options,
-      Supplier<Database> connect,
+      Connector connector,
+      String owner,
       LastingErrors lastingErrors) {
     this.database = database;
-    this.connect = connect;
+    connect = () -> connector.open(owner);
+    connectAtOnce = () -> connector.connect(owner);
     this.lastingErrors = lastingErrors;
     silence = new Silence(database, connect);
     shutdownWatch = new ShutdownWatch(database);
@@ -150,17 +156,30 @@ public final class PostgresTail implements LogTail {
   }
 
   @Override
-  public void keepCatalogReach(LongSupplier reach) {
+  public boolean keepCatalogReach(LongSupplier reach) {
     if (keptRevision == relations.revision()) {
-      return;
+      return true;
+    }
+    if (System.nanoTime() - crowdedUntilNanos < 0) {
+      return false;
     }
     long present = reach.getAsLong();
     if (present > Math.max(catalogReach, keptReach)) {
-      try (Database ordinary = connect.get()) {
+      long askedNanos = System.nanoTime();
+      try (Database ordinary = connectAtOnce.get()) {
         keptReach = ordinary.number(names.sql("SELECT @name@.catalog_reach(?)"), present);
+      } catch (SourceException e) {
+        if (!e.isCrowded()) {
+          throw e;
+        }
+        // A refusal is slow if another host is silent. Asking must leave most time to the log.
+        long nowNanos = System.nanoTime();
+        crowdedUntilNanos = nowNanos + CROWDED_PAUSE.toNanos() + 10 * (nowNanos - askedNanos);
+        return false;
       }
     }
     keptRevision = relations.revision();
+    return true;
   }
 
   @Override
