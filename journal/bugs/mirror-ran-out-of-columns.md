@@ -8,7 +8,7 @@
 
 **Fix.** It drops columns before it adds any. If there is still no room, `ColumnRoom` makes the table anew with its rows, indexes and grants, in the cut's transaction.
 
-**Cost.** That copies the table under an exclusive lock. Triggers, policies and grants on columns are not carried over, and a view on the table makes it fail.
+**Cost.** That copies the table under an exclusive lock. Triggers are not carried over. A view on the table makes it fail, as do [policies and grants on columns](remade-mirror-table-opened-up.md).
 
 **Still open.** A table that needs over 1,598 columns at once, beside the mirror's own two. Making it anew frees nothing there, and the old columns cannot go while another lane's rows may need them.
 That would take a table for each lane.

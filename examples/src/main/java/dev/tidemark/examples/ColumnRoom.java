@@ -28,19 +28,52 @@ final class ColumnRoom {
     }
     String former = Sql.quote(schema.schemaName()) + "." + FORMER;
     Sql.run(database, "ALTER TABLE %s RENAME TO %s".formatted(table, FORMER));
+    refuseToLoseRules(database, former, table);
     Sql.run(database, "CREATE TABLE %s (LIKE %s INCLUDING ALL)".formatted(table, former));
     Sql.run(database, "INSERT INTO %s TABLE %s".formatted(table, former));
-    // Policies are not copied, and without them a grant would show more than it did.
+    copyGrants(database, former, table);
+    Sql.run(database, "DROP TABLE " + former);
+  }
+
+  private static void refuseToLoseRules(Connection database, String former, String table)
+      throws SQLException {
+    String rules =
+        """
+        SELECT relname FROM pg_class c WHERE oid = ?::regclass AND (relrowsecurity
+          OR EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid)
+          OR EXISTS (SELECT FROM pg_attribute
+                     WHERE attrelid = c.oid AND NOT attisdropped AND cardinality(attacl) > 0))
+        """;
+    if (!texts(database, rules, former).isEmpty()) {
+      throw new SQLException(
+          table
+              + " has no room for more columns, and making it anew would lose its row security,"
+              + " policies or grants on columns. Make it anew yourself, with those and its rows,"
+              + " and start the mirror again.");
+    }
+  }
+
+  /** First takes away what default privileges have given the new table. */
+  private static void copyGrants(Connection database, String former, String table)
+      throws SQLException {
+    String revokes =
+        """
+        SELECT DISTINCT format('REVOKE ALL ON %s FROM %s', oid::regclass,
+          CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+        FROM pg_class, aclexplode(relacl) WHERE oid = ?::regclass AND grantee <> relowner
+        """;
+    for (String revoke : texts(database, revokes, table)) {
+      Sql.run(database, revoke);
+    }
     String grants =
         """
         SELECT format('GRANT %s ON %s TO %s', privilege_type, ?::regclass,
           CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-        FROM pg_class, aclexplode(relacl) WHERE oid = ?::regclass AND NOT relrowsecurity
+        FROM pg_class, aclexplode(relacl) WHERE oid = ?::regclass
         """;
     for (String grant : texts(database, grants, table, former)) {
       Sql.run(database, grant);
     }
-    Sql.run(database, "DROP TABLE " + former);
   }
 
   private static List<String> texts(Connection database, String sql, String... values)

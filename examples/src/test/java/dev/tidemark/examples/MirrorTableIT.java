@@ -2,6 +2,7 @@ package dev.tidemark.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Change;
@@ -170,6 +171,37 @@ class MirrorTableIT {
         .isEqualTo("1");
     assertThat(server.query("SELECT relacl FROM pg_class WHERE oid = 't'::regclass"))
         .contains("pg_monitor=r/", ",=r/");
+  }
+
+  @Test
+  void itGainsNoGrantFromDefaultPrivileges() throws SQLException {
+    table.conform(wide("gone", 1_590));
+    server.execute("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO pg_monitor, PUBLIC");
+    try {
+      table.conform(wide("kept", 20));
+    } finally {
+      server.execute("ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM pg_monitor, PUBLIC");
+    }
+
+    assertThat(server.query("SELECT has_table_privilege('pg_monitor', 't', 'SELECT')"))
+        .isEqualTo("f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY few ON t USING (false)",
+        "GRANT SELECT (kept0) ON t TO pg_monitor"
+      })
+  void oneWithFinerRulesOfAccessIsNotMadeAnew(String rule) throws SQLException {
+    table.conform(wide("gone", 1_590));
+    table.conform(wide("kept", 1));
+    server.execute(rule);
+    database.setAutoCommit(false);
+
+    assertThatThrownBy(() -> table.conform(wide("kept", 20)))
+        .hasMessageContaining("row security, policies or grants on columns");
   }
 
   @Test

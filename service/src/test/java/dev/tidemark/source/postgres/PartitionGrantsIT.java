@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
@@ -54,6 +55,44 @@ class PartitionGrantsIT {
 
     assertThat(mayRead(role, "parts.fresh")).isTrue();
     assertThat(mayRead(role, "parts.private")).isFalse();
+  }
+
+  @Test
+  void aPartitionsOwnEmptyParentDoesNotKeepItsSchemaClosed() {
+    database.execute(
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
+        "CREATE SCHEMA parts",
+        "CREATE TABLE parts.rest PARTITION OF whole DEFAULT PARTITION BY LIST (id)",
+        "CREATE TABLE parts.fresh PARTITION OF parts.rest DEFAULT");
+
+    assertThat(mayRead(role, "parts.fresh")).isTrue();
+  }
+
+  @Test
+  void aParentWithOtherPartitionsDoes() {
+    database.execute(
+        "GRANT SELECT ON hr.whole TO " + role,
+        "ALTER TABLE hr.one RENAME TO moved",
+        "ALTER TABLE hr.moved SET SCHEMA public",
+        "REVOKE USAGE ON SCHEMA hr FROM " + role,
+        "CREATE TABLE hr.fresh PARTITION OF hr.whole DEFAULT");
+
+    assertThat(mayRead(role, "hr.whole")).isFalse();
+  }
+
+  @Test
+  @KnownIssue("a table that was moved into a schema passes for one that was just made there")
+  void soDoesATableThatTheSameTransactionHasMovedThere() {
+    database.execute(
+        "CREATE SCHEMA vault; CREATE TABLE pay (id int); GRANT SELECT ON pay TO " + role,
+        """
+        BEGIN;
+        ALTER TABLE pay SET SCHEMA vault;
+        CREATE TABLE vault.fresh PARTITION OF whole DEFAULT;
+        COMMIT
+        """);
+
+    assertThat(mayRead(role, "vault.pay")).isFalse();
   }
 
   @Test

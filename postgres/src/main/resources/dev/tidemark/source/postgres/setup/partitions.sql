@@ -127,6 +127,10 @@ BEGIN
   END IF;
   RETURN CASE WHEN NOT EXISTS (
     SELECT FROM pg_class WHERE relnamespace = namespace AND relkind IN ('r', 'p') AND oid <> relation
+      -- A parent that holds nothing but the new partition has no other rows to show.
+      AND (relkind = 'r' OR EXISTS (
+        SELECT FROM pg_inherits WHERE inhparent = pg_class.oid
+          AND inhrelid NOT IN (SELECT relid FROM pg_partition_ancestors(relation))))
       AND has_any_column_privilege(reader, oid, 'SELECT') AND @name@.shut_out(reader, oid, namespace))
   THEN statements || format('GRANT USAGE ON SCHEMA %s TO %s;', namespace, reader) END;
 END $$;
