@@ -12,6 +12,6 @@
 
 **Cost.** The source keeps its log from that change on until a connection is free. If `source.url` also lists a host that is silent, each try holds the relay until that one times out, so tries are spaced to take under a tenth of its time.
 
-**Left.** A relay that starts needs a free connection. In two of three runs with a new partition, on an overloaded machine, the relay's node lost all its roles during the shortage, and tables stalled until it ended. Why it lost them is not known. A probe of the source that waits for a place and so counts as late is a suspect.
+**First try.** A node takes its relay's confirmations as proof that it reaches the source. Without them it was soon taken for cut off, and the relay moved to a node that got no connection either. Now a confirmation that is put off counts too.
 
 **Test.** `KafkaGoesBackIT.aRelayThatGetsNoConnectionForItsProofGoesOnWithoutConfirming`.

@@ -32,9 +32,14 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
     return tail.catalogReach();
   }
 
+  /** A confirmation that is put off proves as much as one that is sent. */
   @Override
   public boolean keepCatalogReach(LongSupplier reach) {
-    return tail.keepCatalogReach(reach);
+    boolean kept = tail.keepCatalogReach(reach);
+    if (!kept && isHeard()) {
+      pass.answered();
+    }
+    return kept;
   }
 
   @Override
