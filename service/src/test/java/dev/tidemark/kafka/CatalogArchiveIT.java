@@ -134,7 +134,11 @@ class CatalogArchiveIT extends OnOneBroker {
   private void send(String topic, byte[] value) throws Exception {
     var bytes = new ByteArraySerializer();
     try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
-      producer.send(new ProducerRecord<>(name + "." + topic, 0, null, value)).get();
+      var record = new ProducerRecord<byte[], byte[]>(name + "." + topic, 0, null, value);
+      if (topic.equals("schemas")) {
+        record.headers().add("pos", "9".getBytes(UTF_8));
+      }
+      producer.send(record).get();
     }
   }
 
