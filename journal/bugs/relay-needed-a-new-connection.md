@@ -14,4 +14,4 @@
 
 **First try.** A node takes its relay's confirmations as proof that it reaches the source. Without them it was soon taken for cut off, and the relay moved to a node that got no connection either. Now a confirmation that is put off counts too.
 
-**Test.** `KafkaGoesBackIT.aRelayThatGetsNoConnectionForItsProofGoesOnWithoutConfirming`.
+**Test.** `KafkaGoesBackIT.aRelayThatGetsNoConnectionForItsProofGoesOnWithoutConfirming` and `GatesTest.aRelayThatPutsOffItsConfirmationStillReachesTheSource`.

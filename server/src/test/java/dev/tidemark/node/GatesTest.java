@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import java.lang.reflect.InvocationHandler;
@@ -50,6 +51,20 @@ class GatesTest {
     gates.obey(ALONE, true, Long.MAX_VALUE, Clock.nowMillis() + 10_000);
 
     assertThat(called).succeedsWithin(Duration.ofSeconds(20)).isEqualTo("close");
+  }
+
+  @Test
+  void aRelayThatPutsOffItsConfirmationStillReachesTheSource() {
+    LogTail waiting = fake(LogTail.class, (_, method, _) -> method.getName().equals("isHeard"));
+    Source source = fake(Source.class, (_, _, _) -> null);
+    SourceHealth health = new SourceHealth(source, "a");
+    LogTail tail = new GatedTail(waiting, health.newGate(1_000).new Pass());
+    long nowMillis = Clock.nowMillis();
+    health.refused();
+
+    assertThat(tail.keepCatalogReach(() -> 1)).isFalse();
+
+    assertThat(health.reach(nowMillis)).hasToString("REACHED");
   }
 
   private static <T> T fake(Class<T> type, InvocationHandler answer) {
