@@ -10,6 +10,8 @@
 
 **Failed attempt.** It first took an id that a restored catalog lacks for another id, and left those topics behind. `DroppedPartitionsIT` showed that.
 
+**Still open.** So a successor's topic is still deleted if the catalog has lost its id, as an outside tester of the fixes showed. Nodes record ids again only for tables that have a route. `TopicsIT.destroyLeavesItThoughTheCatalogHasLostItsId` is expected to fail.
+
 **Cost.** A topic that was restored under another id while no node ran must be deleted by hand.
 
 **Still open.** Nodes of the old pipeline that still run take a hidden successor's topic for their own, as records do not name their pipeline. `TopicsIT.soDoesARunningNode` shows it. No fix was tried.

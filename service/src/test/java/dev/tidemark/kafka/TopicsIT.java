@@ -306,6 +306,25 @@ class TopicsIT extends OnOneBroker {
   }
 
   @Test
+  @KnownIssue("destroy takes a topic whose id the catalog has lost for the pipeline's own")
+  void destroyLeavesItThoughTheCatalogHasLostItsId() throws Exception {
+    Lane lane = lane("orders", Format.JSON);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().schema(lane, 1, 1);
+      commit(pipeline, log, 1, Samples.live(lane.capture(), 1));
+    }
+    admin.deleteTopics(List.of(name + "._catalog")).all().get();
+    await(() -> !pipeline.exists());
+    try (Pipeline restarted = Observe.create(broker.bootstrap(), name, Map.of())) {
+      restarted.restoreCatalog();
+    }
+    String topic = lane.capture().placement().topic();
+    makeAgainAsAHiddenPipeline(topic);
+
+    assertThat(pipeline.destroy(true)).doesNotContain(topic);
+  }
+
+  @Test
   void destroyRemovesOnlyThePipelinesTopics() throws Exception {
     lane("orders", Format.JSON);
     admin.createTopics(List.of(new NewTopic(name + ".foreign", 1, (short) 1))).all().get();

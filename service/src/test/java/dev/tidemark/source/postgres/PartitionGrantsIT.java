@@ -69,6 +69,32 @@ class PartitionGrantsIT {
   }
 
   @Test
+  @KnownIssue("an empty partitioned sibling keeps a new partition's schema closed")
+  void norDoesThatParentsEmptySibling() {
+    database.execute(
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
+        "CREATE SCHEMA parts",
+        "CREATE TABLE parts.rest PARTITION OF whole DEFAULT PARTITION BY LIST (id)",
+        "CREATE TABLE parts.low PARTITION OF parts.rest FOR VALUES IN (77) PARTITION BY LIST (id)",
+        "CREATE TABLE parts.high PARTITION OF parts.rest DEFAULT PARTITION BY LIST (id)",
+        "CREATE TABLE parts.fresh PARTITION OF parts.high DEFAULT");
+
+    assertThat(mayRead(role, "parts.fresh")).isTrue();
+  }
+
+  @Test
+  @KnownIssue("a new partition opens a closed schema that has an empty partitioned table")
+  void anUnrelatedTableWithNoPartitionYetDoes() {
+    database.execute(
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
+        "CREATE SCHEMA parts",
+        "CREATE TABLE parts.secret (id int) PARTITION BY LIST (id)",
+        "CREATE TABLE parts.fresh PARTITION OF whole DEFAULT");
+
+    assertThat(mayRead(role, "parts.secret")).isFalse();
+  }
+
+  @Test
   void aParentWithOtherPartitionsDoes() {
     database.execute(
         "GRANT SELECT ON hr.whole TO " + role,
