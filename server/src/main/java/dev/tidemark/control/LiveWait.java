@@ -42,7 +42,11 @@ public final class LiveWait implements AutoCloseable {
   /** A {@code lasting} one will not go away by waiting. */
   private record Obstacle(String text, boolean lasting) {}
 
-  private final Map<TableName, Long> failedNanos = new HashMap<>();
+  private record Failure(String error, long sinceNanos) {}
+
+  /** Kept until the table is live, as one that is tried again is copying for a moment. */
+  private final Map<TableName, Failure> failures = new HashMap<>();
+
   private final Config config;
   private final Control control;
 
@@ -128,9 +132,6 @@ public final class LiveWait implements AutoCloseable {
       List<LaneProgress> lanes = placement == null ? List.of() : progress.lanes(placement);
       Optional<LaneProgress> failed =
           lanes.stream().filter(lane -> lane.state() == TableState.FAILED).findFirst();
-      if (failed.isEmpty()) {
-        failedNanos.remove(table.name());
-      }
       if (failed.isPresent()) {
         String text = table.name() + " (" + failed.get().error() + ")";
         if (staysFailed(table.name(), failed.get())) {
@@ -140,10 +141,14 @@ public final class LiveWait implements AutoCloseable {
       } else if (placement == null
           || lanes.size() < placement.lanes()
           || !lanes.stream().allMatch(lane -> isLive(lane, table))) {
-        behind.add(table.name().toString());
-      } else if (layouts.isPresent()
-          && !lanes.stream().allMatch(lane -> hasLayout(lane, layouts.get()))) {
-        behind.add(table.name() + " (it still has other columns than the config selects)");
+        Failure last = failures.get(table.name());
+        behind.add(table.name() + (last == null ? "" : " (tried again after: " + last.error + ")"));
+      } else {
+        failures.remove(table.name());
+        if (layouts.isPresent()
+            && !lanes.stream().allMatch(lane -> hasLayout(lane, layouts.get()))) {
+          behind.add(table.name() + " (it still has other columns than the config selects)");
+        }
       }
     }
     if (behind.isEmpty()) {
@@ -180,9 +185,14 @@ public final class LiveWait implements AutoCloseable {
 
   /** Whether only an operator can help, or the nodes have had time to try the table again. */
   private boolean staysFailed(TableName table, LaneProgress lane) {
-    long sinceNanos = failedNanos.computeIfAbsent(table, _ -> System.nanoTime());
+    long nowNanos = System.nanoTime();
+    Failure first =
+        failures.merge(
+            table,
+            new Failure(String.valueOf(lane.error()), nowNanos),
+            (earlier, now) -> earlier.error.equals(now.error) ? earlier : now);
     return lane.state() == TableState.FAILED
-        && (!lane.retry() || System.nanoTime() - sinceNanos > RETRY_PATIENCE.toNanos());
+        && (!lane.retry() || nowNanos - first.sinceNanos > RETRY_PATIENCE.toNanos());
   }
 
   /** A lane may still be live for an earlier table of that name, or under earlier settings. */

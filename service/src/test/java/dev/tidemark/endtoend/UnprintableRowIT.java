@@ -3,6 +3,7 @@ package dev.tidemark.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.kafka.Observe;
+import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
@@ -23,7 +24,13 @@ class UnprintableRowIT {
               "SELECT pg_reload_conf()");
       rig.startNodes();
 
-      assertThat(rig.run("status", "--wait-live=15").out()).containsPattern("alerts +failed");
+      // It is tried again and again, and is copying for a moment each time.
+      Observe.await(() -> rig.run("status").out().matches("(?s).*alerts +failed.*cannot print.*"));
+      CommandResult waited = rig.run("status", "--wait-live=180");
+      assertThat(waited.code()).isOne();
+      assertThat(waited.err())
+          .contains("public.alerts", "cannot print", "has failed")
+          .doesNotContain("after 180");
     }
   }
 
