@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,12 +93,14 @@ final class Secrets implements AutoCloseable {
   /** Trimmed records count too, so this reads the broker's disk. */
   static List<String> filesThatHold(Rig rig, String text) {
     List<String> found = new ArrayList<>();
-    try (var files = Files.walk(rig.directory().resolve("broker"))) {
+    try (var files = Programs.filesBelow(rig.directory().resolve("broker"))) {
       for (Path file : files.filter(path -> path.toString().matches(".*/\\d+\\.log")).toList()) {
         if (Files.readString(file, ISO_8859_1).contains(text)) {
           found.add(file.toString());
         }
       }
+    } catch (NoSuchFileException deletedMeanwhile) {
+      return filesThatHold(rig, text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -123,8 +123,8 @@ public final class PostgresServer implements AutoCloseable {
   private void copyFiles(Path from) throws IOException {
     Files.createDirectory(dataDirectory(), PosixFilePermissions.asFileAttribute(OWNER_ONLY));
     giveToServer(dataDirectory());
-    try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.skip(1).map(from::relativize).toList()) {
+    try (Stream<Path> files = Programs.filesBelow(from)) {
+      for (Path file : files.map(from::relativize).toList()) {
         if (!file.toString().matches("postmaster\\..*|pg_replslot/.+|pg_wal/[0-9A-F]{24}.*")) {
           try {
             giveToServer(Files.copy(from.resolve(file), dataDirectory().resolve(file)));

@@ -69,6 +69,13 @@ public final class Programs {
     }
   }
 
+  /** All below a folder, parents first. Its program may run, and delete files meanwhile. */
+  public static Stream<Path> filesBelow(Path directory) {
+    return Stream.ofNullable(directory.toFile().listFiles())
+        .flatMap(Arrays::stream)
+        .flatMap(file -> Stream.concat(Stream.of(file.toPath()), filesBelow(file.toPath())));
+  }
+
   public static void signal(long pid, String signal) {
     run("sh", "-c", "kill -" + signal + " " + pid);
   }
