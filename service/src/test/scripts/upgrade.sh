@@ -1,11 +1,16 @@
 #!/usr/bin/env bash
-# Upgrades a pipeline on PostgreSQL under writes and in mid-copy, by the changelog's steps.
-# It passes if the output is exact and no table was started a second time. It needs kcat.
+# Upgrades a pipeline on PostgreSQL under writes and in mid-copy or mid-repair, by the changelog's steps.
+# It passes if the output is exact and the upgrade started no table again. It needs kcat.
 #
-#   upgrade.sh OLD_LAUNCHER NEW_LAUNCHER POSTGRES_BIN FIRST_OF_THREE_FREE_PORTS [FORMAT]
+#   upgrade.sh OLD_LAUNCHER NEW_LAUNCHER POSTGRES_BIN FIRST_OF_THREE_FREE_PORTS [FORMAT [copy|repair]]
 set -euo pipefail
 old=$(realpath "$1") new=$(realpath "$2") postgres=$(realpath "$3") port=$4 format=${5:-json}
 kafka=127.0.0.1:$((port + 1))
+case ${6:-copy} in
+  copy) during=copying ;;
+  repair) during=repairing ;;
+  *) echo 'the last argument must be copy or repair'; exit 2 ;;
+esac
 work=$(mktemp -d)
 cd "$work"
 
@@ -16,6 +21,12 @@ if ((EUID == 0)); then
 fi
 admin=postgresql://postgres@127.0.0.1:$port/postgres
 sql() { "$postgres/psql" -Xq -v ON_ERROR_STOP=1 "$admin" "$@" >/dev/null; }
+
+# Of each table that has started, by its last report. kcat finds no end while nodes write.
+generations() {
+  kcat -C -q -e -b "$kafka" -t upgraded.progress |
+    grep -oE '"table":"[^"]*"|"generation":[0-9]+' | paste - - | tac | sort -suk 1,1 | grep -v ':0$'
+}
 
 finish() {
   result=$?
@@ -44,17 +55,27 @@ kafka = { bootstrap = "$kafka", embedded = true }
 output.format = "$format"
 [source]
 url = "postgresql://capture@127.0.0.1:$port/postgres"
-max_read_mb_s = 1
 END
 "$old" check --config config.toml --sql | sql
 "$new" load "${tables[@]}" --rate 1000 --seed 2 &>load.log &
 load=$!
+if [[ $during == repairing ]]; then
+  "$old" up --config config.toml --dir run --nodes 2 --heap-mb 512
+  "$old" status --config config.toml --wait-live 600 | sed -n 1p
+  "$old" down --dir run --keep-broker
+fi
+echo 'max_read_mb_s = 1' >>config.toml
 "$old" up --config config.toml --dir run --nodes 2 --heap-mb 512
+if [[ $during == repairing ]]; then
+  "$old" resnapshot --config config.toml --all
+  until [[ $("$old" status --config config.toml) == *repairing* ]]; do sleep 1; done
+fi
 until state=$("$old" status --config config.toml | grep -E '\([0-9]{2} live'); do sleep 1; done
 echo "$state"
-[[ $state == *copying* ]] || { echo 'the copy ended before the upgrade could begin'; exit 1; }
+[[ $state == *$during* ]] || { echo "no table was $during when the upgrade could begin"; exit 1; }
 
 "$old" down --dir run --keep-broker
+generations >before
 "$new" check --config config.toml --sql | sql
 "$new" check --config config.toml
 sed -i /max_read_mb_s/d config.toml
@@ -62,9 +83,7 @@ sed -i /max_read_mb_s/d config.toml
 "$new" status --config config.toml --wait-live 600 | sed -n 1p
 "$new" verify --config config.toml
 
-# kcat finds no end in a topic that is being written to.
 "$new" down --dir run --keep-broker
-starts=$(kcat -C -q -e -b "$kafka" -t upgraded.progress |
-  grep -oE '"table":"[^"]*"|"generation":[0-9]+' | paste - - | grep -v ':0$' | sort -u | cut -f 1)
-echo "$(uniq <<<"$starts" | wc -l) tables, $(wc -l <<<"$starts") starts"
-[[ -n $starts && -z $(uniq -d <<<"$starts") ]]
+generations >after
+echo "$(wc -l <before) tables had started, and $(comm -23 before after | wc -l) were started again"
+[[ -s before && -z $(comm -23 before after) ]]
