@@ -7,6 +7,17 @@ No table failed, `status --wait-live` exited 0, and `check` exited 0 with a note
 
 **Cause.** A table keeps the topic that it first got, here that of `orders_new`. The [guard](partitioned-table-left-its-topic.md) in `TakenTopics` works out the topic that is meant from the parents in the placement, which still say `orders_new`.
 
-**Open.** No fix was tried. Going by the listed parents would not be enough: the guard sees only tables that are due for a mark, and passes those whose topic is in use.
+**Fix.** A table is audited again when its parents change, and the guard also works out the topic that its present root means. The table fails, with the remedy, if it is in another topic and
 
-**Test.** `SwappedPartitionsTest.itsPartitionsTakeOverTheTopicOrFail`, a known issue.
+- that topic was made for a plain table of the root's name, or
+- that topic was the root's name's, has none of the root's present partitions, and the table's first root has no partitions left. That is the same swap between two partitioned tables.
+
+An attach, a move to another root and a plain rename stop nothing. The partitions still [cannot take the topic over](partitioned-table-left-its-topic.md).
+
+**Still open.** Between two partitioned tables, the swap goes unnoticed if the new one gets a partition before the coordinator's next look, or if the two exchange names.
+In the first case the catalog and the list are those of a plain rename whose later partitions come and go, which must not fail.
+
+**Cost.** The partitions' topic stands still until an operator acts, and their changes go to `early`. A swap under 0.4.0 fails them at the upgrade, unless the config names their topic.
+The first partitions of a renamed root fail too, at their next audit, if all its later ones are gone. The guard lets go once the replaced table's tombstone is archived, which takes 100 later drops at least.
+
+**Test.** `SwappedPartitionsTest`, and its `alsoIfTheSwapBringsAnotherPartition` for what is open.

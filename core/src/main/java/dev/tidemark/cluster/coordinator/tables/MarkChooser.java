@@ -10,6 +10,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.TableException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ final class MarkChooser {
   private final Config config;
   private final LongPredicate routed;
   private final LongPredicate exists;
-  private final Map<TableName, Integer> auditedLayouts = new HashMap<>();
+  private final Map<TableName, Audit> audits = new HashMap<>();
   private final Map<TableName, List<Object>> suspicions = new HashMap<>();
   private final Map<TableName, List<Long>> firstLooks = new HashMap<>();
   private final Map<TableName, Long> retryMillis = new HashMap<>();
@@ -37,6 +38,8 @@ final class MarkChooser {
    * @param restMillis the least time before the table is looked at again
    */
   record Decision(Placement placement, @Nullable Mark mark, long restMillis) {}
+
+  private record Audit(int layout, List<TableName> parents) {}
 
   /**
    * {@code routed} tells whether a relation's rows reach the journal, and {@code exists} whether
@@ -48,18 +51,20 @@ final class MarkChooser {
     this.config = config;
   }
 
-  /** The config changes only with the coordinator, so each layout of a table is audited once. */
-  boolean audited(TableName table, List<LaneProgress> lanes) {
-    Integer layout = auditedLayouts.get(table);
-    return layout != null && lanes.stream().allMatch(lane -> lane.layout() == layout);
+  /** The config changes only with the coordinator, so an audit holds until the table changes. */
+  boolean audited(Listing table, List<LaneProgress> lanes) {
+    Audit last = audits.get(table.name());
+    return last != null
+        && last.parents().equals(table.parents())
+        && lanes.stream().allMatch(lane -> lane.layout() == last.layout());
   }
 
   void auditAgain() {
-    auditedLayouts.clear();
+    audits.clear();
   }
 
   void forget(TableName table) {
-    auditedLayouts.remove(table);
+    audits.remove(table);
     suspicions.remove(table);
     firstLooks.remove(table);
     retryMillis.remove(table);
@@ -114,7 +119,7 @@ final class MarkChooser {
     if (table.need() == RequiredAction.AUDIT
         && !rekeys
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
-      auditedLayouts.put(table.name(), shape.layout());
+      audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
       suspicions.remove(table.name());
       return new Decision(table.placement(), null, 0);
     }
@@ -146,7 +151,7 @@ final class MarkChooser {
             false,
             table.lanes().stream().anyMatch(lane -> isDropped(lane.relation()))
                 && config.keepsOnDrop(table.placement()).orElse(true));
-    auditedLayouts.put(table.name(), shape.layout());
+    audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
     return new Decision(table.placement(), start, restMillis(table));
   }
 

@@ -183,7 +183,7 @@ public final class TableReconciler implements AutoCloseable {
         }
         if (need != RequiredAction.NOTHING
             && !starts.holds(table.name(), lanes)
-            && !(need == RequiredAction.AUDIT && markChooser.audited(table.name(), lanes))) {
+            && !(need == RequiredAction.AUDIT && markChooser.audited(table, lanes))) {
           pendingTables.add(new PendingTable(table, placement, lanes, need));
         }
       }
@@ -287,13 +287,13 @@ public final class TableReconciler implements AutoCloseable {
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
     ExclusionGuard guard = review.widen(exclusions);
-    TakenTopics taken = new TakenTopics(config.topics(), placements.all(), catalog, progress);
+    TakenTopics taken = new TakenTopics(config.topics(), placements.all(), included, catalog, progress);
     return batch.stream()
         .map(table ->
             markChooser.choose(
                 table,
                 taken.review(
-                    table.placement(),
+                    table,
                     review.of(descriptions.getOrDefault(table.name(), new Description.Dropped()))),
                 epoch,
                 guard))

@@ -14,22 +14,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Under {@code {root}}, a partitioned table is built beside a plain one, and takes its name. */
+/** Under {@code {root}}, a partitioned table is built beside another table, and takes its name. */
 class SwappedPartitionsTest {
-  private static final TableName PARTITION = new TableName("public", "orders_1");
-  private static final Config CONFIG =
-      Config.parse(
-          "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\noutput.topic = 'n.{root}'");
+  private static final TableName PARTITION = name("orders_1");
+  private static final TableName ORDERS = name("orders");
+  private static final String CONFIG =
+      "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\noutput.topic = 'n.{root}'\n";
 
   private final FakeWorld world = new FakeWorld();
-  private final TableReconciler reconciler =
-      new TableReconciler(world, CONFIG, 1, world, world, world);
-  private final TableName orders = world.create("orders", 1);
+  private TableReconciler reconciler = reconciler(CONFIG);
   private long nowMillis;
 
   @BeforeEach
   void buildItBeside() {
-    listThePartitionUnder(new TableName("public", "orders_new"));
+    list(PARTITION, name("orders_new"));
 
     assertThat(lane().state()).isEqualTo(TableState.LIVE);
     assertThat(lane().placement().topic()).isEqualTo("n.public.orders_new");
@@ -41,10 +39,8 @@ class SwappedPartitionsTest {
   }
 
   @Test
-  @KnownIssue("partitions whose root takes another table's name go on in the topic of the former")
   void itsPartitionsTakeOverTheTopicOrFail() {
-    world.tables.remove(orders);
-    listThePartitionUnder(orders);
+    replaceAPlainTable();
 
     assertThat(lane())
         .satisfiesAnyOf(
@@ -52,8 +48,89 @@ class SwappedPartitionsTest {
             lane -> assertThat(lane.state()).isEqualTo(TableState.FAILED));
   }
 
-  private void listThePartitionUnder(TableName root) {
-    world.tables.put(PARTITION, new Listing(PARTITION, 99, 1, 1, 0, false, List.of(root)));
+  @Test
+  void theyGoOnOnceTheConfigNamesTheirTopic() {
+    replaceAPlainTable();
+    assertThat(lane().error()).contains("set topic = \"n.public.orders_new\"");
+    restart(CONFIG + "tables.'public.orders'.topic = 'n.public.orders_new'");
+
+    assertThat(lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  void soDoesOneFailThatWasFilledFirstAndAttachedLater() {
+    TableName filled = world.create("filled", 1);
+    replaceAPlainTable();
+    list(filled, ORDERS);
+
+    assertThat(lane(filled).state()).isEqualTo(TableState.FAILED);
+  }
+
+  @Test
+  void soDoTheyIfTheOtherTableWasPartitionedToo() {
+    list(name("former"), ORDERS);
+    list(name("former"), name("orders_old"));
+    list(PARTITION, ORDERS);
+    list(name("later"), ORDERS);
+
+    assertThat(lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(lane(name("former")).state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  @KnownIssue("a partition that is made along with the swap makes it pass for a plain rename")
+  void alsoIfTheSwapBringsAnotherPartition() {
+    list(name("former"), ORDERS);
+    world.tables.remove(name("former"));
+    world.tables.put(
+        name("later"), new Listing(name("later"), 99, 1, 1, 0, false, List.of(ORDERS)));
+    list(PARTITION, ORDERS);
+
+    assertThat(lane().state()).isEqualTo(TableState.FAILED);
+  }
+
+  @Test
+  void aPlainRenameStopsNothingThoughLaterPartitionsComeAndGo() {
+    list(PARTITION, ORDERS);
+    list(name("later"), ORDERS);
+    list(name("latest"), ORDERS);
+    world.tables.remove(name("later"));
+    restart(CONFIG);
+
+    assertThat(lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  void norDoesAMoveToAnotherPartitionedTable() {
+    list(name("stays"), name("orders_new"));
+    list(name("former"), ORDERS);
+    world.tables.remove(name("former"));
+    list(PARTITION, ORDERS);
+
+    assertThat(lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  private void replaceAPlainTable() {
+    world.create("orders", 1);
+    settle();
+    world.tables.remove(ORDERS);
+    list(PARTITION, ORDERS);
+  }
+
+  private void list(TableName table, TableName root) {
+    Listing known = world.tables.get(table);
+    long relation = known == null ? 1000 + nowMillis : known.relation();
+    world.tables.put(table, new Listing(table, relation, 1, 1, 0, false, List.of(root)));
+    settle();
+  }
+
+  private void restart(String config) {
+    reconciler.close();
+    reconciler = reconciler(config);
+    settle();
+  }
+
+  private void settle() {
     for (int step = 0; step < 10; step++) {
       nowMillis += 1000;
       reconciler.step(nowMillis);
@@ -61,7 +138,19 @@ class SwappedPartitionsTest {
     }
   }
 
+  private TableReconciler reconciler(String config) {
+    return new TableReconciler(world, Config.parse(config), 1, world, world, world);
+  }
+
   private LaneProgress lane() {
-    return requireNonNull(world.lanes.get(PARTITION)).getFirst();
+    return lane(PARTITION);
+  }
+
+  private LaneProgress lane(TableName table) {
+    return requireNonNull(world.lanes.get(table)).getFirst();
+  }
+
+  private static TableName name(String table) {
+    return new TableName("public", table);
   }
 }
