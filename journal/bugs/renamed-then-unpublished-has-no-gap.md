@@ -7,6 +7,8 @@
 **Cause.** The old name [announces a gap](passing-name-hid-lost-events.md) only if its lane has seen a change under another name. The trigger takes a table with no full identity out of the publication, so the log has no such change.
 The coordinator never sees the new name.
 
-**Open.** No fix was tried. A refusal under another name could count as such a change, at the cost of a gap for a table that had no writes.
+**Fix.** A refusal of a table that has left its name counts as such a change.
 
-**Test.** `RenamedAndUnpublishedTest.soItHasIfTheTableLostItsIdentityFirst`, a known issue.
+**Cost.** The old name also gets a gap if the table had no writes between the refusal and the drop, or other DDL, as the log cannot show that.
+
+**Test.** `RenamedAndUnpublishedTest.soItHasIfTheTableLostItsIdentityFirst`.

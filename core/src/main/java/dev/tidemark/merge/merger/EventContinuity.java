@@ -35,7 +35,7 @@ final class EventContinuity {
   /** Whether no table is known to have had the name since it stopped, so that nothing is missed. */
   private boolean vacant;
 
-  /** Whether the table that has vacated the name has had changes under another. */
+  /** Whether the table that has vacated the name may have had changes under another. */
   private boolean strayed;
 
   EventContinuity(SavedLane saved) {
@@ -93,7 +93,7 @@ final class EventContinuity {
     return vacant;
   }
 
-  /** The log has a change of the relation that last had the name. */
+  /** The log has, or may lack, a change of the relation that last had the name. */
   void overhearChange() {
     strayed = vacant;
   }

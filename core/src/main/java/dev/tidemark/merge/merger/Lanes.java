@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -122,7 +123,13 @@ final class Lanes {
       of(row.relation()).forEach(Lanes::overhearChange);
     } else if (entry instanceof Entry.Altered altered) {
       all().forEach(lane -> lane.overhear(altered));
-      of(altered.relation()).forEach(lane -> lane.following.overhearDdl());
+      for (LaneState lane : of(altered.relation())) {
+        lane.following.overhearDdl();
+        if (altered.now() instanceof Description.Refused) {
+          // The table may have changes from here on that the log does not show.
+          overhearChange(lane);
+        }
+      }
     } else if (entry instanceof Entry.Truncate truncate) {
       for (LaneState lane : of(truncate.relation())) {
         KeptRows.truncated(lane);

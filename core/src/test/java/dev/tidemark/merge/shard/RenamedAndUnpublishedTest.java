@@ -3,7 +3,6 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Column;
@@ -40,13 +39,23 @@ class RenamedAndUnpublishedTest {
   }
 
   @Test
-  @KnownIssue("a renamed table that leaves the publication and is dropped announces no gap")
   void soItHasIfTheTableLostItsIdentityFirst() {
     shard.alter(new Description.Refused(ASIDE, "no identity"));
     // Its writes from here on are not logged.
     dropAndRetire();
 
     assertThat(shard.lane().gap()).isNotNull();
+  }
+
+  /** As after a move to a closed schema, which the log tells of once more at its commit. */
+  @Test
+  void oneThatKeepsItsNewNameLeavesTheGapToThatName() {
+    shard.alter(new Description.Refused(ASIDE, "no grant"));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().gap()).isNull();
   }
 
   private void dropAndRetire() {
