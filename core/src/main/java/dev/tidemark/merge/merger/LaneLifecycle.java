@@ -171,7 +171,7 @@ final class LaneLifecycle {
             && !lane.hasWatched(start.relation(), start.describedAfter()))) {
       return;
     }
-    if (lane.owesTruncate && mustStop(lane, start)) {
+    if (stopsBeforeItsTruncate(lane) && mustStop(lane, start)) {
       lane.fail(SHAPE_CHANGED, false);
       return;
     }
@@ -193,19 +193,21 @@ final class LaneLifecycle {
         lane.setCapture(
             new Capture(next.shape(), lane.placement, lane.capture().settings(), List.of()));
       }
-      Capture old = lane.capture();
-      boolean sameRows = next.shape().continues(old.shape());
-      if (!sameRows && next.settings().stopOnSchemaChange() && !lane.isApproved()) {
+      if (mustStop(lane, start)) {
         lane.fail(SHAPE_CHANGED, false);
         return;
       }
+      boolean sameRows = next.shape().continues(lane.capture().shape());
       boolean outdated =
           abandoned
               || (afterKeptRows && lane.canTruncate())
               || !sameRows
-              || Codecs.changesValues(old, next)
-              || Codecs.changesKeys(old, next);
-      if (outdated && sameRows && lane.follows(start.relation()) && lane.next() == null) {
+              || changesRecords(lane, next);
+      if (outdated
+          && sameRows
+          && lane.shard.journalIsCurrent
+          && lane.follows(start.relation())
+          && lane.next() == null) {
         // While the old records are deleted one by one, changes go on as early events.
         goOnEarlyIn(lane, next.shape());
       }
@@ -227,13 +229,27 @@ final class LaneLifecycle {
         start.estimatedRows());
   }
 
-  /** Asked before the truncate that a loss or a restore has put off, as no copy would follow. */
-  private static boolean mustStop(LaneState lane, Mark.Start start) {
-    return lane.shard.journalIsCurrent
+  /** Releases before 0.5.0 repaired across other changes of settings, and so must their replay. */
+  private static boolean changesRecords(LaneState lane, Capture next) {
+    Capture old = lane.capture();
+    if (lane.shard.journalIsCurrent) {
+      return Codecs.changesValues(old, next) || Codecs.changesKeys(old, next);
+    }
+    return old.settings().format() != next.settings().format()
+        || ((old.isCompacted() || next.isCompacted()) && Codecs.changesKeys(old, next));
+  }
+
+  /** A stop comes before the truncate that a loss or a restore has put off, as no copy follows. */
+  private static boolean stopsBeforeItsTruncate(LaneState lane) {
+    return lane.owesTruncate
+        && lane.shard.journalIsCurrent
         && lane.isKnown()
         && lane.state() != TableState.RETIRED
-        && !lane.capture().shape().columns().isEmpty()
-        && start.capture().settings().stopOnSchemaChange()
+        && !lane.capture().shape().columns().isEmpty();
+  }
+
+  private static boolean mustStop(LaneState lane, Mark.Start start) {
+    return start.capture().settings().stopOnSchemaChange()
         && !lane.isApproved()
         && !start.capture().shape().continues(lane.capture().shape());
   }

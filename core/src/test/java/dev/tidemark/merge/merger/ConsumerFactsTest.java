@@ -34,6 +34,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a merger tells consumers besides rows, so that they can order records and trust a cut. */
 class ConsumerFactsTest implements Output {
@@ -128,6 +130,28 @@ class ConsumerFactsTest implements Output {
 
     assertThat(told).contains("record 1 in epoch 0");
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.LIVE);
+  }
+
+  /** 0.4.0 repaired the table, so a replay that deleted its rows would give their seqs to others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChangeOfDebeziumSettingsIsARepairInTheJournalOfAnEarlierRelease(boolean schemas) {
+    goLiveInAnEarlierRelease();
+    mark(new Mark.Start(priced(Format.DEBEZIUM, schemas, !schemas), 0, pos, true, 0, 0));
+    goLive(true);
+    insertPrice();
+
+    assertThat(told).endsWith("record 2 in epoch 0");
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  void andAChangeOfFormatHasNoEarlyEventsThere() {
+    goLiveInAnEarlierRelease();
+    mark(new Mark.Start(priced(Format.JSON, false, false), 0, pos, true, 0, 0));
+    insertPrice();
+
+    assertThat(merger.emitted()).isOne();
   }
 
   @Test
@@ -371,8 +395,31 @@ class ConsumerFactsTest implements Output {
     return kept;
   }
 
-  /** Call directly after the start. The read finds no row. */
+  private void goLiveInAnEarlierRelease() {
+    merger.setJournalIsCurrent(false);
+    mark(new Mark.Start(priced(Format.DEBEZIUM, false, false), 0, pos, false, 0, 0));
+    goLive();
+    insertPrice();
+  }
+
+  private static Capture priced(Format format, boolean schemas, boolean decimalStrings) {
+    return Samples.capture(
+        CAPTURE.placement(),
+        new Settings(format, false, schemas, false, decimalStrings),
+        List.of(Samples.column("price", "numeric(8,2)")),
+        List.of(0));
+  }
+
+  private void insertPrice() {
+    commit(new Entry.Row(1, RELATION, CAPTURE.shape().layout(), null, Samples.image(pos + ".00")));
+  }
+
   private void goLive() {
+    goLive(false);
+  }
+
+  /** Call directly after the start. The read finds no row, or no difference. */
+  private void goLive(boolean repair) {
     long generation = pos;
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
     mark(new Mark.Low(CAPTURE.placement(), generation, 1, Range.ALL));
@@ -380,7 +427,7 @@ class ConsumerFactsTest implements Output {
     List<Staged> rows = List.of(Staged.NOTHING);
     mark(
         new Mark.High(
-            CAPTURE.placement(), generation, 1, token, Chunk.of(Range.ALL), rows, false, true));
+            CAPTURE.placement(), generation, 1, token, Chunk.of(Range.ALL), rows, repair, true));
   }
 
   private static Entry renamedTo(String table) {
