@@ -10,8 +10,16 @@
 
 **Still open.** Later partitions have no events before their start, as `early` has no `truncate` that would let its `seq` jump. A keyless table that is no new partition still fails, as a copy could double its rows downstream.
 
-**Considered, not built.** The relay could vouch for a name that the catalog has never had. But a restored Kafka forgets names along with the journal, so the catalog would first have to record that it once went back. Letting `seq` jump in `early` with no `truncate` would stop the client library of 0.4.0 at each new table.
+**Tried, and undone.** Both let the lane follow the partition from its creation.
+
+- With `early_seq` from 1. A partition had an early event and was dropped, Kafka was restored to before that, and a namesake's first event got the same `seq`. A consumer skips it, and nothing tells of the loss.
+- With a jump. The first early record then has no `truncate` before it, at which `Cursor.takeEarly` of the client library of 0.4.0 throws.
+
+No merger can tell a new name from one that was used within the loss, so ids are safe only with a jump, and 0.4.0's client takes a jump only after a `truncate` in the table's topic.
+That topic does not exist until the coordinator starts the table. So a fix needs the relay to make and vet each new partition's topic, while all tables wait, or a client that takes the jump.
+
+**Considered, not built.** The relay could vouch for a name that the catalog has never had. But a restored Kafka forgets names along with the journal, so the catalog would first have to record that it once went back.
 
 **Cost.** Such tables have `fresh_seq`, and so no `exact`.
 
-**Test.** `TablesAfterALossTest`.
+**Test.** `TablesAfterALossTest`, and its `aNewPartitionHasEventsFromItsFirstRow` for what is open.

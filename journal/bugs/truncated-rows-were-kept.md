@@ -13,9 +13,12 @@ Journal from before 0.5.0 is replayed as it was.
 **What the fix missed.** A lane that had put off its `truncate` after a loss or a restore kept its rows whatever it saw afterwards. The simulator found that.
 Now they stay only if a table of the restored source still has that id, as it may be another table.
 
-**Still open, with no fix possible.** A truncate in a gap, or of a table that is not published, reaches no lane, and a lane forgets one if Kafka loses its checkpoints.
+**Still open, with no fix possible.** A truncate in a gap, or of a table that is not published, reaches no lane.
 The source remembers nothing of it after the drop. The rows stay, and the lane's last report [says](kept-table-lacked-its-last-rows.md) that they may be out of date.
-`UnseenTruncateTest.itIsEmptiedAllTheSame` shows it.
+`UnseenTruncateTest.itIsEmptiedAllTheSame` shows it. With a heartbeat in place of its truncate, the journal that is left has the same bytes, and the rows must stay.
+So whatever empties the one table also destroys the other's only copy. Only a trigger on each captured table could have the source remember, as event triggers do not fire on `TRUNCATE`.
+
+**Also open, and not tried.** A lane forgets a truncate that it has seen if Kafka loses its checkpoints before the deletes are done. That needs a new field in the reports, from which the lane is salvaged.
 
 **Cost.** Rows that were written after the truncate are deleted too, if the drop comes before the repair ends. They cannot be told from the older ones without the table. The last report says so.
 
