@@ -132,7 +132,9 @@ class ConsumerFactsTest implements Output {
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.LIVE);
   }
 
-  /** 0.4.0 repaired the table, so a replay that deleted its rows would give their seqs to others. */
+  /**
+   * 0.4.0 repaired the table, so a replay that deleted its rows would give their seqs to others.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aChangeOfDebeziumSettingsIsARepairInTheJournalOfAnEarlierRelease(boolean schemas) {

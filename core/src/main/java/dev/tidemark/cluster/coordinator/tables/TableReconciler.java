@@ -287,7 +287,8 @@ public final class TableReconciler implements AutoCloseable {
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
     ExclusionGuard guard = review.widen(exclusions);
-    TakenTopics taken = new TakenTopics(config.topics(), placements.all(), included, catalog, progress);
+    TakenTopics taken =
+        new TakenTopics(config.topics(), placements.all(), included, catalog, progress);
     return batch.stream()
         .map(table ->
             markChooser.choose(

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back a table that cannot have the topic which the config means, and is in another of which
  * the consumers know nothing. Either that topic was laid out for one table and would now be shared,
- * or the other way round, so the catalog has added a suffix. Or the table was placed before its root
- * took another table's name. An instance serves one look.
+ * or the other way round, so the catalog has added a suffix. Or the table was placed before its
+ * root took another table's name. An instance serves one look.
  */
 final class TakenTopics {
   private final TopicNaming naming;
