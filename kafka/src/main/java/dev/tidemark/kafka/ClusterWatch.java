@@ -8,6 +8,7 @@ import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.TopicNames;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,14 @@ public final class ClusterWatch implements AutoCloseable {
   private final List<TopicPartition> partitions;
   private final Map<String, Heard<Beat>> beats = new TreeMap<>();
   private @Nullable Heard<ClusterState> clusterState;
+
+  /** Where each topic ended when the listening began, until its first record has been read. */
+  private final Map<String, Long> startOffsets = new TreeMap<>();
+
+  /** Whether a quota was named in the last word before the listening began, and in any since. */
+  private boolean wasThrottled;
+
+  private boolean throttled;
   private long listeningSinceMillis;
   private long lastViewMillis;
   private boolean listening;
@@ -61,26 +71,28 @@ public final class ClusterWatch implements AutoCloseable {
 
   /** Waits until it has heard every node, or would have. Quick if it was called a moment ago. */
   public ClusterView view() {
+    long listenedMillis;
     try {
       boolean afresh = !listening || nowMillis() - lastViewMillis > LISTEN_MILLIS;
       if (afresh) {
         listenAfresh();
       }
       if (listening) {
-        if (listen()
-            || (!hasHeardAll()
-                && ((afresh && wasThrottled()) || pipeline.isOverQuota(partitions)))) {
-          return recall();
-        }
+        listen();
+      }
+      // What follows can be slow, and a node must not seem silent for that.
+      listenedMillis = nowMillis();
+      if (listening && (throttled || (!hasHeardAll() && quotaExplainsSilence(afresh)))) {
+        return recall();
       }
     } catch (KafkaException e) {
       listening = false;
       throw new PipelineException("cannot read the control topics: " + e.getMessage(), e);
     }
     lastViewMillis = nowMillis();
-    beats.values().removeIf(heard -> lastViewMillis - heard.millis() > 2 * LISTEN_MILLIS);
+    beats.values().removeIf(heard -> listenedMillis - heard.millis() > 2 * LISTEN_MILLIS);
     boolean current =
-        clusterState != null && lastViewMillis - clusterState.millis() <= LISTEN_MILLIS;
+        clusterState != null && listenedMillis - clusterState.millis() <= LISTEN_MILLIS;
     return ClusterView.of(
         beats.values().stream().map(Heard::message).toList(),
         Optional.ofNullable(current ? clusterState : null).map(Heard::message));
@@ -89,26 +101,33 @@ public final class ClusterWatch implements AutoCloseable {
   private void listenAfresh() {
     beats.clear();
     clusterState = null;
+    wasThrottled = false;
+    throttled = false;
     listening = partitions.stream().allMatch(part -> reader.exists(part.topic(), TIMEOUT));
     if (listening) {
-      partitions.forEach(partition -> reader.followFromBehind(partition, 0, 0, TIMEOUT));
+      for (TopicPartition partition : partitions) {
+        startOffsets.put(partition.topic(), reader.followFromBehind(partition, 1, 0, TIMEOUT));
+      }
       listeningSinceMillis = nowMillis();
     }
   }
 
-  /** Returns whether a node has said that a quota holds it back. */
-  private boolean listen() {
-    boolean[] throttled = {false};
+  private void listen() {
     // The first poll may bring only what was fetched before the last call returned.
     for (int polls = 0; polls < 3 || !complete(); polls++) {
-      reader.poll(
-          20,
-          record -> {
-            throttled[0] |= isThrottled(record);
-            hear(ClusterMessage.decode(Slice.of(record.value())));
-          });
+      reader.poll(20, this::note);
     }
-    return throttled[0];
+  }
+
+  private void note(ConsumerRecord<byte[], byte[]> record) {
+    boolean says = record.headers().lastHeader(ControlTopics.THROTTLED) != null;
+    Long startOffset = startOffsets.remove(record.topic());
+    if (startOffset != null && record.offset() < startOffset) {
+      wasThrottled |= says && isRecent(record);
+    } else {
+      throttled |= says;
+      hear(record);
+    }
   }
 
   private boolean complete() {
@@ -122,22 +141,37 @@ public final class ClusterWatch implements AutoCloseable {
   }
 
   /**
-   * Whether the last word before the listening began says so. Kafka forgets an excess sooner than
-   * it lets the node that caused it speak again. What is said during this look goes unheard.
+   * Kafka forgets an excess sooner than it lets the node that caused it speak again. So it is asked
+   * first, and then the node's own word is looked for, which has had that long to arrive.
    */
-  private boolean wasThrottled() {
-    boolean[] said = {false};
-    readRecent(1, record -> said[0] |= isThrottled(record));
-    return said[0];
+  private boolean quotaExplainsSilence(boolean afresh) {
+    if (pipeline.isOverQuota(partitions)) {
+      return true;
+    }
+    if (afresh) {
+      // A first fetch can take longer than the listening, and what is unread is no silence.
+      readUpTo(reader.ends(TIMEOUT), this::note);
+    }
+    return throttled || (afresh && wasThrottled);
   }
 
-  private static boolean isThrottled(ConsumerRecord<byte[], byte[]> record) {
-    return record.headers().lastHeader(ControlTopics.THROTTLED) != null;
+  private static boolean isRecent(ConsumerRecord<byte[], byte[]> record) {
+    return record.timestamp() >= System.currentTimeMillis() - THROTTLED_MILLIS;
   }
 
   private ClusterView recall() {
-    readRecent(
-        THROTTLED_BACKLOG_RECORDS, record -> hear(ClusterMessage.decode(Slice.of(record.value()))));
+    Map<TopicPartition, Long> ends = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      ends.put(
+          partition, reader.followFromBehind(partition, THROTTLED_BACKLOG_RECORDS, 0, TIMEOUT));
+    }
+    readUpTo(
+        ends,
+        record -> {
+          if (isRecent(record)) {
+            hear(record);
+          }
+        });
     listening = false;
     ClusterView view =
         ClusterView.of(
@@ -153,25 +187,24 @@ public final class ClusterWatch implements AutoCloseable {
         view.error().or(() -> Optional.of(warning)));
   }
 
-  /** Gives those of each partition's last records that are recent enough. */
-  private void readRecent(int records, Consumer<ConsumerRecord<byte[], byte[]>> sink) {
-    long oldestMillis = System.currentTimeMillis() - THROTTLED_MILLIS;
+  private void readUpTo(
+      Map<TopicPartition, Long> ends, Consumer<ConsumerRecord<byte[], byte[]>> sink) {
     long deadlineMillis = nowMillis() + TIMEOUT.toMillis();
-    for (TopicPartition partition : partitions) {
-      long end = reader.followFromBehind(partition, records, 0, TIMEOUT);
-      while (reader.position(partition, TIMEOUT) < end && nowMillis() < deadlineMillis) {
-        reader.poll(
-            20,
-            record -> {
-              if (record.timestamp() >= oldestMillis) {
-                sink.accept(record);
-              }
-            });
+    ends.forEach((partition, end) -> {
+      while (reader.position(partition, TIMEOUT) < end) {
+        if (nowMillis() >= deadlineMillis) {
+          throw new TimeoutException("no answer in " + TIMEOUT.toSeconds() + " s");
+        }
+        reader.poll(20, sink);
       }
-    }
+    });
   }
 
-  private void hear(ClusterMessage message) {
+  private void hear(ConsumerRecord<byte[], byte[]> record) {
+    if (record.value() == null) {
+      return;
+    }
+    ClusterMessage message = ClusterMessage.decode(Slice.of(record.value()));
     if (message instanceof Beat beat) {
       beats.put(beat.node(), new Heard<>(beat, nowMillis()));
       if (beat.phase() == ClusterMessage.Phase.GONE) {

@@ -103,6 +103,10 @@ final class ControlReader implements AutoCloseable {
     return end;
   }
 
+  Map<TopicPartition, Long> ends(Duration timeout) {
+    return consumer.endOffsets(followed, timeout);
+  }
+
   long position(TopicPartition partition, Duration timeout) {
     return consumer.position(partition, timeout);
   }
@@ -121,9 +125,7 @@ final class ControlReader implements AutoCloseable {
     }
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
-        if (record.value() != null) {
-          sink.accept(record);
-        }
+        sink.accept(record);
       } catch (DamagedDataException e) {
         LOG.warn("skipped offset {} of {}: {}", record.offset(), record.topic(), e.getMessage());
       }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -33,10 +34,14 @@ public final class ControlTopics implements AutoCloseable {
   static final String LEAD = "lead";
   static final String BEATS = "beats";
 
-  /** The header of a message from a node that a quota has lately held back. */
+  /** The header of a record, with or without a message, from a node that a quota holds back. */
   static final String THROTTLED = "throttled";
 
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
+
+  /** For how long a node still counts as throttled after it has replaced a writer that was. */
+  private static final Duration THROTTLE_MEMORY = Duration.ofSeconds(30);
+
   private static final String MAIL = "mail";
   private static final Logger LOG = LoggerFactory.getLogger(ControlTopics.class);
   private static final int MAIL_PARTITIONS = 16;
@@ -72,7 +77,11 @@ public final class ControlTopics implements AutoCloseable {
   private final Thread brokerWatch =
       Thread.ofPlatform().name("control-brokers").daemon().unstarted(this::leaveLostBrokers);
 
+  /** How many records drew a quota's delay unawares, and have not been followed by word of it. */
+  private final AtomicInteger untoldDelays = new AtomicInteger();
+
   private volatile ControlWriter writer;
+  private volatile long throttledUntilNanos = System.nanoTime();
   private volatile boolean closed;
   private boolean readingMail;
   private long nextMailOffset;
@@ -122,18 +131,50 @@ public final class ControlTopics implements AutoCloseable {
 
   public void say(ClusterMessage message) {
     String topic = (message instanceof ClusterMessage.Beat ? beats : lead).topic();
-    var record = new ProducerRecord<byte[], byte[]>(topic, 0, null, message.encode());
-    if (writer.isThrottled()) {
-      record.headers().add(THROTTLED, null);
-    }
-    writer.send(record, this::lookForTopics);
+    send(new ProducerRecord<>(topic, 0, null, message.encode()));
   }
 
   public void post(String node, MailboxMessage letter) {
-    writer.send(
+    send(
         new ProducerRecord<>(
-            mail.topic(), mailPartition(node), node.getBytes(UTF_8), letter.encode()),
-        this::lookForTopics);
+            mail.topic(), mailPartition(node), node.getBytes(UTF_8), letter.encode()));
+  }
+
+  private void send(ProducerRecord<byte[], byte[]> record) {
+    ControlWriter used = writer;
+    boolean aware = used.isThrottled() || System.nanoTime() - throttledUntilNanos < 0;
+    if (aware) {
+      record.headers().add(THROTTLED, null);
+    }
+    used.send(
+        record,
+        (_, failure) -> {
+          if (failure != null) {
+            lookForTopics();
+          } else if (!aware && used.isThrottled() && untoldDelays.getAndIncrement() == 0) {
+            Thread.ofPlatform().name("control-quota").daemon().start(this::tellOfQuota);
+          }
+        });
+  }
+
+  /**
+   * The answer that tells a writer of a quota also silences it, for longer than Kafka remembers the
+   * excess. But a broker takes the first write on any new connection.
+   */
+  private void tellOfQuota() {
+    var word = new ProducerRecord<byte[], byte[]>(beats.topic(), 0, null, null);
+    word.headers().add(THROTTLED, null);
+    for (int told = untoldDelays.get(); told > 0 && !closed; told = untoldDelays.addAndGet(-told)) {
+      try (ControlWriter other =
+          new ControlWriter(ControlReader.connectionSettings(pipeline), List.of(beats.topic()))) {
+        if (other.becomesReady(THROTTLE_MEMORY)) {
+          other.send(word, (_, _) -> {});
+          other.flush();
+        }
+      } catch (KafkaException | InterruptedException e) {
+        LOG.debug("word of a quota was lost: {}", e.getMessage());
+      }
+    }
   }
 
   /** See {@link LivingBrokers} for why the clients cannot be left to find that out themselves. */
@@ -162,13 +203,13 @@ public final class ControlTopics implements AutoCloseable {
     ControlWriter unused =
         new ControlWriter(living.asBootstrap(ControlReader.connectionSettings(pipeline)), topics);
     try {
-      long deadlineNanos = System.nanoTime() + LOOK_INTERVAL.toNanos();
-      while (!unused.isReady() && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(10);
-      }
+      boolean ready = unused.becomesReady(LOOK_INTERVAL);
       synchronized (this) {
-        if (unused.isReady() && !closed) {
+        if (ready && !closed) {
           ControlWriter old = writer;
+          if (old.isThrottled()) {
+            throttledUntilNanos = System.nanoTime() + THROTTLE_MEMORY.toNanos();
+          }
           writer = unused;
           unused = old;
         }
@@ -244,6 +285,9 @@ public final class ControlTopics implements AutoCloseable {
   }
 
   private void dispatch(ConsumerRecord<byte[], byte[]> record, Listener listener) {
+    if (record.value() == null) {
+      return;
+    }
     if (!record.topic().equals(mail.topic())) {
       listener.hear(ClusterMessage.decode(Slice.of(record.value())));
       return;

@@ -5,6 +5,7 @@ import dev.tidemark.kafka.protocol.connection.MonotonicTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -59,6 +60,14 @@ final class ControlWriter implements AutoCloseable {
     return topics.stream().filter(topic -> partitions(topic).isEmpty()).toList().isEmpty();
   }
 
+  boolean becomesReady(Duration patience) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (!isReady() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(10);
+    }
+    return isReady();
+  }
+
   /** Whether it would send any message to a broker that is not among these. */
   boolean usesOtherThan(LivingBrokers living) {
     return topics.stream()
@@ -84,19 +93,17 @@ final class ControlWriter implements AutoCloseable {
     return throttleMillis.metricValue() instanceof Double millis && millis > limit.toMillis();
   }
 
-  void send(ProducerRecord<byte[], byte[]> record, Runnable ifLost) {
+  void send(ProducerRecord<byte[], byte[]> record, Callback whenDone) {
     try {
-      var _ =
-          producer.send(
-              stamped(record),
-              (_, failure) -> {
-                if (failure != null) {
-                  ifLost.run();
-                }
-              });
+      var _ = producer.send(stamped(record), whenDone);
     } catch (KafkaException | IllegalStateException e) {
       LOG.debug("a control message was lost: {}", e.getMessage());
     }
+  }
+
+  /** Waits until each message is written or lost, which takes a few seconds at most. */
+  void flush() {
+    producer.flush();
   }
 
   /**
