@@ -314,9 +314,14 @@ public final class Topics {
     maker().awaitNone(topics);
   }
 
+  /** At least one. */
   public Collection<Node> brokers() {
-    return Futures.await(
-        "reach Kafka at " + options.bootstrap(), clients.admin().describeCluster().nodes());
+    String what = "reach Kafka at " + options.bootstrap();
+    Collection<Node> brokers = Futures.await(what, clients.admin().describeCluster().nodes());
+    if (brokers.isEmpty()) {
+      throw new PipelineException("cannot " + what + ": no broker is in service");
+    }
+    return brokers;
   }
 
   public TopicMaker maker() {

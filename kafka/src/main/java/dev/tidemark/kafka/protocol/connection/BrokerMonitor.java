@@ -51,9 +51,6 @@ final class BrokerMonitor implements AutoCloseable {
         answer.brokers().stream()
             .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
             .collect(Collectors.toSet());
-    if (listed.isEmpty()) {
-      return;
-    }
     if (!listed.containsAll(living)) {
       var brokersOnly =
           new MetadataResponseData()

@@ -61,6 +61,10 @@ final class MetadataCache extends Metadata {
   @Override
   public synchronized void update(
       int requestVersion, MetadataResponse answer, boolean partial, long nowMillis) {
+    // A lone broker lists nobody while it is fenced. That would leave nobody to ask.
+    if (answer.brokers().isEmpty()) {
+      return;
+    }
     super.update(requestVersion, answer, partial, nowMillis);
     if (!partial) {
       unknown.clear();

@@ -67,6 +67,15 @@ class MetadataCacheTest {
     assertThat(map.absence(PARTITION)).isEqualTo(Errors.NETWORK_EXCEPTION);
   }
 
+  /** Kafka's client throws once it knows no broker, and could never ask again. */
+  @Test
+  void aLoneBrokerThatIsFencedAndListsNobodyIsRemembered() {
+    hear(map, brokers(0), 1);
+    hear(map, brokers(), 2);
+
+    assertThat(map.fetch().nodes()).map(Node::id).containsExactly(0);
+  }
+
   @Test
   void laterNewsOutranksALoss() {
     hear(map, brokers(0, 1), 1);
