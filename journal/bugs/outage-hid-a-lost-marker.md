@@ -8,8 +8,7 @@
 
 **Fix.** The cache calls a topic missing only if an answer said so. The search does not use the cache: it asks several brokers afresh. A successor aborts on the coordinator's word only what is exactly one producer epoch old. Should a counted record be aborted all the same, [the saved offsets show it](output-went-back-in-time.md).
 
-**Still open.** A partition that is denied to the node is passed over, as its shard must go on. If it has lost an abort marker and is then allowed again, the next commit there reveals the aborted records.
-`DeniedMarkerIT.soItDoesIfItsTopicIsDeniedDuringTheTakeover` shows it. No fix was tried. One would be to take the shard over again before the first write to such a partition.
+A partition that is denied during the search is [looked at later](denied-topic-hid-a-lost-marker.md).
 
 **Cost.** A few more small requests in each takeover.
 

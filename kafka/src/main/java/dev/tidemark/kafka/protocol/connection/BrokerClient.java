@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
@@ -121,8 +122,16 @@ public final class BrokerClient implements AutoCloseable {
    * missing or denied.
    */
   public Set<TopicPartition> existing(Collection<TopicPartition> partitions) {
+    return existing(partitions, _ -> {});
+  }
+
+  /** Also tells which of those that it leaves out are denied, and so may exist after all. */
+  public Set<TopicPartition> existing(
+      Collection<TopicPartition> partitions, Consumer<TopicPartition> denied) {
     Set<TopicPartition> found = new HashSet<>();
+    Set<String> hidden = new HashSet<>();
     for (MetadataResponse answer : askTwo(partitions)) {
+      hidden.addAll(answer.topicsByError(Errors.TOPIC_AUTHORIZATION_FAILED));
       Map<String, Errors> errors = answer.errors();
       Cluster cluster = answer.buildCluster();
       partitions.stream()
@@ -131,6 +140,9 @@ public final class BrokerClient implements AutoCloseable {
                   || !NOT_THERE.contains(errors.getOrDefault(one.topic(), Errors.NONE)))
           .forEach(found::add);
     }
+    partitions.stream()
+        .filter(one -> !found.contains(one) && hidden.contains(one.topic()))
+        .forEach(denied);
     return found;
   }
 

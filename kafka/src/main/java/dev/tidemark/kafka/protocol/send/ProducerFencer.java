@@ -3,9 +3,12 @@ package dev.tidemark.kafka.protocol.send;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,6 +84,14 @@ public final class ProducerFencer {
   /** Whether each was committed, of those whose markers Kafka has not let this user write. */
   private final Map<TransactionMarkers.Open, Boolean> unwritten = new HashMap<>();
 
+  /** Whether each producer epoch's last transaction was committed, where that has been seen. */
+  private final Map<Integer, Boolean> outcomes = new HashMap<>();
+
+  /** The partitions that were denied at the last search for open transactions. */
+  private final Set<TopicPartition> unseen = new HashSet<>();
+
+  private @Nullable ProducerEpoch raised;
+
   ProducerFencer(BrokerClient brokerClient, String id, Past past) {
     this.brokerClient = brokerClient;
     this.id = id;
@@ -95,9 +106,34 @@ public final class ProducerFencer {
     while (true) {
       Optional<ProducerEpoch> granted = request(look(), timeoutMillis, retries);
       if (granted.isPresent()) {
-        return granted.get();
+        raised = granted.get();
+        return raised;
       }
     }
+  }
+
+  /**
+   * Ends what is open in those of these partitions that were denied at the fence. Call it before
+   * they join a transaction, whose marker would end that too. Throws if one is still denied, or if
+   * only another fence can settle it.
+   */
+  void settleUnseen(Collection<TopicPartition> partitions) {
+    List<TopicPartition> due = partitions.stream().filter(unseen::contains).toList();
+    ProducerEpoch own = requireNonNull(raised);
+    Map<TopicPartition, Errors> denied = new HashMap<>();
+    for (TransactionMarkers.Open open :
+        markers.missing(
+            due, own.producerId(), one -> denied.put(one, Errors.TOPIC_AUTHORIZATION_FAILED))) {
+      Boolean committed = outcomes.get(open.producerEpoch());
+      if (committed == null) {
+        throw new PipelineException(
+            "Kafka left a transaction open in %s, so %s is fenced again"
+                .formatted(open.partition(), id));
+      }
+      write(open, committed);
+    }
+    Appends.refuseIfDenied(denied);
+    due.forEach(unseen::remove);
   }
 
   /**
@@ -109,15 +145,14 @@ public final class ProducerFencer {
     TransactionState state = coordinator.state();
     while (state.errorCode() == Errors.NONE.code()) {
       Set<TransactionMarkers.Open> left = leftOpen(state.producerId());
-      for (TransactionMarkers.Open open : left) {
-        int raised = state.producerEpoch() - open.producerEpoch();
-        if (is(state, "Empty") && raised == 1) {
-          end(open, true);
-        } else if (is(state, "CompleteAbort") && raised == 1) {
-          end(open, false);
-        }
-      }
       int epoch = state.producerEpoch();
+      if (is(state, "Empty") || is(state, "CompleteAbort")) {
+        boolean committed = is(state, "Empty");
+        outcomes.put(epoch - 1, committed);
+        left.stream()
+            .filter(open -> open.producerEpoch() == epoch - 1)
+            .forEach(open -> end(open, committed));
+      }
       if (is(state, "Ongoing")
           && left.stream().anyMatch(open -> open.producerEpoch() + 2 <= epoch)) {
         past.disown().run();
@@ -204,6 +239,11 @@ public final class ProducerFencer {
       long earlierId,
       Set<TransactionMarkers.Open> seenCommitted) {
     boolean sameId = granted.producerId() == earlierId;
+    if (sameId) {
+      outcomes.put(granted.producerEpoch() - 1, true);
+    } else {
+      outcomes.clear();
+    }
     List<TransactionMarkers.Open> left =
         leftOpen(earlierId).stream()
             .filter(open -> !sameId || open.producerEpoch() < granted.producerEpoch())
@@ -228,21 +268,26 @@ public final class ProducerFencer {
   }
 
   private Set<TransactionMarkers.Open> leftOpen(long producerId) {
-    return markers.missing(past.partitions().get(), producerId);
+    unseen.clear();
+    return markers.missing(past.partitions().get(), producerId, unseen::add);
   }
 
   private void end(TransactionMarkers.Open open, boolean commit) {
-    LOG.warn(
-        "Kafka left a transaction open in {}; {} it",
-        open.partition(),
-        commit ? "committing" : "aborting");
     try {
-      markers.write(open, commit);
+      write(open, commit);
     } catch (PipelineException e) {
       if (!(e.getCause() instanceof ClusterAuthorizationException)) {
         throw e;
       }
       unwritten.put(open, commit);
     }
+  }
+
+  private void write(TransactionMarkers.Open open, boolean commit) {
+    LOG.warn(
+        "Kafka left a transaction open in {}; {} it",
+        open.partition(),
+        commit ? "committing" : "aborting");
+    markers.write(open, commit);
   }
 }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
@@ -49,11 +50,17 @@ final class TransactionMarkers {
    * leader, or a marker that is not replicated, and passes over those that are missing or denied.
    */
   Set<Open> missing(Collection<TopicPartition> partitions, long producerId) {
+    return missing(partitions, producerId, _ -> {});
+  }
+
+  /** {@code unseen} is given each partition in which a denial may hide an open transaction. */
+  Set<Open> missing(
+      Collection<TopicPartition> partitions, long producerId, Consumer<TopicPartition> unseen) {
     Set<Open> open = new HashSet<>();
     Set<TopicPartition> left = new HashSet<>(partitions);
     Retries retries = brokerClient.retries("look for open transactions");
     while (!left.isEmpty()) {
-      left.retainAll(brokerClient.existing(left));
+      left.retainAll(brokerClient.existing(left, unseen));
       // In this order, each transaction below the end shows as open, is stable, or waits for its
       // marker to be replicated.
       Map<TopicPartition, Long> ends = OffsetLookup.END.ask(brokerClient, left).offsets();
@@ -65,9 +72,13 @@ final class TransactionMarkers {
             all.stream()
                 .mapToLong(Open::startOffset)
                 .reduce(requireNonNull(ends.get(partition)), Math::min);
-        if (result.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code()
-            || (result.errorCode() == Errors.NONE.code()
-                && stable.offsets().getOrDefault(partition, -1L) >= closedBelow)) {
+        boolean isStable = stable.offsets().getOrDefault(partition, -1L) >= closedBelow;
+        if (result.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
+          left.remove(partition);
+          if (!isStable) {
+            unseen.accept(partition);
+          }
+        } else if (result.errorCode() == Errors.NONE.code() && isStable) {
           left.remove(partition);
           all.stream().filter(one -> one.producerId() == producerId).forEach(open::add);
         }

@@ -65,6 +65,8 @@ public final class Transactions {
   private final BrokerClient brokerClient;
   private final TransactionMarkers markers;
   private final Set<TopicPartition> joined = new HashSet<>();
+  private final ProducerFencer mainFencer;
+  private final ProducerFencer spareFencer;
   private final ProducerEpoch main;
   private final SequenceNumbers mainNumbering;
   private SequenceNumbers sequenceNumbers;
@@ -96,14 +98,16 @@ public final class Transactions {
       BrokerClient brokerClient, String id, int timeoutMillis, ProducerFencer.Past past) {
     this.brokerClient = brokerClient;
     markers = new TransactionMarkers(brokerClient);
-    main = new ProducerFencer(brokerClient, id, past).raise(timeoutMillis);
+    mainFencer = new ProducerFencer(brokerClient, id, past);
+    spareFencer = new ProducerFencer(brokerClient, id + SPARE, past);
+    main = mainFencer.raise(timeoutMillis);
     own = main;
     // The last epochs allow no plain batches, so they are used up soon.
     renewNanos =
         System.nanoTime() + (epochsLeft() < Takeover.LAST_EPOCHS ? SHORT_RUN : RUN).toNanos();
     mainNumbering = new SequenceNumbers(main);
     sequenceNumbers = mainNumbering;
-    spare = new ProducerFencer(brokerClient, id + SPARE, past).raise(timeoutMillis);
+    spare = spareFencer.raise(timeoutMillis);
   }
 
   /** It changes only between transactions. May be called from any thread. */
@@ -127,6 +131,8 @@ public final class Transactions {
       throw new PipelineException("it is time to renew " + id() + ", which is no fault");
     }
     List<TopicPartition> fresh = partitions.stream().filter(one -> !joined.contains(one)).toList();
+    mainFencer.settleUnseen(fresh);
+    spareFencer.settleUnseen(fresh);
     Retries retries = brokerClient.retries("write for " + id()).ifTopicIsMissing(recreateTopics);
     while (!fresh.isEmpty()) {
       var request =

@@ -2,8 +2,8 @@ package dev.tidemark.kafka.protocol.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Observe;
@@ -32,8 +32,8 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /**
- * A takeover aborts a transaction, and a table's partition gets no marker. Here that is because the
- * coordinator was never told of the partition.
+ * A transaction ends, and a table's partition gets no marker. Here that is because the coordinator
+ * was never told of the partition.
  */
 class DeniedMarkerIT extends OnOpenBroker {
   @Test
@@ -42,12 +42,28 @@ class DeniedMarkerIT extends OnOpenBroker {
   }
 
   @Test
-  @KnownIssue("a takeover passes over a lost marker in a topic that is denied just then")
   void soItDoesIfItsTopicIsDeniedDuringTheTakeover() {
     assertThat(valuesAfterATakeover("denied", "denied.public.t")).doesNotContain("aborted");
   }
 
+  @Test
+  void aCommittedRecordIsShown() {
+    assertThat(valuesAfterATakeover("committed", "committed.public.t", true, 0))
+        .contains("committed");
+  }
+
+  @Test
+  void anOutcomeThatAnEarlierTakeoverHasErasedIsNotGuessed() {
+    assertThatThrownBy(() -> valuesAfterATakeover("erased", "erased.public.t", false, 2))
+        .hasMessageContaining("left a transaction open in erased.public.t-0");
+  }
+
   private static List<String> valuesAfterATakeover(String name, String deniedTopic) {
+    return valuesAfterATakeover(name, deniedTopic, false, 0);
+  }
+
+  private static List<String> valuesAfterATakeover(
+      String name, String deniedTopic, boolean commits, int earlierTakeovers) {
     KafkaOptions options =
         new KafkaOptions(name, broker.bootstrap(), Map.of(), 1, false, true, false);
     try (Pipeline pipeline = Pipeline.open(options)) {
@@ -60,9 +76,12 @@ class DeniedMarkerIT extends OnOpenBroker {
         log.readTails(List.of(table));
         commitChange(pipeline, log, table, 1);
       }
-      leaveOpen(options, new TopicPartition(table.topic(), 0));
+      leaveOpen(options, new TopicPartition(table.topic(), 0), commits);
 
       AclBinding denial = deny(deniedTopic, AclOperation.ALL);
+      for (int done = 0; done < earlierTakeovers; done++) {
+        pipeline.openShard(0, "between").close();
+      }
       try (ShardLog log = pipeline.openShard(0, "successor")) {
         log.recover();
         log.readTails(List.of(table));
@@ -73,7 +92,7 @@ class DeniedMarkerIT extends OnOpenBroker {
     }
   }
 
-  private static void leaveOpen(KafkaOptions options, TopicPartition partition) {
+  private static void leaveOpen(KafkaOptions options, TopicPartition partition, boolean commits) {
     TopicNames names = new TopicNames(options.name());
     String id = names.transactionalId(0);
     try (Clients clients = new Clients(options);
@@ -81,8 +100,13 @@ class DeniedMarkerIT extends OnOpenBroker {
       Transactions owner =
           new Transactions(client, id, 900_000, new ProducerFencer.Past(Set::of, Assertions::fail));
       owner.join(List.of(names.partition(Topic.CHECKPOINTS, 0)), () -> {});
-      var batch = owner.number(partition, EncodedBatch.of(Slice.utf8("aborted")));
+      var batch =
+          owner.number(partition, EncodedBatch.of(Slice.utf8(commits ? "committed" : "aborted")));
       new Appends(client, id, () -> {}).append(Map.of(partition, batch));
+      if (commits) {
+        owner.commit(Map.of());
+        owner.awaitCompletion();
+      }
     }
   }
 
