@@ -68,7 +68,8 @@ public final class TopicMetadata {
   /**
    * At least two brokers', or the only one's, as one that is cut off with this node is not enough.
    * They include all but one of each partition's replicas. A write takes two replicas, so one that
-   * is asked knows the leader that took the last.
+   * is asked knows the leader that took the last. They are also most of the brokers, as a few that
+   * are cut off do not know that a partition has been moved off them.
    */
   static List<MetadataResponse> ofTwo(BrokerClient brokerClient, List<String> topics) {
     Retries retries = brokerClient.retries("ask two brokers about " + topics.getFirst());
@@ -108,6 +109,9 @@ public final class TopicMetadata {
         answers.add(answer);
         unheard.remove(next);
         wanted = unheardReplicas(one, unheard);
+        if (wanted.isEmpty() && answers.size() <= unheard.size()) {
+          wanted = unheard;
+        }
       }
     }
     return answers;

@@ -34,9 +34,20 @@ class TopicMetadataTest {
   }
 
   @Test
-  @KnownIssue("two brokers that are cut off settle who leads a partition that was moved off them")
   void norDoTwoThatNoLongerHaveThePartition() {
     assertThat(leadersHeard(Set.of(0, 1, 2, 3, 4), List.of(0, 1, 2), List.of(2, 3, 4))).contains(3);
+  }
+
+  @Test
+  @KnownIssue("two brokers that are cut off do not know the brokers that have replaced them")
+  void norDoTwoThatKnowOfOnlyOneOther() {
+    List<MetadataResponse> answers =
+        TopicMetadata.askAround(
+            new Node(0, "b0", 9092),
+            broker ->
+                broker.id() < 2 ? ledBy(0, List.of(0, 1, 2), 3) : ledBy(3, List.of(2, 3, 4), 5));
+
+    assertThat(leaders(answers)).contains(3);
   }
 
   private static List<Integer> leadersHeard(Set<Integer> reachable) {
@@ -46,18 +57,22 @@ class TopicMetadataTest {
   private static List<Integer> leadersHeard(
       Set<Integer> reachable, List<Integer> formerReplicas, List<Integer> replicas) {
     IntFunction<MetadataResponse> view =
-        broker -> broker < 2 ? ledBy(0, formerReplicas) : ledBy(3, replicas);
-    return TopicMetadata.askAround(
+        broker -> broker < 2 ? ledBy(0, formerReplicas, 5) : ledBy(3, replicas, 5);
+    return leaders(
+        TopicMetadata.askAround(
             new Node(0, "b0", 9092),
-            broker -> reachable.contains(broker.id()) ? view.apply(broker.id()) : null)
-        .stream()
+            broker -> reachable.contains(broker.id()) ? view.apply(broker.id()) : null));
+  }
+
+  private static List<Integer> leaders(List<MetadataResponse> answers) {
+    return answers.stream()
         .map(answer -> answer.buildCluster().leaderFor(new TopicPartition("t", 0)).id())
         .toList();
   }
 
-  private static MetadataResponse ledBy(int leader, List<Integer> replicas) {
+  private static MetadataResponse ledBy(int leader, List<Integer> replicas, int brokers) {
     MetadataResponseData answer = new MetadataResponseData();
-    for (int id = 0; id < 5; id++) {
+    for (int id = 0; id < brokers; id++) {
       answer
           .brokers()
           .add(new MetadataResponseBroker().setNodeId(id).setHost("b" + id).setPort(9092));
