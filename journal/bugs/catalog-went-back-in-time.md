@@ -8,10 +8,9 @@
 
 **Fix.** Whoever appends to the catalog then writes a receipt to `_receipts`: the offset, a checksum and the epoch. A receipt whose record the true leader lacks is a loss, and the catalog is rebuilt as after any other.
 
-**Turned down.** Comparing the placements with `progress`. That misses lost tombstones and lost notes of excluded columns.
+**Turned down.** Comparing the placements with `progress` instead. That misses lost tombstones and lost notes of excluded columns.
 
-**Still open.** If both partitions go back to the same moment and nothing else does, they agree. [The source shows](lost-kafka-lost-the-exclusions.md) such a loss only if it takes an epoch or a withheld column.
-`CatalogGoesBackIT.soItDoesIfItsReceiptsGoBackWithIt` shows it. Comparing with `progress` as well would find lost placements, and was not tried.
+If both partitions go back to the same moment, they agree. [Other topics](catalog-went-back-with-its-receipts.md) then show a lost placement, and [the source](lost-kafka-lost-the-exclusions.md) a lost epoch or withheld column.
 
 **Cost.** One more topic, with one partition. Each look at the catalog takes three more small requests, and each change one more write.
 

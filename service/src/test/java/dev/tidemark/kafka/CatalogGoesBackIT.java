@@ -3,7 +3,6 @@ package dev.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
@@ -16,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogGoesBackIT {
   @Test
@@ -49,9 +50,9 @@ class CatalogGoesBackIT {
     }
   }
 
-  @Test
-  @KnownIssue("a catalog that goes back together with its receipts passes for whole")
-  void soItDoesIfItsReceiptsGoBackWithIt(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soItDoesIfItsReceiptsGoBackWithIt(boolean restarted, @TempDir Path directory) {
     Path data = directory.resolve("broker/data");
     List<String> both = List.of("p._catalog-0", "p._receipts-0");
     try (Broker broker = Broker.start(directory.resolve("broker"));
@@ -72,7 +73,10 @@ class CatalogGoesBackIT {
       broker.restart();
 
       try (Pipeline fresh = Observe.create(broker.bootstrap(), "p", Map.of())) {
-        assertThatThrownBy(() -> fresh.catalog().add(route(1))).hasMessageContaining("p._catalog");
+        Catalog catalog = (restarted ? fresh : running).catalog();
+        assertThatThrownBy(() -> catalog.add(route(1))).hasMessageContaining("p._catalog");
+        fresh.restoreCatalog();
+        assertThat(catalog.add(route(1))).isEqualTo(route(0));
       }
     }
   }

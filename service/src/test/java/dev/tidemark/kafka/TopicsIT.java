@@ -9,22 +9,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.topics.CatalogRecovery;
+import dev.tidemark.kafka.topics.KafkaCatalog;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.shard.SavedRoutes;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import dev.tidemark.status.Status;
 import dev.tidemark.status.StatusReader;
@@ -34,6 +43,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -153,6 +163,51 @@ class TopicsIT extends OnOneBroker {
     assertThat(pipeline.isCatalogLost()).isTrue();
 
     assertThatThrownBy(pipeline::restoreCatalog).hasMessageContaining("use a new name");
+  }
+
+  @Test
+  void aStrayRecordInSchemasDoesNotPassForSuchATable() throws Exception {
+    send(new ProducerRecord<>(name + ".schemas", new byte[1]));
+
+    pipeline.restoreCatalog();
+
+    assertThat(pipeline.catalog().routes()).isEmpty();
+  }
+
+  @Test
+  void checkpointsPlaceTheTablesThoughSchemasIsEmptyToo() {
+    var route = new Catalog.Route(0, placement(name, "orders", 0));
+    KafkaOptions options = new KafkaOptions(name, broker.bootstrap(), Map.of(), 2, false);
+    try (Clients clients = new Clients(options)) {
+      var topics = new Topics(options, clients);
+      new CatalogRecovery(
+              topics,
+              shard -> Optional.of(new SavedRoutes(1, List.of(route))).filter(_ -> shard == 0))
+          .restore(new KafkaCatalog(clients.brokerClients(), topics));
+    }
+
+    assertThat(pipeline.catalog().routes()).containsExactly(route);
+  }
+
+  @Test
+  void aCatalogThatLacksATableWhichTheJournalStartsIsLost() {
+    Placement started = placement(name, "orders", 0);
+    var start = new Mark.Start(Samples.capture(started, Format.JSON), 1, 0, false, 0, 0);
+    BatchBuilder batch = new BatchBuilder();
+    batch.begin(10, 5, 0);
+    batch.mark(0, Slice.of(start.encode()));
+    batch.commit();
+    try (JournalWriter writer = pipeline.journalWriter()) {
+      writer.append(
+          0,
+          batch.finish(new Batch.Lineage(1, 1, 0, 0, 0), 0, Cursor.after(0), Cursor.after(10), 0));
+      await(() -> writer.durable() == 1);
+    }
+    var elsewhere = List.of(new Catalog.Route(7, placement(name, "orders", 1)));
+
+    assertThatThrownBy(() -> pipeline.catalog().add(elsewhere)).hasMessageContaining("_catalog");
+    pipeline.restoreCatalog();
+    assertThat(pipeline.catalog().add(elsewhere).getFirst().placement()).isEqualTo(started);
   }
 
   @Test
@@ -297,16 +352,19 @@ class TopicsIT extends OnOneBroker {
     admin.deleteTopics(List.of(topic)).all().get();
     await(() -> !pipeline.destroy(false).contains(topic));
     admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    var record = new ProducerRecord<byte[], byte[]>(topic, new byte[1]);
+    record.headers().add("pos", new byte[] {'1'});
+    send(record);
+  }
+
+  private void send(ProducerRecord<byte[], byte[]> record) throws Exception {
     var bytes = new ByteArraySerializer();
     try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
-      var record = new ProducerRecord<byte[], byte[]>(topic, new byte[1]);
-      record.headers().add("pos", new byte[] {'1'});
       producer.send(record).get();
     }
   }
 
   @Test
-  @KnownIssue("destroy takes a topic whose id the catalog has lost for the pipeline's own")
   void destroyLeavesItThoughTheCatalogHasLostItsId() throws Exception {
     Lane lane = lane("orders", Format.JSON);
     try (ShardLog log = pipeline.openShard(0, "a")) {
@@ -322,6 +380,25 @@ class TopicsIT extends OnOneBroker {
     makeAgainAsAHiddenPipeline(topic);
 
     assertThat(pipeline.destroy(true)).doesNotContain(topic);
+  }
+
+  @Test
+  void withNoCatalogDestroyTellsItsTopicsByTheirProducers() throws Exception {
+    List<Lane> lanes = List.of(lane("kept", Format.JSON), lane("taken", Format.JSON));
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      for (Lane lane : lanes) {
+        log.output().schema(lane, 1, 1);
+        log.output().change(lane, Samples.insert(1, 1, Samples.image("1")), RecordFlags.LAST);
+      }
+      commit(pipeline, log, 1);
+    }
+    admin.deleteTopics(List.of(name + "._catalog")).all().get();
+    await(() -> !pipeline.exists());
+    makeAgainAsAHiddenPipeline(name + ".public.taken");
+
+    assertThat(pipeline.destroy(false))
+        .contains(name + ".public.kept")
+        .doesNotContain(name + ".public.taken");
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -22,6 +24,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Tells by their records whether topics are another program's. */
 final class ForeignTopicCheck {
@@ -44,15 +47,34 @@ final class ForeignTopicCheck {
 
   /** Those in which a partition's oldest record is another program's. */
   Set<String> begunByOthers(Collection<TopicDescription> topics) {
-    return sample(topics, 1);
+    return sample(topics, 1, ForeignRecords::isForeign);
   }
 
   /** Those in which any record is another program's. It reads them whole. */
   Set<String> writtenByOthers(Collection<TopicDescription> topics) {
-    return sample(topics, Long.MAX_VALUE);
+    return sample(topics, Long.MAX_VALUE, ForeignRecords::isForeign);
   }
 
-  private Set<String> sample(Collection<TopicDescription> topics, long batches) {
+  /**
+   * Those in which a partition's oldest record is from a producer that has written to none of the
+   * pipeline's {@code own} topics. Records do not name their pipeline, but Kafka gives no two
+   * transactional ids the same producer id.
+   */
+  Set<String> begunByOtherProducers(
+      Collection<TopicDescription> topics, Collection<TopicDescription> own) {
+    Set<Long> producers = ConcurrentHashMap.newKeySet();
+    sample(
+        topics.isEmpty() ? List.of() : own,
+        Long.MAX_VALUE,
+        batch -> {
+          producers.add(batch.producerId());
+          return false;
+        });
+    return sample(topics, 1, batch -> !producers.contains(batch.producerId()));
+  }
+
+  private Set<String> sample(
+      Collection<TopicDescription> topics, long batches, Predicate<RecordBatch> foreign) {
     List<TopicPartition> partitions = partitions(topics);
     Map<TopicPartition, Long> starts = offsets(partitions, OffsetSpec.earliest());
     Map<TopicPartition, Topics.Extent> wanted = new HashMap<>();
@@ -62,21 +84,26 @@ final class ForeignTopicCheck {
     wanted.values().removeIf(extent -> extent.start() >= extent.end());
     return wanted.keySet().stream()
         .gather(Gatherers.windowFixed(wanted.size() / CLIENTS + 1))
-        .gather(Gatherers.mapConcurrent(CLIENTS, some -> foreignAmong(some, wanted, batches)))
+        .gather(
+            Gatherers.mapConcurrent(CLIENTS, some -> foreignAmong(some, wanted, batches, foreign)))
         .flatMap(List::stream)
         .collect(Collectors.toSet());
   }
 
   /** On a client of its own, as a shared one would ask after all these topics from then on. */
   private List<String> foreignAmong(
-      List<TopicPartition> partitions, Map<TopicPartition, Topics.Extent> extents, long batches) {
+      List<TopicPartition> partitions,
+      Map<TopicPartition, Topics.Extent> extents,
+      long batches,
+      Predicate<RecordBatch> foreign) {
     try (BrokerClient brokerClient = clients.brokerClient("topic-check")) {
       brokerClient.leaders(partitions);
       Fetches fetches = new Fetches(brokerClient, () -> {});
       return partitions.stream()
           .filter(one -> {
             Topics.Extent extent = requireNonNull(extents.get(one));
-            return ForeignRecords.isIn(fetches, one, extent.start(), extent.end(), batches);
+            return ForeignRecords.isIn(
+                fetches, one, extent.start(), extent.end(), batches, foreign);
           })
           .map(TopicPartition::topic)
           .toList();

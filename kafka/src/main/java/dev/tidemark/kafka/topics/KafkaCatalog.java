@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.TopicPartition;
@@ -73,6 +74,9 @@ public final class KafkaCatalog implements Catalog {
 
   private boolean predatesTombstones;
 
+  /** The last {@link #state} that was found to have every table that other topics tell of. */
+  private @Nullable CatalogState compared;
+
   public KafkaCatalog(BrokerClientPool brokerClients, Topics topics) {
     this.topics = topics;
     this.brokerClients = brokerClients;
@@ -99,13 +103,49 @@ public final class KafkaCatalog implements Catalog {
   }
 
   @Override
-  public synchronized List<Route> add(List<Route> wanted) {
+  public List<Route> add(List<Route> wanted) {
+    while (true) {
+      Optional<List<Route>> added = addIfCompared(wanted);
+      if (added.isPresent()) {
+        return added.get();
+      }
+      compareWithOutput();
+    }
+  }
+
+  /**
+   * A log that has gone back together with its receipts agrees with them, but may lack a table that
+   * has been started. The search can take long, so it does not hold the lock.
+   */
+  private void compareWithOutput() {
+    CatalogState before;
+    synchronized (this) {
+      before = state;
+    }
+    Set<TableName> started = CatalogRecovery.startedTables(topics);
+    BooleanSupplier whole =
+        () -> started.stream().allMatch(name -> state.isPlaced(name) || state.mayBeArchived(name));
+    synchronized (this) {
+      catchUp();
+      if (!whole.getAsBoolean() && reportUnless(whole, epoch())) {
+        throw new PipelineException(loss().sentence());
+      }
+      compared = before;
+    }
+  }
+
+  /** Empty if a table is new, and the log has not been compared since it was last read anew. */
+  private synchronized Optional<List<Route>> addIfCompared(List<Route> wanted) {
     catchUp();
     while (true) {
       List<Route> fresh =
           wanted.stream().filter(route -> !state.has(route)).limit(ROUTES_PER_RECORD).toList();
       if (fresh.isEmpty()) {
-        return wanted.stream().map(state::inForce).toList();
+        return Optional.of(wanted.stream().map(state::inForce).toList());
+      }
+      if (!state.equals(compared)
+          && !fresh.stream().allMatch(route -> state.isPlaced(route.placement().table()))) {
+        return Optional.empty();
       }
       append(
           namesakes(fresh)
@@ -338,7 +378,9 @@ public final class KafkaCatalog implements Catalog {
 
   /** Tables placed anew, perhaps in other shards, would give old ids to new rows. */
   private CatalogState catchUp() {
-    if (isLost() || (reachAsRead() < expectedReach && reportIfGoneBack())) {
+    BooleanSupplier reaches = () -> reachAsRead() >= expectedReach;
+    if (isLost()
+        || (!reaches.getAsBoolean() && reportUnless(reaches, Catalog.epochOf(expectedReach)))) {
       throw new PipelineException(loss().sentence());
     }
     if (expectedReach >= 0) {
@@ -351,17 +393,17 @@ public final class KafkaCatalog implements Catalog {
    * Receipts go back with the catalog when all of Kafka does, so this leaves one that no record
    * matches. It writes first, as a deposed leader would only seem to lack the end.
    */
-  private boolean reportIfGoneBack() {
+  private boolean reportUnless(BooleanSupplier whole, int epoch) {
     long offset =
         write(new CatalogRecord(null, List.of(), Map.of(), List.of(), null, null).encode());
     readOn();
     if (basis() < offset) {
       throw new PipelineException("a broker that is behind answered for " + partition);
     }
-    if (reachAsRead() >= expectedReach) {
+    if (whole.getAsBoolean()) {
       return false;
     }
-    receipts.add(new Receipt(topicId(), offset, -1, Catalog.epochOf(expectedReach)));
+    receipts.add(new Receipt(topicId(), offset, -1, epoch));
     return true;
   }
 

@@ -197,6 +197,10 @@ public final class TableTopicSet {
             !topics.names().isFixed(name) && !used.contains(name) && !owned.containsKey(name))
         .forEach(sought::remove);
     Map<String, TopicDescription> found = topics.maker().describe(sought);
+    List<TopicDescription> witnesses =
+        Stream.of(Topic.SCHEMAS, Topic.PROGRESS, Topic.CHECKPOINTS)
+            .flatMap(topic -> Stream.ofNullable(found.get(topics.names().of(topic))))
+            .toList();
     found
         .keySet()
         .removeAll(
@@ -211,6 +215,12 @@ public final class TableTopicSet {
     List<TopicDescription> remade =
         found.values().stream().filter(topic -> hasOtherId(topic, owned)).toList();
     found.keySet().removeAll(foreignTopicCheck.written(remade));
+    List<TopicDescription> unrecorded =
+        found.values().stream()
+            .filter(topic -> !topics.names().isFixed(topic.name()))
+            .filter(topic -> !topic.topicId().equals(owned.get(topic.name())))
+            .toList();
+    found.keySet().removeAll(foreignTopicCheck.begunByOtherProducers(unrecorded, witnesses));
     return found.keySet();
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.kafka.protocol.connection;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.Headers;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -20,19 +21,21 @@ public final class ForeignRecords {
 
   private ForeignRecords() {}
 
-  /**
-   * Looks at so many batches from {@code start}. A batch has one writer, so its first record speaks
-   * for it.
-   */
+  /** Whether any of so many batches from {@code start} is {@code foreign}. */
   public static boolean isIn(
-      Fetches fetches, TopicPartition partition, long start, long end, long batches) {
+      Fetches fetches,
+      TopicPartition partition,
+      long start,
+      long end,
+      long batches,
+      Predicate<RecordBatch> foreign) {
     long offset = start;
     long seen = 0;
     while (offset < end) {
       long from = offset;
       for (RecordBatch batch : fetches.batches(partition, from, batches == 1 ? 1 : FETCH_BYTES)) {
         if (!batch.isControlBatch()) {
-          if (isForeign(batch)) {
+          if (foreign.test(batch)) {
             return true;
           } else if (++seen == batches) {
             return false;
@@ -57,7 +60,8 @@ public final class ForeignRecords {
     return Stream.of(headers).anyMatch(header -> header.key().equals(Headers.POS.text()));
   }
 
-  private static boolean isForeign(RecordBatch batch) {
+  /** A batch has one writer, so its first record speaks for it. */
+  public static boolean isForeign(RecordBatch batch) {
     boolean[] foreign = {false};
     StoredRecords.visit(
         batch,
