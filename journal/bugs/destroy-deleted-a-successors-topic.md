@@ -10,10 +10,18 @@
 
 **Failed attempt.** It first took an id that a restored catalog lacks for another id, and left those topics behind. `DroppedPartitionsIT` showed that.
 
-**Still open.** So a successor's topic is still deleted if the catalog has lost its id, as an outside tester of the fixes showed. Nodes record ids again only for tables that have a route. `TopicsIT.destroyLeavesItThoughTheCatalogHasLostItsId` is expected to fail.
+**Second fix.** A successor's topic was still deleted if the catalog had lost its id, as an outside tester of the fixes showed. The catalog also lacks the ids of archived tables, and may be gone altogether.
+Such a topic is now left if a partition's oldest batch has a producer id that no batch in `schemas`, `progress` or `_checkpoints` has. Recording the ids again at a restore would have covered only that one case.
 
-**Cost.** A topic that was restored under another id while no node ran must be deleted by hand.
+**Cost.** A topic that was restored under another id while no node ran must be deleted by hand. So must one with no recorded id whose oldest records are from a producer id that has left no other trace. A topic with no recorded id and no records is still deleted, whoever made it.
 
-**Still open.** Nodes of the old pipeline that still run take a hidden successor's topic for their own, as records do not name their pipeline. `TopicsIT.soDoesARunningNode` shows it. No fix was tried.
+**Still open.** Nodes of the old pipeline that still run take a hidden successor's topic for their own, as records do not name their pipeline. `TopicsIT.soDoesARunningNode` shows it.
+The same comparison of producer ids was thought through for a node's review, and not built:
 
-**Test.** `TopicsIT.destroyLeavesATopicThatAHiddenPipelineHasMadeAgain`.
+- A topic that was restored by replaying its records has a stranger's producer id too, and nodes must accept it. The test's record is just what such a copy writes.
+- The successor's topic is empty until its table starts. Until then nothing tells it from one that a broker has made for a consumer, which nodes must adopt.
+- A merger writes by the topic's name, so it can write before any review.
+
+A fix needs the pipeline's name on the topic or its records, and a look at it before each write to a topic with a new id.
+
+**Test.** `TopicsIT.destroyLeavesATopicThatAHiddenPipelineHasMadeAgain`, `destroyLeavesItThoughTheCatalogHasLostItsId` and `withNoCatalogDestroyTellsItsTopicsByTheirProducers`.

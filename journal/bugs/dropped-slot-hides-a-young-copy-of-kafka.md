@@ -6,7 +6,7 @@
 
 **Cause.** The slot's position is copied with each transaction of marks, so the copy lacks the confirmations since the last one.
 
-**Why it stays.** No record in the source can close it. Take a relay that has sent a transaction and dies before it tells the source, whose slot is then dropped.
+**No fix is possible** that keeps a plain gap free of a `truncate`. No record in the source can close it. Take a relay that has sent a transaction and dies before it tells the source, whose slot is then dropped.
 Either Kafka never stored the transaction, or it did, emitted it, and was restored to just before. The source and Kafka are the same in both cases. The first is a plain gap,
 and in the second its `seq`s have been used. Only a `truncate` at every gap would be safe, and that would empty every table whenever the log expires.
 
