@@ -1,11 +1,13 @@
-# Empty partitioned tables are misjudged when a schema is granted (open)
+# Empty partitioned tables were misjudged when a schema was granted
 
 **Found by** an outside tester of the fixes.
 
 **Seen.** A new partition opened a revoked schema that had an unrelated partitioned table with no partition yet, whose later rows were emitted. And a leaf failed because its parent had an empty sibling.
 
-**Cause.** `grants_to` passes over every partitioned table that has no child off the new leaf's path, whether or not it is of the leaf's tree.
+**Cause.** `grants_to` passed over every partitioned table that had no child off the new leaf's path, whether or not it was of the leaf's tree.
 
-**Not tried.** Passing over only the tables of that tree which have no other leaf below them.
+**Fix.** It passes over only the tables of that tree which have no other leaf below them.
 
-**Test.** `PartitionGrantsIT.anUnrelatedTableWithNoPartitionYetDoes` and `norDoesThatParentsEmptySibling`, both expected to fail.
+**Cost.** A schema with another empty partitioned table that the role has a grant on stays closed, so the new partition fails until someone grants it.
+
+**Test.** `PartitionGrantsIT.anUnrelatedTableWithNoPartitionYetDoes` and `norDoesThatParentsEmptySibling`.

@@ -9,6 +9,6 @@
 **Fix.** A partitioned table counts only if it has a partition that does not lead to the new one.
 Leaving out every ancestor would have opened a revoked schema that holds only the parent of other partitions.
 
-**Cost.** A parent with two partitions that are themselves partitioned still keeps the schema closed, even if both are empty. Grant the schema.
+**Cost.** It [misjudged other empty partitioned tables](empty-partitioned-tables-and-closed-schemas.md), which was fixed later.
 
 **Test.** `PartitionGrantsIT.aPartitionsOwnEmptyParentDoesNotKeepItsSchemaClosed`, and the one after it.

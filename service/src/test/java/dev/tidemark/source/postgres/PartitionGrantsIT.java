@@ -2,7 +2,6 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
@@ -69,7 +68,6 @@ class PartitionGrantsIT {
   }
 
   @Test
-  @KnownIssue("an empty partitioned sibling keeps a new partition's schema closed")
   void norDoesThatParentsEmptySibling() {
     database.execute(
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
@@ -83,7 +81,6 @@ class PartitionGrantsIT {
   }
 
   @Test
-  @KnownIssue("a new partition opens a closed schema that has an empty partitioned table")
   void anUnrelatedTableWithNoPartitionYetDoes() {
     database.execute(
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
@@ -107,7 +104,6 @@ class PartitionGrantsIT {
   }
 
   @Test
-  @KnownIssue("a table that was moved into a schema passes for one that was just made there")
   void soDoesATableThatTheSameTransactionHasMovedThere() {
     database.execute(
         "CREATE SCHEMA vault; CREATE TABLE pay (id int); GRANT SELECT ON pay TO " + role,
@@ -119,6 +115,26 @@ class PartitionGrantsIT {
         """);
 
     assertThat(mayRead(role, "vault.pay")).isFalse();
+  }
+
+  @Test
+  void butNotOneThatItHasMadeThere() {
+    database.execute(
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
+        """
+        BEGIN;
+        CREATE SCHEMA parts;
+        SAVEPOINT s;
+        CREATE TABLE parts.rest (id int) PARTITION BY LIST (id);
+        CREATE TABLE parts.low PARTITION OF parts.rest FOR VALUES IN (77);
+        RELEASE s;
+        CREATE TABLE parts.high PARTITION OF parts.rest DEFAULT;
+        ALTER TABLE whole ATTACH PARTITION parts.rest DEFAULT;
+        COMMIT
+        """);
+
+    assertThat(mayRead(role, "parts.low")).isTrue();
+    assertThat(mayRead(role, "parts.high")).isTrue();
   }
 
   @Test

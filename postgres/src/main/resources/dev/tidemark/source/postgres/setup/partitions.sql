@@ -126,12 +126,15 @@ BEGIN
     RETURN statements;
   END IF;
   RETURN CASE WHEN NOT EXISTS (
-    SELECT FROM pg_class WHERE relnamespace = namespace AND relkind IN ('r', 'p') AND oid <> relation
-      -- A parent that holds nothing but the new partition has no other rows to show.
-      AND (relkind = 'r' OR EXISTS (
-        SELECT FROM pg_inherits WHERE inhparent = pg_class.oid
-          AND inhrelid NOT IN (SELECT relid FROM pg_partition_ancestors(relation))))
-      AND has_any_column_privilege(reader, oid, 'SELECT') AND @name@.shut_out(reader, oid, namespace))
+    SELECT FROM pg_class c WHERE relnamespace = namespace AND relkind IN ('r', 'p') AND oid <> relation
+      AND CASE WHEN NOT has_any_column_privilege(reader, oid, 'SELECT') THEN false
+        -- A table that this transaction has made was never closed. A move leaves the system columns alone.
+        WHEN NOT EXISTS (SELECT FROM pg_attribute
+                         WHERE attrelid = c.oid AND attnum < 0 AND NOT @name@.mine(xmin)) THEN false
+        WHEN relkind = 'r' OR pg_partition_root(oid) <> pg_partition_root(relation) THEN true
+        -- A part of the same table that holds nothing but the new partition has no other rows to show.
+        ELSE EXISTS (SELECT FROM pg_class leaf WHERE leaf.oid = ANY (@name@.family(ARRAY[c.oid]))
+                       AND leaf.relkind <> 'p' AND leaf.oid <> relation) END)
   THEN statements || format('GRANT USAGE ON SCHEMA %s TO %s;', namespace, reader) END;
 END $$;
 
