@@ -1,4 +1,4 @@
-# A backup that was held back leaks once the errors have been obeyed (open)
+# A backup that was held back leaked once the errors had been obeyed
 
 **Found by** an outside tester of the fix in [backup-of-a-suspect-leaked.md](backup-of-a-suspect-leaked.md).
 
@@ -7,7 +7,8 @@ The column was later dropped, and the next error asked for the name to be taken 
 
 **Cause.** A listed column is recorded under its own name, so it is no longer a suspect or an alias. Listing a name and taking it off is also the documented way to let a harmless column in.
 
-**Considered.** The column is gone when its name leaves the list, which tells the two cases apart. But a name that is held for that reason needs a new state in the record, and another way to be let in.
-That was not built, so no attempt has failed yet.
+**Fix.** The entry remembers what it was before it was listed, as its `origin`. Letting the column in clears that. If the column is dropped or renamed first, the name is again a suspect or an alias for other tables.
 
-**Test.** `ExclusionReviewTest.itStillDoesIfItLeftTheListOnlyBecauseItWasDropped`, marked as a known issue.
+**Cost.** One optional field in the catalog's record. A harmless column that is listed on suspicion, and goes before it is let in, holds back new tables with its name until they have a section.
+
+**Test.** `ExclusionReviewTest.itStillDoesIfItLeftTheListOnlyBecauseItWasDropped`, and the two after it.

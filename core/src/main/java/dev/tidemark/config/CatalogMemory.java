@@ -24,7 +24,7 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
       byRelation.put(record.relation(), record);
       byName.put(record.name(), record);
       record.formerNames().forEach(former -> byFormerName.put(former, record));
-      for (Withholding.Withheld column : record.columns()) {
+      for (Withholding.Withheld column : record.traces()) {
         String cause = column.listedAs();
         if (cause != null && column.isAlias()) {
           aliases.computeIfAbsent(cause, _ -> new HashSet<>()).add(column.name());

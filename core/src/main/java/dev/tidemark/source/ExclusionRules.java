@@ -228,7 +228,7 @@ public record ExclusionRules(
 
   private static Withheld like(Withheld cause, Member column, boolean generated) {
     return new Withheld(
-        column.number(), column.name(), cause.listedAs(), cause.untilPos(), generated);
+        column.number(), column.name(), cause.listedAs(), cause.untilPos(), generated, cause.origin());
   }
 
   /** Keeps one entry for each name of each column. */
@@ -237,7 +237,7 @@ public record ExclusionRules(
       Withheld old = columns.get(index);
       if (old.number() == added.number() && old.name().equals(added.name())) {
         if (STRENGTH.compare(added, old) > 0) {
-          columns.set(index, added);
+          columns.set(index, old.origin() == null ? added : added.withOrigin(old.origin()));
         }
         return;
       }

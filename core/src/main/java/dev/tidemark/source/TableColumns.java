@@ -5,8 +5,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
-/** All the columns that a table has at one time, whether or not they are excluded. */
-public record TableColumns(long relation, TableName name, List<Member> columns) {
+/**
+ * All the columns that a table has at one time, whether or not they are excluded.
+ *
+ * @param shutOut whether Tidemark may not use its schema. That keeps withheld columns out, but
+ *     withholds no others, as a table that was moved there owes its earlier changes.
+ */
+public record TableColumns(long relation, TableName name, List<Member> columns, boolean shutOut) {
+  public TableColumns(long relation, TableName name, List<Member> columns) {
+    this(relation, name, columns, false);
+  }
+
   /** In the table's own order. */
   public List<String> names() {
     return columns.stream()

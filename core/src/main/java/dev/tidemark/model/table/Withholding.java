@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,15 +65,18 @@ public record Withholding(
    *     own or that of one that it is generated from. Null if Tidemark may not read the column.
    * @param untilPos zero while in force. After that it still holds for the log below this position.
    * @param generated whether {@code listedAs} names an input, and so was never this column's name
+   * @param origin what {@code listedAs} was before the column was listed under a new name of its
+   *     own. Null if it never was, or has been let in since.
    */
   public record Withheld(
       int number,
       String name,
       @Nullable String listedAs,
       long untilPos,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean generated) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean generated,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String origin) {
     public Withheld(int number, String name, @Nullable String listedAs, long untilPos) {
-      this(number, name, listedAs, untilPos, false);
+      this(number, name, listedAs, untilPos, false, null);
     }
 
     public boolean holdsAbove(long pos) {
@@ -96,8 +100,34 @@ public record Withholding(
     }
 
     public Withheld endedAt(long pos) {
-      return new Withheld(number, name, listedAs, pos, generated);
+      return new Withheld(number, name, listedAs, pos, generated, origin);
     }
+
+    /** As withheld for its own name's sake. */
+    public Withheld listed() {
+      String first = origin == null && (isAlias() || isSuspect()) ? listedAs : origin;
+      return new Withheld(number, name, name, 0, false, generated ? null : first);
+    }
+
+    public Withheld withOrigin(@Nullable String other) {
+      return new Withheld(number, name, listedAs, untilPos, generated, other);
+    }
+  }
+
+  /**
+   * The columns as other tables are judged by them. A name that was listed, and that its column has
+   * lost before it was let in, also counts as what it was before that.
+   */
+  public List<Withheld> traces() {
+    List<Withheld> traces = new ArrayList<>(columns);
+    for (Withheld one : columns) {
+      if (one.origin() != null && !(one.inForce() && one.name().equals(one.listedAs()))) {
+        traces.add(
+            new Withheld(
+                one.number(), one.name(), one.origin(), one.untilPos(), one.generated(), null));
+      }
+    }
+    return traces;
   }
 
   public Withholding with(List<TableName> otherNames, List<Withheld> otherColumns) {

@@ -60,7 +60,7 @@ final class Withholdings {
   private boolean stays(@Nullable Withholding record) {
     return record != null
         && (hasOwnAlias(record)
-            || record.columns().stream().anyMatch(Withholding.Withheld::isSuspect));
+            || record.traces().stream().anyMatch(Withholding.Withheld::isSuspect));
   }
 
   private boolean hasOwnAlias(Withholding record) {
@@ -73,7 +73,7 @@ final class Withholdings {
   }
 
   private static Stream<String> aliases(Withholding record) {
-    return record.columns().stream()
+    return record.traces().stream()
         .filter(Withholding.Withheld::isAlias)
         .map(column -> column.listedAs() + '\0' + column.name());
   }

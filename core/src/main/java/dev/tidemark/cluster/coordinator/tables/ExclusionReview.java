@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the catalog's records of withheld columns in line with the config, before their tables are
@@ -146,12 +147,14 @@ final class ExclusionReview {
       // Until all nodes list a column's new name, the old one is what keeps it out.
       Withheld withheld =
           agreed && old.inForce() && listed.contains(old.name())
-              ? new Withheld(old.number(), old.name(), old.name(), 0)
+              ? old.listed()
               : old;
-      columns.add(
-          !withheld.inForce() || stays(withheld, listed, table)
-              ? withheld
-              : withheld.endedAt(pos()));
+      if (!withheld.inForce() || stays(withheld, listed, table)) {
+        columns.add(withheld);
+      } else {
+        boolean letIn = column(withheld, table) != null;
+        columns.add((letIn ? withheld.withOrigin(null) : withheld).endedAt(pos()));
+      }
     }
     // A column may have lost one cause and kept another, as one generated from two others can.
     return rules.tightened(named.with(named.formerNames(), columns), table, ExclusionRules.PRESENT);
@@ -182,15 +185,18 @@ final class ExclusionReview {
         record.upgrade());
   }
 
+  private static @Nullable Member column(Withheld withheld, TableColumns table) {
+    return table.columns().stream()
+        .filter(one -> one.number() == withheld.number() && one.name().equals(withheld.name()))
+        .findAny()
+        .orElse(null);
+  }
+
   private boolean stays(Withheld withheld, Set<String> listed, TableColumns table) {
-    Member column =
-        table.columns().stream()
-            .filter(one -> one.number() == withheld.number() && one.name().equals(withheld.name()))
-            .findAny()
-            .orElse(null);
+    Member column = column(withheld, table);
     String cause = withheld.listedAs();
     if (column == null || cause == null) {
-      return column != null && column.ungranted();
+      return column != null && (column.ungranted() || table.shutOut());
     }
     if (listed.contains(cause) || !agreed) {
       return true;

@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Shape;
@@ -66,6 +65,22 @@ class ExclusionReviewTest {
     review(none, true);
 
     assertThat(withheld()).isEmpty();
+  }
+
+  @Test
+  void aColumnThatHadNoGrantStaysOutWhileItsSchemaIsClosed() {
+    List<TableColumns.Member> granted = world.columns.getFirst().columns();
+    TableColumns.Member revoked = new TableColumns.Member(1, "holder", Set.of(), true);
+    world.columns.set(0, new TableColumns(RELATION, name, List.of(revoked, granted.getLast())));
+    review(CARDS, true);
+
+    world.columns.set(0, new TableColumns(RELATION, name, granted, true));
+    review(CARDS, true);
+    assertThat(withheld()).containsExactlyInAnyOrder("holder", "pan");
+
+    world.columns.set(0, new TableColumns(RELATION, name, granted, false));
+    review(CARDS, true);
+    assertThat(withheld()).containsExactly("pan");
   }
 
   @Test
@@ -192,7 +207,6 @@ class ExclusionReviewTest {
   }
 
   @Test
-  @KnownIssue("a name that is taken off the list is let in, even if its column was dropped first")
   void itStillDoesIfItLeftTheListOnlyBecauseItWasDropped() {
     restoreAs("holder", "pan_old", "pan", "note");
     review(CARDS, true);
@@ -206,6 +220,40 @@ class ExclusionReviewTest {
     review(CARDS, true);
 
     assertThat(heldAgainstABackup()).contains("pan_old");
+  }
+
+  @Test
+  void soDoesANameThatWasListedUntilTheNextRenameThoughARelayIsBehind() {
+    String both = "'public.cards'.exclude_columns = ['pan', 'pan_old']";
+    define("cards", "holder", "pan_old", "pan");
+    review(CARDS, true);
+    review(both, true);
+    TableColumns earlier = world.columns.getFirst();
+    define("cards", "holder", "pan_v1", "pan");
+    review(both, true);
+    world.revise(
+        List.of(
+            config(both)
+                .exclusionRules()
+                .tightened(world.withholdings().getFirst(), earlier, 0)
+                .next()));
+    review("'public.cards'.exclude_columns = ['pan', 'pan_v1']", true);
+    define("cards", "holder", "pan_v2", "pan");
+    review(CARDS, true);
+
+    assertThat(heldAgainstABackup()).contains("pan_old", "pan_v1", "pan_v2");
+  }
+
+  @Test
+  void aNameThatWasLetInBeforeItsColumnWentDoesNot() {
+    restoreAs("holder", "other", "pan");
+    review(CARDS, true);
+    review("'public.cards'.exclude_columns = ['pan', 'other']", true);
+    review(CARDS, true);
+    define("cards", "holder", "another", "pan");
+    review(CARDS, true);
+
+    assertThat(heldAgainstABackup()).containsExactly("pan");
   }
 
   @Test

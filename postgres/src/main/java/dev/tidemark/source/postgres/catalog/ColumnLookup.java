@@ -7,16 +7,18 @@ import dev.tidemark.source.TableColumns.Member;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds tables' columns as they are now. It takes no lock on the tables. */
 public record ColumnLookup(Database database) {
   private static final String COLUMNS =
       """
       SELECT c.oid, n.nspname, c.relname, a.attnum, a.attname,
-        NOT has_column_privilege(c.oid, a.attnum, 'SELECT')
+        NOT has_column_privilege(c.oid, a.attnum, 'SELECT'), NOT has_schema_privilege(n.oid, 'USAGE')
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
       WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid, a.attnum
@@ -54,10 +56,11 @@ public record ColumnLookup(Database database) {
   }
 
   public List<TableColumns> of(List<Long> relations) {
-    record Found(Table table, int number, String name, boolean ungranted) {}
+    record Found(Table table, int number, String name, boolean ungranted, boolean shutOut) {}
     long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
     Map<Long, GeneratedColumns> generated = GeneratedColumns.take(database, wanted);
     Map<Table, List<Member>> tables = new LinkedHashMap<>();
+    Set<Table> shutOut = new HashSet<>();
     for (Found found :
         database.query(
             COLUMNS,
@@ -66,8 +69,11 @@ public record ColumnLookup(Database database) {
                     new Table(row.getLong(1), new TableName(row.getString(2), row.getString(3))),
                     row.getInt(4),
                     row.getString(5),
-                    row.getBoolean(6)),
+                    row.getBoolean(6), row.getBoolean(7)),
             (Object) wanted)) {
+      if (found.shutOut()) {
+        shutOut.add(found.table());
+      }
       GeneratedColumns own =
           generated.getOrDefault(found.table().relation(), GeneratedColumns.NONE);
       tables
@@ -82,7 +88,7 @@ public record ColumnLookup(Database database) {
     }
     List<TableColumns> all = new ArrayList<>();
     tables.forEach(
-        (table, columns) -> all.add(new TableColumns(table.relation(), table.name(), columns)));
+        (table, columns) -> all.add(new TableColumns(table.relation(), table.name(), columns, shutOut.contains(table))));
     return all;
   }
 }
