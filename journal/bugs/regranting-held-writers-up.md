@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone, and no trigger fires for `GRANT`. Once a `REVOKE` has narrowed the role's rights, later ones leave the look to the commit. The writer waits for 0.3 s.
 
-**Cost.** The older bug is open again. A `REVOKE` that takes nothing from Tidemark's role still asks for its right on each published table: the tester saw 2.8 s for 2,000 of them on 2,000 tables, against 0.6 s with no such look.
+**Cost.** The older bug was open again, until it was fixed at the drop. A `REVOKE` that takes nothing from Tidemark's role still asks for its right on each published table: the tester saw 2.8 s for 2,000 of them on 2,000 tables, against 0.6 s with no such look.
 
 **Test.** `ColumnGrantsIT.aLoopOfRevokesAndGrantsLooksAtTheTablesOnceBeforeTheCommit`.

@@ -1,4 +1,4 @@
-# Rows come out of a table that is moved out of a revoked schema (open)
+# Rows came out of a table that was moved out of a revoked schema
 
 **Found by** an outside tester of the fixes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Grants are judged at the commit, and a table that the transaction has moved is not judged by its schema, as the changes that it had under its former name are owed. By then nothing says which schema it left.
 
-**Considered.** Judging moved tables too would lose the last events of one that is archived in a closed schema. Judging at the `REVOKE` was [tried for dropped tables](revoked-and-dropped-table-was-emitted.md), and undone. Nothing was built for this case.
+**Fix.** The command that moves a table still sees the schema that it leaves. If both are closed, the transaction's changes of that table are refused, as [for a dropped one](revoked-and-dropped-table-was-emitted.md).
 
-**Test.** `ColumnGrantsIT.aTableThatIsMovedOutOfARevokedSchemaHasNoEventAfterTheRevoke`, marked as a known issue.
+**Cost.** One more look at each altered table: 2 to 4 ms for 800 partitions. The changes are refused even if the new schema is granted later in that transaction.
+
+**Turned down.** Judging moved tables too would lose the last events of one that is archived in a closed schema.
+
+**Test.** `ColumnGrantsIT.aTableThatIsMovedOutOfARevokedSchemaHasNoEventAfterTheRevoke`. `soDoesOneThatIsMovedInOtherWays` has what the fix must keep.

@@ -86,6 +86,16 @@ class GrantedColumnsIT {
     revokeAndGrant("USAGE ON SCHEMA public", "PUBLIC, capture", "USAGE");
   }
 
+  @Test
+  void aColumnThatIsRevokedAndDroppedTogetherHasAGap() {
+    secrets.sql(
+        "REVOKE SELECT (memo) ON t FROM capture; UPDATE t SET memo = 'withheld'; ALTER TABLE t DROP memo");
+    secrets.awaitLive();
+
+    assertThat(secrets.lanes("t").getFirst().gap()).isNotNull();
+    secrets.assertNoLeak();
+  }
+
   private void revokeAndGrant(String right, String holders, String error) {
     String write = "UPDATE t SET memo = 'withheld'; UPDATE t SET memo = ''";
     secrets.sql("REVOKE " + right + " FROM " + holders, write);

@@ -192,6 +192,15 @@ class ColumnGrantsIT {
   }
 
   @Test
+  void theCoordinatorSeesThatTheSchemaIsClosed() {
+    assertThat(session.columns(List.of(shape.relation())).getFirst().shutOut()).isFalse();
+
+    database.execute(CLOSE_THE_SCHEMA.replace("@role", administrator.role()));
+
+    assertThat(session.columns(List.of(shape.relation())).getFirst().shutOut()).isTrue();
+  }
+
+  @Test
   void aNodeNoticesIfThatUseGoesWithAMembership() {
     database.execute(
         "GRANT pg_read_all_data TO " + administrator.role(),
@@ -222,6 +231,27 @@ class ColumnGrantsIT {
     assertThat(refusals(events)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE u SET SCHEMA a; DROP SCHEMA a CASCADE",
+        "ALTER TABLE u SET SCHEMA a; ALTER TABLE a.u SET SCHEMA b",
+        "GRANT USAGE ON SCHEMA a TO @role; " + CLOSE_THE_SCHEMA + "; ALTER TABLE u SET SCHEMA a",
+        CLOSE_THE_SCHEMA + "; ALTER TABLE u RENAME TO v; GRANT USAGE ON SCHEMA public TO @role"
+      })
+  void soDoesOneThatIsMovedInOtherWays(String commands) {
+    database.execute(
+        "DROP TABLE t; CREATE SCHEMA a; CREATE SCHEMA b",
+        "CREATE TABLE u (id int); ALTER TABLE u REPLICA IDENTITY FULL",
+        "GRANT SELECT ON u TO " + administrator.role());
+    session.capture(List.of(new TableName("public", "u")));
+
+    List<Event> events = logOf("INSERT INTO u VALUES (0); " + commands);
+
+    assertThat(rows(events)).containsExactly(Image.of(List.of("0")));
+    assertThat(refusals(events)).isEmpty();
+  }
+
   @Test
   void aColumnThatGoesWithItsTableNeedsAGrantToo() {
     assertThat(
@@ -241,9 +271,11 @@ class ColumnGrantsIT {
             + " REVOKE SELECT (id) ON t FROM @role; @write; DROP TABLE t",
         "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; REVOKE ALL ON t FROM @role; @write; DROP TABLE t",
         "DO $$ BEGIN REVOKE ALL ON t FROM @role; @write; DROP TABLE t; END $$",
-        CLOSE_THE_SCHEMA + "; @write; DROP TABLE t"
+        CLOSE_THE_SCHEMA + "; @write; DROP TABLE t",
+        CLOSE_THE_SCHEMA + "; @write; DROP SCHEMA public CASCADE",
+        "REVOKE ALL ON t FROM @role; @write; DROP TABLE t; CREATE TABLE t (id int)",
+        "REVOKE ALL ON t FROM @role; @write; ALTER TABLE t DROP id; GRANT SELECT ON t TO @role"
       })
-  @KnownIssue("grants are judged at the commit, when the table or column is gone")
   void soDoesOneThatIsRevokedAndDroppedInOneTransaction(String commands) {
     database.execute("GRANT SELECT ON t TO " + administrator.role());
 
@@ -257,6 +289,13 @@ class ColumnGrantsIT {
         "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO @role; @write; DROP TABLE t",
         "REVOKE ALL ON t FROM @role; GRANT SELECT (id) ON t TO @role; @write; ALTER TABLE t DROP id",
         "REVOKE ALL ON t FROM @role; GRANT pg_read_all_data TO @role; @write",
+        "REVOKE ALL ON t FROM @role; GRANT pg_read_all_data TO @role; @write; DROP TABLE t",
+        "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO PUBLIC; @write; DROP SCHEMA public CASCADE",
+        "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO pg_monitor; GRANT pg_monitor TO @role;"
+            + " @write; DROP TABLE t",
+        "ALTER TABLE t OWNER TO @role; @write; DROP TABLE t",
+        "@write; DROP TABLE t",
+        "@write; SAVEPOINT s; REVOKE ALL ON t FROM @role; DROP TABLE t; ROLLBACK TO s",
         "SAVEPOINT s; REVOKE ALL ON t FROM @role; ROLLBACK TO s; @write; DROP TABLE t",
         CLOSE_THE_SCHEMA + "; GRANT USAGE ON SCHEMA public TO @role; @write; DROP TABLE t"
       })
@@ -268,13 +307,26 @@ class ColumnGrantsIT {
   }
 
   @Test
-  @KnownIssue("a table that has been moved is not judged by the schema that it left")
   void aTableThatIsMovedOutOfARevokedSchemaHasNoEventAfterTheRevoke() {
     database.execute("GRANT SELECT ON t TO " + administrator.role(), "CREATE SCHEMA vault");
 
     assertThat(
             rows(logOf(withWrite(CLOSE_THE_SCHEMA + "; @write; ALTER TABLE t SET SCHEMA vault"))))
         .isEmpty();
+  }
+
+  @Test
+  void aColumnThatIsDroppedBetweenARevokeAndAGrantCostsNoOtherTransactionsEvent() {
+    database.execute(
+        "GRANT SELECT ON t TO " + administrator.role(), "ALTER TABLE t ADD note text");
+
+    List<Event> events =
+        logOf(
+            "REVOKE ALL ON t FROM @role; ALTER TABLE t DROP note; GRANT SELECT ON t TO @role",
+            withWrite("@write"));
+
+    assertThat(refusals(events)).isEmpty();
+    assertThat(rows(events)).containsExactly(Image.of(List.of("0")));
   }
 
   @Test

@@ -127,7 +127,7 @@ public final class CaptureProblems {
   }
 
   /** As {@link #withheld}, where the log tells of it. */
-  static Problem ungranted(TableName name, String column) {
+  public static Problem ungranted(TableName name, String column) {
     return problem(
         "Tidemark's role may not read %s of %s".formatted(column, name),
         "add it to exclude_columns, or grant SELECT on it and USAGE on its schema");

@@ -19,7 +19,7 @@ import java.security.NoSuchAlgorithmException;
  * </pre>
  *
  * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link TriggerMessage},
- * which up to 0.3.0 was {@code A}; {@code S}, which says that a table has joined a spare
+ * which up to 0.3.0 was {@code A}; {@code U}, {@link LostGrants}; {@code S}, which says that a table has joined a spare
  * publication; and {@code G}, which says that the event triggers no longer match the guard in its
  * payload.
  */
@@ -85,6 +85,7 @@ public final class Messages {
     switch (kind) {
       case 'M' -> transaction.addMark(cipher.decrypt(payload));
       case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);
+      case 'U' -> transaction.addLostGrants(LostGrants.parse(payload));
       case 'S' -> {
         if (!readsSpares) {
           throw new SourceException("the spare publications are now in use, so the relay restarts");

@@ -10,6 +10,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +39,11 @@ final class TransactionBuffer implements AutoCloseable {
   /** Nothing may be said of a table after its drop. */
   private final Set<Long> dropped = new HashSet<>();
 
+  /** The tables whose changes in this transaction may hold a column that has no grant. */
+  private final Map<Long, Description.Refused> ungranted = new HashMap<>();
+
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
-  private Map<Long, Description.Refused> ungranted = Map.of();
 
   private record Refusal(TableName name, String reason) {}
 
@@ -73,6 +76,10 @@ final class TransactionBuffer implements AutoCloseable {
     }
   }
 
+  void addLostGrants(LostGrants lost) {
+    ungranted.putAll(lost.refusals(options.exclusions()));
+  }
+
   void addRefusal(int relation, TableName name, String reason) {
     byte[] json = Definition.JSON.writeValueAsBytes(new Refusal(name, reason));
     add(REFUSAL, relation, 0, Slice.of(json), null);
@@ -81,8 +88,8 @@ final class TransactionBuffer implements AutoCloseable {
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
   boolean deliver(LogListener target, long pos, long txid, long commitMicros) {
     LogListener listener = relations.watching(target);
-    ungranted = relations.settleGrants();
-    ungranted.forEach((relation, why) -> {
+    relations.settleGrants().forEach((relation, why) -> {
+      ungranted.put(relation, why);
       if (!dropped.contains(relation)) {
         addRefusal(relation.intValue(), why.name(), why.reason());
       }
@@ -92,6 +99,7 @@ final class TransactionBuffer implements AutoCloseable {
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);
     events.setLength(0);
+    ungranted.clear();
     if (begun) {
       listener.commit();
     }

@@ -43,6 +43,7 @@ BEGIN
         FROM pg_class c WHERE oid = ANY (found.tables)) widths (relation, older)
       GROUP BY relation) tables
     GROUP BY older;
+    PERFORM @name@.follow_moves(found.tables);
     IF NOT found.publishable THEN
       PERFORM @name@.latest('@name@.unpublish_all(%L)', found.tables::text);
     END IF;
@@ -159,6 +160,8 @@ BEGIN
     PERFORM set_config('@name@.own_labels', @name@.latest('@name@.own_labels()'), true)
     WHERE tag = 'ALTER TYPE';
   WHEN 'sql_drop' THEN
+    PERFORM @name@.announce_lost_grants(array_agg(objid), array_agg(objsubid))
+    FROM pg_event_trigger_dropped_objects() WHERE object_type IN ('table', 'table column') AND NOT is_temporary;
     -- ALTER TABLE fires one more trigger, which takes the notes.
     IF @name@.latest('@name@.follow_drops()')::boolean AND tag <> 'ALTER TABLE' THEN
       PERFORM @name@.spread(tag, NULL::oid[], NULL::oid[]);
