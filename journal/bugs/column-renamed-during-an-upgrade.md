@@ -13,7 +13,10 @@ unless it is a plain addition behind all the known ones. The log's definitions a
 
 **Cost.** A harmless column can fail its table too, if it is renamed in that stop, added beside a drop, or taken off a list. It must be listed once. The first start reads the topic of schemas.
 
-**Still open.** If the excluded column takes a captured one's name, and another takes its own, the table has just the names that it had. The schema does not say where the excluded column stood, nor any column's number.
-Only failing every table with a list at the upgrade would be safe.
+**A second fix.** If the excluded column takes a captured one's name, and another takes its own, the table has just the names that it had. But both catalog rows were then written by a transaction that is no older than the slot's `catalog_xmin`.
+At the first look, a captured column with such a row is a suspect if a listed one has such a row too, or is missing. So a table also fails if a captured and an excluded column were both added or altered harmlessly in that stop, or just before it.
 
-**Test.** `UpgradedExclusionsTest`.
+**Still open.** The same migration, if the slot is lost or the source is upgraded or restored in that stop too. Names cannot show it: `id, note, pan` is what an untouched table has, and the schema gives neither the excluded column's place nor any number.
+Only failing tables with a list on no evidence would be safe. The second fix has not been run across a real upgrade.
+
+**Test.** `UpgradedExclusionsTest` and `ColumnLookupIT`. `oneThatTakesTheNameOfACapturedColumnStaysOut` is marked, and shows what is open.

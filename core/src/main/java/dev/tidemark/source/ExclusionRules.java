@@ -228,7 +228,12 @@ public record ExclusionRules(
 
   private static Withheld like(Withheld cause, Member column, boolean generated) {
     return new Withheld(
-        column.number(), column.name(), cause.listedAs(), cause.untilPos(), generated, cause.origin());
+        column.number(),
+        column.name(),
+        cause.listedAs(),
+        cause.untilPos(),
+        generated,
+        cause.origin());
   }
 
   /** Keeps one entry for each name of each column. */

@@ -32,9 +32,20 @@ public record TableColumns(long relation, TableName name, List<Member> columns, 
    * @param inputs the columns that it is generated from
    * @param ungranted whether Tidemark may not read it
    * @param silent whether it is generated, and the log lacks it or it gives nothing away
+   * @param altered whether it was added or altered in the part of the log that the source still
+   *     keeps for Tidemark. False if that is not known.
    */
   public record Member(
-      int number, String name, Set<String> inputs, boolean ungranted, boolean silent) {
+      int number,
+      String name,
+      Set<String> inputs,
+      boolean ungranted,
+      boolean silent,
+      boolean altered) {
+    public Member(int number, String name, Set<String> inputs, boolean ungranted, boolean silent) {
+      this(number, name, inputs, ungranted, silent, false);
+    }
+
     public Member(int number, String name, Set<String> inputs, boolean ungranted) {
       this(number, name, inputs, ungranted, false);
     }

@@ -38,7 +38,8 @@ final class UnseenRenames {
 
   /**
    * The last schema does not say where the excluded columns stood. So any column that it lacks is
-   * suspected, unless all that were known are still there, and it comes after them.
+   * suspected, unless all that were known are still there, and it comes after them. One that it has
+   * is suspected if it was altered and an excluded name may have changed hands too.
    */
   static List<Member> suspects(Upgrade upgrade, Set<String> listed, TableColumns table) {
     if (upgrade.emitted().containsAll(listed)) {
@@ -46,10 +47,14 @@ final class UnseenRenames {
     }
     Set<String> awaited = new HashSet<>(upgrade.emitted());
     awaited.addAll(listed);
+    boolean settled =
+        table.columns().stream()
+                .filter(column -> listed.contains(column.name()) && !column.altered())
+                .count()
+            == listed.size();
     List<Member> suspects = new ArrayList<>();
     for (Member column : table.columns()) {
-      if (!awaited.remove(column.name())
-          && !awaited.isEmpty()
+      if ((awaited.remove(column.name()) ? column.altered() && !settled : !awaited.isEmpty())
           && !column.silent()
           && upgrade.concerns(column.number())) {
         suspects.add(column);

@@ -139,7 +139,7 @@ final class PostgresSession implements Session {
 
   @Override
   public List<TableColumns> columns(List<Long> relations) {
-    return new ColumnLookup(database).of(relations);
+    return new ColumnLookup(database, names).of(relations);
   }
 
   @Override

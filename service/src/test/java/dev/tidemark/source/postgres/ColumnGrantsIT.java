@@ -317,8 +317,7 @@ class ColumnGrantsIT {
 
   @Test
   void aColumnThatIsDroppedBetweenARevokeAndAGrantCostsNoOtherTransactionsEvent() {
-    database.execute(
-        "GRANT SELECT ON t TO " + administrator.role(), "ALTER TABLE t ADD note text");
+    database.execute("GRANT SELECT ON t TO " + administrator.role(), "ALTER TABLE t ADD note text");
 
     List<Event> events =
         logOf(

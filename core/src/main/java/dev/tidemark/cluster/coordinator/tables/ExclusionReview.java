@@ -146,9 +146,7 @@ final class ExclusionReview {
     for (Withheld old : named.columns()) {
       // Until all nodes list a column's new name, the old one is what keeps it out.
       Withheld withheld =
-          agreed && old.inForce() && listed.contains(old.name())
-              ? old.listed()
-              : old;
+          agreed && old.inForce() && listed.contains(old.name()) ? old.listed() : old;
       if (!withheld.inForce() || stays(withheld, listed, table)) {
         columns.add(withheld);
       } else {

@@ -51,7 +51,15 @@ class UpgradedExclusionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id pan note", "id pan note added", "id pan -", "id silent pan note"})
+  @ValueSource(
+      strings = {
+        "id pan note",
+        "id pan note added",
+        "id pan -",
+        "id silent pan note",
+        "id pan note*",
+        "id pan* note"
+      })
   void otherChangesFailNothing(String now) {
     assertThat(review(CONFIG, now)).isInstanceOf(Description.Usable.class);
     assertThat(log(now).names(RELATION, CARDS)).containsExactly("pan");
@@ -92,6 +100,21 @@ class UpgradedExclusionsTest {
     assertThat(exclusions().among(table("id old note pan", true))).containsExactly("old", "pan");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id note* - pan*", "id note* pan*"})
+  void aCapturedNameThatChangedAlongWithAnExcludedOneIsSuspected(String now) {
+    assertThat(review(CONFIG, now).toString()).contains("note may be an excluded one");
+    assertThat(log(now).names(RELATION, CARDS)).containsExactly("note", "pan");
+  }
+
+  @Test
+  void butOnlyAtTheFirstLook() {
+    review(CONFIG, "id pan note");
+
+    assertThat(review(CONFIG, "id pan* note*")).isInstanceOf(Description.Usable.class);
+  }
+
+  /** With no slot left, nothing shows which columns were altered. */
   @Test
   @KnownIssue(
       "releases before 0.5.0 recorded neither the number nor the place of an excluded column")
@@ -115,7 +138,7 @@ class UpgradedExclusionsTest {
         .of(new Description.Usable(new Shape(CARDS, RELATION, 1, List.of(), List.of(), List.of())));
   }
 
-  /** A dash stands for a column that was dropped. */
+  /** A dash stands for a column that was dropped, and a star marks one that was altered. */
   private static TableColumns table(String columns, boolean numbered) {
     List<Member> members = new ArrayList<>();
     int number = 0;
@@ -123,7 +146,13 @@ class UpgradedExclusionsTest {
       number++;
       if (!name.equals("-")) {
         members.add(
-            new Member(numbered ? number : 0, name, Set.of(), false, name.equals("silent")));
+            new Member(
+                numbered ? number : 0,
+                name.replace("*", ""),
+                Set.of(),
+                false,
+                name.equals("silent"),
+                name.endsWith("*")));
       }
     }
     return new TableColumns(RELATION, CARDS, members);

@@ -14,11 +14,15 @@ import java.util.Map;
 import java.util.Set;
 
 /** Finds tables' columns as they are now. It takes no lock on the tables. */
-public record ColumnLookup(Database database) {
+public record ColumnLookup(Database database, Names names) {
+  /** A column that is as its table was made has the same writer as the system columns. */
   private static final String COLUMNS =
       """
       SELECT c.oid, n.nspname, c.relname, a.attnum, a.attname,
-        NOT has_column_privilege(c.oid, a.attnum, 'SELECT'), NOT has_schema_privilege(n.oid, 'USAGE')
+        NOT has_column_privilege(c.oid, a.attnum, 'SELECT'), NOT has_schema_privilege(n.oid, 'USAGE'),
+        coalesce(age(a.xmin) BETWEEN 0 AND (
+          SELECT age(catalog_xmin) FROM pg_replication_slots WHERE slot_name = '@name@'), false)
+        AND NOT EXISTS (SELECT FROM pg_attribute s WHERE s.attrelid = c.oid AND s.attnum < 0 AND s.xmin = a.xmin)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
       WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid, a.attnum
@@ -47,7 +51,7 @@ public record ColumnLookup(Database database) {
                         new Table(
                             row.getLong(1), new TableName(row.getString(2), row.getString(3))),
                         row.getBoolean(4)),
-                Names.of(options.pipeline()).object())
+                names.object())
             .stream()
             .filter(one ->
                 one.partial() || options.hidesColumns(one.table().relation(), one.table().name()))
@@ -56,20 +60,28 @@ public record ColumnLookup(Database database) {
   }
 
   public List<TableColumns> of(List<Long> relations) {
-    record Found(Table table, int number, String name, boolean ungranted, boolean shutOut) {}
+    record Found(
+        Table table,
+        int number,
+        String name,
+        boolean ungranted,
+        boolean shutOut,
+        boolean altered) {}
     long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
     Map<Long, GeneratedColumns> generated = GeneratedColumns.take(database, wanted);
     Map<Table, List<Member>> tables = new LinkedHashMap<>();
     Set<Table> shutOut = new HashSet<>();
     for (Found found :
         database.query(
-            COLUMNS,
+            names.sql(COLUMNS),
             row ->
                 new Found(
                     new Table(row.getLong(1), new TableName(row.getString(2), row.getString(3))),
                     row.getInt(4),
                     row.getString(5),
-                    row.getBoolean(6), row.getBoolean(7)),
+                    row.getBoolean(6),
+                    row.getBoolean(7),
+                    row.getBoolean(8)),
             (Object) wanted)) {
       if (found.shutOut()) {
         shutOut.add(found.table());
@@ -84,11 +96,13 @@ public record ColumnLookup(Database database) {
                   found.name(),
                   own.inputsOf(found.name()),
                   found.ungranted(),
-                  own.withoutInputs().contains(found.name())));
+                  own.withoutInputs().contains(found.name()),
+                  found.altered()));
     }
     List<TableColumns> all = new ArrayList<>();
-    tables.forEach(
-        (table, columns) -> all.add(new TableColumns(table.relation(), table.name(), columns, shutOut.contains(table))));
+    tables.forEach((table, columns) ->
+        all.add(
+            new TableColumns(table.relation(), table.name(), columns, shutOut.contains(table))));
     return all;
   }
 }

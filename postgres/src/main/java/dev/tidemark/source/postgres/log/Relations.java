@@ -13,6 +13,7 @@ import dev.tidemark.source.postgres.catalog.ColumnLookup;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.GeneratedColumns;
 import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +45,12 @@ final class Relations {
 
   /** For the log above {@code startPos}. */
   Relations(Database database, SourceOptions options, long startPos) {
-    exclusions = options.exclusions().inLog(startPos, new ColumnLookup(database).ofListed(options));
+    exclusions =
+        options
+            .exclusions()
+            .inLog(
+                startPos,
+                new ColumnLookup(database, Names.of(options.pipeline())).ofListed(options));
     this.options = options.with(exclusions);
     generatedColumns = new HashMap<>(GeneratedColumns.take(database));
   }

@@ -88,12 +88,14 @@ final class TransactionBuffer implements AutoCloseable {
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
   boolean deliver(LogListener target, long pos, long txid, long commitMicros) {
     LogListener listener = relations.watching(target);
-    relations.settleGrants().forEach((relation, why) -> {
-      ungranted.put(relation, why);
-      if (!dropped.contains(relation)) {
-        addRefusal(relation.intValue(), why.name(), why.reason());
-      }
-    });
+    relations
+        .settleGrants()
+        .forEach((relation, why) -> {
+          ungranted.put(relation, why);
+          if (!dropped.contains(relation)) {
+            addRefusal(relation.intValue(), why.name(), why.reason());
+          }
+        });
     dropped.clear();
     begun = false;
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
