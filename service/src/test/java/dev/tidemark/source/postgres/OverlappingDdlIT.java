@@ -112,14 +112,15 @@ class OverlappingDdlIT {
   }
 
   @Test
-  @KnownIssue("a table that could not leave a busy publication loses its identity with its index")
-  void soCanOneThatLosesItsIndexWhileItIsStillPublished() {
+  void soCanOneThatLosesItsIndexAfterItsPublicationWasBusy() {
     assumeTrue(SERVER.majorVersion() >= 15, "version 14 does not lock a publication");
     database.execute("ALTER TABLE t ALTER n SET NOT NULL", "CREATE UNIQUE INDEX i ON t (n)");
     String add = Names.of(database.name).sql("ALTER PUBLICATION @name@ ADD TABLE one");
     Client backfill = database.client().execute("BEGIN", "CREATE TABLE one ()", add);
-    database.execute("ALTER TABLE t REPLICA IDENTITY USING INDEX i");
+    String alter = "ALTER TABLE t REPLICA IDENTITY USING INDEX i";
+    assertThatThrownBy(() -> database.execute(alter)).hasMessageContaining("Try again");
     backfill.execute("COMMIT");
+    database.execute(alter);
 
     database.execute("DROP INDEX i");
 

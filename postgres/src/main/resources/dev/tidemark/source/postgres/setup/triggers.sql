@@ -52,8 +52,9 @@ END $$;
 
 -- One command takes all out of a publication, unless one of them turns out not to be in it.
 -- A transaction that has made a partition keeps a publication locked to its end, and these tables'
--- writers are queued behind this one, so it waits only briefly. Tables with a key as their identity
--- can stay until a node takes them out. Others could not be updated, so their DDL must not commit.
+-- writers are queued behind this one, so it waits only briefly. Tables that go by their primary key
+-- can stay until a node takes them out. Others could not be updated, at once or after a DROP INDEX,
+-- so their DDL must not commit.
 CREATE OR REPLACE FUNCTION @name@.unpublish_all(relations oid[]) RETURNS void
 LANGUAGE plpgsql STABLE SET lock_timeout = '500ms' AS $$
 DECLARE
@@ -74,7 +75,7 @@ BEGIN
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   IF EXISTS (SELECT FROM pg_class c WHERE oid = ANY (relations) AND NOT EXISTS (
     SELECT FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indimmediate
-      AND CASE c.relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END))
+      AND indisprimary AND c.relreplident = 'd'))
   THEN
     RAISE object_in_use USING HINT = 'Try again.', MESSAGE = format(
       'Tidemark must take %s out of its publication, or its updates would fail, but another transaction is changing that publication',
