@@ -141,18 +141,14 @@ final class LaneEmitter {
    * {@code unreplayed} are known to be committed.
    */
   void jump(long wallMillis, long unreplayed) {
-    // No replay makes these seqs again, and a successor with a slower clock would jump below them.
-    shard.output.withhold();
-    long millis = Math.max(0, wallMillis - JUMP_EPOCH_MILLIS);
-    seq = beyond(Math.max(seq + unreplayed, shard.seqFloor), millis);
-    earlySeq = beyond(Math.max(earlySeq + unreplayed, shard.seqFloor), millis);
+    jumpTo(beyond(Math.max(seq + unreplayed, shard.seqFloor), wallMillis));
+    earlySeq = beyond(Math.max(earlySeq + unreplayed, shard.seqFloor), wallMillis);
   }
 
-  /** Leaves early's seq alone, as the client of 0.4.0 takes a jump there for lost events. */
-  void jumpInTopic(long wallMillis) {
-    long kept = earlySeq;
-    jump(wallMillis, 0);
-    earlySeq = kept;
+  void jumpTo(long target) {
+    // Unless it is committed, a successor with a slower clock would jump below it.
+    shard.output.withhold();
+    seq = target;
   }
 
   /**
@@ -160,7 +156,8 @@ final class LaneEmitter {
    * stored is lost. But an earlier jump may have gone by a faster clock. Then the time is added to
    * what is stored, which clears any tail and still gives each try its own seq.
    */
-  private static long beyond(long stored, long millis) {
+  static long beyond(long stored, long wallMillis) {
+    long millis = Math.max(0, wallMillis - JUMP_EPOCH_MILLIS);
     long byTime = millis * SEQS_PER_MILLI;
     return stored > byTime + 4 * TAIL_SEQS
         ? stored + TAIL_SEQS + millis

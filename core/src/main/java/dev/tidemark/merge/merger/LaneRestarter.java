@@ -32,8 +32,9 @@ final class LaneRestarter {
    * copy may bring back stay until {@link #resume}.
    *
    * @param isNew whether it is damaged only as it may have been started within an earlier loss
+   * @param restoredSeq where it goes on from, if it {@link #jumpsForARestore}
    */
-  static void heal(LaneState lane, boolean isNew) {
+  static void heal(LaneState lane, boolean isNew, long restoredSeq) {
     boolean lost = lane.damage() == LaneState.Damage.LOST;
     if (lane.isKnown() && lane.refusedMillis == 0) {
       if (KeptRows.outlastALoss(lane) || (!lost && mayNeedAnOperator(lane))) {
@@ -43,8 +44,8 @@ final class LaneRestarter {
       } else {
         if (lost) {
           lane.emitter.jump(lane.shard.wallMillis.getAsLong(), lane.shard.unreplayedSeqs());
-        } else if (hasLostCount(lane)) {
-          lane.emitter.jumpInTopic(lane.shard.wallMillis.getAsLong());
+        } else if (jumpsForARestore(lane)) {
+          lane.emitter.jumpTo(restoredSeq);
         }
         // Even an empty table needs the record, as only a truncate may move seq or pos like this.
         lane.owesTruncate = false;
@@ -74,15 +75,15 @@ final class LaneRestarter {
   }
 
   /**
-   * Whether seq jumps if the damaged lane is emptied now. Only the source can show that Kafka was
-   * restored, so a restored source leaves that in doubt. Releases before 0.5.0 did not jump for it.
+   * Only the source can show that Kafka was restored, so a restored source leaves that in doubt.
+   * Releases before 0.5.0 did not jump for it. Early's seq stays, as the client of 0.4.0 takes a
+   * jump there for lost events.
    */
-  static boolean hasLostCount(LaneState lane) {
-    return lane.damage() == LaneState.Damage.LOST
-        || (lane.damage() == LaneState.Damage.RESTORED
-            && lane.isKnown()
-            && lane.canTruncate()
-            && lane.shard.journalIsCurrent);
+  static boolean jumpsForARestore(LaneState lane) {
+    return lane.damage() == LaneState.Damage.RESTORED
+        && lane.isKnown()
+        && lane.canTruncate()
+        && lane.shard.journalIsCurrent;
   }
 
   /**

@@ -34,6 +34,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final List<Refusal> refusals = new ArrayList<>();
   private final ShardContext shard;
   private final Lanes lanes;
+  private final RestoreJumps restoreJumps;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
   private final RollCalls rollCalls = new RollCalls();
@@ -66,6 +67,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
             wallMillis);
     shard.resume(state);
     lanes = new Lanes(shard, state.lanes());
+    restoreJumps = new RestoreJumps(shard);
     events = shard.events;
     changes = state.changes();
   }
@@ -78,8 +80,12 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     events.mute(isReplaying);
   }
 
-  /** The last commit came after this many seqs, from a release that may not have paired repairs. */
-  public void takeOver(long committedEmitted, boolean pairedRepairs) {
+  /**
+   * The last commit came after this many seqs and these {@link #restoreJumps}, from a release that
+   * may not have paired repairs.
+   */
+  public void takeOver(long committedEmitted, List<Long> jumps, boolean pairedRepairs) {
+    restoreJumps.expect(jumps);
     shard.committedEmitted = committedEmitted;
     shard.replaysUnpairedRepairs = !pairedRepairs;
   }
@@ -198,6 +204,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     events.mute(replaying);
     shard.epoch = epoch;
     shard.orphaned = true;
+    restoreJumps.giveUp();
     replayable = false;
     // A record that is held back may have been sent once with other flags, so it is dropped.
     Output output = shard.output;
@@ -233,6 +240,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.resumed = false;
     shard.hasUnsavedChunk = false;
     replayable = true;
+    restoreJumps.saved();
     List<SavedLane> saved = lanes.all().stream().map(SavedLane::of).toList();
     return shard.state(changes, saved);
   }
@@ -286,6 +294,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */
   public boolean isReplayable() {
     return replayable;
+  }
+
+  /** What a replay from the saved state needs, besides the journal, to lead here. */
+  public List<Long> restoreJumps() {
+    return restoreJumps.unsaved();
   }
 
   public long emitted() {
@@ -457,13 +470,15 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     boolean newcomers = hasDamagedNewcomer;
     damaged = false;
     hasDamagedNewcomer = false;
+    long restoredSeq = restoreJumps.next(lanes.all(), replaying);
     for (LaneState lane : lanes.all()) {
-      if (LaneRestarter.hasLostCount(lane) && replaying) {
+      boolean lost = lane.damage() == LaneState.Damage.LOST;
+      if (lost ? replaying : LaneRestarter.jumpsForARestore(lane) && restoredSeq == 0) {
         damaged = true;
       } else if (lane.damage() != LaneState.Damage.NONE) {
         touch(lane);
-        replayable &= !LaneRestarter.hasLostCount(lane);
-        LaneRestarter.heal(lane, newcomers);
+        replayable &= !lost;
+        LaneRestarter.heal(lane, newcomers, restoredSeq);
         eventful = true;
         reshaped = true;
       }

@@ -2,24 +2,23 @@ package dev.tidemark.merge.shard;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Cursor;
-import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -85,42 +84,8 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
         journalEnd(log, new JournalPosition(-1, epoch, Sequencer.UNKNOWN_BOOT, Cursor.after(pos)));
     ShardProgress last =
         counting(report, epoch, later.isPresent() ? pos : report.pos(), unreported);
-    long soundPos = later.isPresent() ? 0 : soundPos(report, log);
+    long soundPos = later.isPresent() ? 0 : Forks.soundPos(report, log);
     return new Checkpoint(at, at, MergerState.salvaged(last, soundPos, seqFloor, log.lastShapes()));
-  }
-
-  /**
-   * The journal that is passed over may tell of a failover that undid reported commits. So may what
-   * is lost of it, unless the source has never had one. Only the run of the source that made the
-   * last reported commit is known to have had its fork announced.
-   */
-  private static long soundPos(ShardProgress last, ShardLog log) {
-    boolean[] hasFailedOver = {false};
-    boolean[] forksFromReport = {false};
-    Map<Long, Long> forksByBoot = new HashMap<>();
-    Set<Long> reportedBoots = new HashSet<>();
-    log.scanJournal(bytes ->
-        BatchParser.parseIfIntact(bytes)
-            .ifPresent(batch -> {
-              Batch.Lineage lineage = batch.lineage();
-              hasFailedOver[0] |= lineage.timeline() > 1;
-              if (lineage.forkPos() != 0) {
-                forksFromReport[0] |= lineage.headPos() == last.pos();
-                forksByBoot.merge(lineage.boot(), lineage.forkPos(), Math::min);
-              }
-              if (batch.entries().stream().anyMatch(entry -> isLastOf(last, entry))) {
-                reportedBoots.add(lineage.boot());
-              }
-            }));
-    forksByBoot.keySet().removeAll(reportedBoots);
-    long pos = hasFailedOver[0] && reportedBoots.isEmpty() && !forksFromReport[0] ? 0 : last.pos();
-    return forksByBoot.values().stream().reduce(pos, Math::min);
-  }
-
-  private static boolean isLastOf(ShardProgress report, Entry entry) {
-    return entry instanceof Entry.Begin begin
-        && begin.pos() <= report.pos()
-        && begin.commitMicros() == report.commitMicros();
   }
 
   /**
@@ -208,10 +173,17 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
    *     as a commit inside a transaction cannot save it
    * @param isFurthest whether it is known that no earlier owner's records, even aborted ones, go
    *     beyond it
+   * @param restoreJumps the seqs to which restores have moved lanes since the state was saved
    */
-  record Place(JournalPosition at, long emitted, boolean stateIsBehind, boolean isFurthest) {
+  record Place(
+      JournalPosition at,
+      long emitted,
+      boolean stateIsBehind,
+      boolean isFurthest,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Long> restoreJumps) {
     Place(JournalPosition at, long emitted) {
-      this(at, emitted, false, false);
+      this(at, emitted, false, false, List.of());
     }
 
     byte[] encode() {

@@ -111,7 +111,10 @@ public final class ShardRunner implements AutoCloseable {
               spillDirectory,
               wallMillis);
       if (saved.isPresent()) {
-        merger.takeOver(place.emitted(), Checkpoint.Place.pairedRepairs(saved.get().place()));
+        merger.takeOver(
+            place.emitted(),
+            place.restoreJumps(),
+            Checkpoint.Place.pairedRepairs(saved.get().place()));
       }
       Cursor cursor = place.at().cursor();
       if (!place.stateIsBehind()) {
@@ -245,7 +248,11 @@ public final class ShardRunner implements AutoCloseable {
       JournalPosition here = replayer.here();
       log.commitPart(
           new Checkpoint.Place(
-                  here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave(), false)
+                  here,
+                  stateIsPartial ? -1 : merger.emitted(),
+                  merger.mustSave(),
+                  false,
+                  merger.restoreJumps())
               .encode(),
           stateIsPartial ? new Checkpoint(here, here, merger.save()).encode() : null);
       committedEmitted = merger.emitted();
@@ -281,7 +288,8 @@ public final class ShardRunner implements AutoCloseable {
     long emitted = merger.emitted();
     log.afterNextCommit(() -> storedEmitted = emitted);
     log.commit(
-        new Checkpoint.Place(here, merger.emitted(), false, replayer.isFurthest()).encode(),
+        new Checkpoint.Place(here, merger.emitted(), false, replayer.isFurthest(), List.of())
+            .encode(),
         checkpoint == null ? null : checkpoint.encode(),
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();

@@ -2,7 +2,6 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import java.nio.file.Path;
@@ -120,7 +119,6 @@ class LostFailoverTest {
   }
 
   @Test
-  @KnownIssue("after lost checkpoints, a gap reaches back to a fork that was announced before")
   void aSalvageLeavesOutAForkThatEarlierReportsHaveAnnounced(@TempDir Path spills) {
     shard = new ScriptedShard(spills);
     shard.lineage = shard.lineage.introduced();
@@ -145,6 +143,79 @@ class LostFailoverTest {
     shard.settle();
 
     assertThat(shard.gaps.getLast().from()).isGreaterThan(500);
+  }
+
+  @Test
+  void orOneOfAnEarlierHistory(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    shard.lineage = new Batch.Lineage(1, 1, 0, 100, 0, 2, 10);
+    table = new ScriptedTable(shard);
+    table.goLive();
+    table.restore();
+    shard.lineage = shard.lineage.introduced();
+    shard.commitMicros = 2;
+    table.heartbeat();
+    table.goLive();
+    long reportedPos = shard.cursor.pos();
+    shard.loseCheckpoints();
+    shard.takeOver();
+    table.heartbeat();
+    table.goLive();
+
+    assertThat(shard.gaps.getLast().from()).isEqualTo(reportedPos);
+  }
+
+  /** The fork precedes the reported commit in the journal, but no merger has heeded it. */
+  @Test
+  void aSalvageHeedsAForkThatALateBatchFollows(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    shard.lineage = shard.lineage.introduced();
+    table = new ScriptedTable(shard);
+    table.goLive();
+    forkPos = shard.cursor.pos();
+    shard.insert("undone");
+    long headPos = shard.cursor.pos();
+    shard.settle();
+    shard.loseJournal();
+    Batch.Lineage promoted = new Batch.Lineage(1, 2, 0, forkPos, 0, 2, forkPos);
+    shard.lineage = promoted;
+    shard.cursor = Cursor.after(forkPos);
+    table.heartbeat();
+    shard.lineage = new Batch.Lineage(1, 1, headPos, headPos, 0, 1, 0);
+    shard.commitMicros = 2;
+    shard.insert("late");
+    shard.settle();
+    shard.lineage = new Batch.Lineage(1, 2, 0, 500, 0, 2, 0);
+    shard.commitMicros = 3;
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    shard.loseCheckpoints();
+    shard.takeOver();
+
+    assertGapCoversTheFork();
+  }
+
+  /** The new primary has all that its relay found in the journal, so no batch names a fork. */
+  @Test
+  void aSalvageDoubtsALateBatchOfTheFormerPrimary(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    shard.lineage = shard.lineage.introduced();
+    table = new ScriptedTable(shard);
+    table.goLive();
+    forkPos = shard.cursor.pos();
+    shard.commitMicros = 2;
+    shard.insert("late and undone");
+    shard.settle();
+    shard.lineage = new Batch.Lineage(1, 2, forkPos, forkPos, 0, 2, 0);
+    shard.commitMicros = 3;
+    shard.cursor = Cursor.after(forkPos);
+    table.heartbeat();
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    shard.loseCheckpoints();
+    shard.takeOver();
+
+    assertGapCoversTheFork();
   }
 
   private void assertGapCoversTheFork() {

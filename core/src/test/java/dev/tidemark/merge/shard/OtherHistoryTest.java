@@ -82,6 +82,45 @@ class OtherHistoryTest {
   }
 
   @Test
+  void aTakeoverInsideTheTransactionAfterARestoreIsNoLoss() {
+    commitPartOfATransactionAfterARestore();
+    shard.takeOver();
+    shard.commitTransaction();
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept", "truncate");
+    assertThat(shard.lane().seq()).isEqualTo(shard.committed.getLast().seq());
+    assertThat(shard.lane().earlySeq()).isZero();
+  }
+
+  @Test
+  void aLossThereClearsTheJumpOfAFastClock() {
+    shard.clockErrorMillis = 7_200_000;
+    commitPartOfATransactionAfterARestore();
+    shard.clockErrorMillis = 0;
+    shard.commitTransaction();
+    shard.loseJournal();
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept", "truncate", "truncate");
+    assertThat(shard.committed).extracting(Sent::seq).isSorted().doesNotHaveDuplicates();
+  }
+
+  private void commitPartOfATransactionAfterARestore() {
+    table.goLive();
+    shard.insert("kept");
+    shard.settle();
+    shard.patienceMillis = 5000;
+    table.restore();
+    shard.insertAndOpenAnother("a");
+    shard.settle();
+    assertThat(table.values()).containsExactly("kept", "truncate");
+  }
+
+  @Test
   void aRecordThatMayOnceHaveHadASuccessorIsNotSentAsTheLast() {
     table.goLive();
     shard.insertWithoutCommit("held");
