@@ -14,6 +14,6 @@
 
 **Still open.** The `seq`s of `early`; those lanes, which are of tables that are kept, excluded, to stop or failed; forgotten tables; and `debezium` tables, whose `seq` can jump only at a fresh copy. The runbook has consumers start afresh after a restore of Kafka.
 
-**Cost.** A plain restore of the source jumps too, so the simulator's oracle allows that.
+**Cost.** A plain restore of the source jumps too, so the simulator's oracle allows each lane one jump for each new history.
 
 **Test.** `OtherHistoryTest.soDoesARestoredSourceWhichCannotShowWhetherKafkaWentBackToo`. The test after it is expected to fail.

@@ -10,7 +10,10 @@
 
 **Still open.** If those records are deleted before any takeover has read them, nothing shows the hole. The partition then looks like an idle one whose last transaction was aborted and has expired.
 
-**Turned down.** Taking every deleted marker with later offsets for a hole: a plain kill would then cost an idle table a `truncate`. Having the owner that meets the hole save it: it may die before its write is answered.
+**Failed attempt.** Taking every deleted marker with later offsets for a hole. The open case then passes, but `abortedRecordsThatAreDeletedAreNoHole` fails: a plain kill costs an idle table a `truncate`.
+No rule on offsets can do better. Two lost offsets and five aborted records leave the same start, end and saved offset as no loss and three aborted records. With one aborted record, they leave those of a partition that has only expired.
+
+**Turned down.** Having the owner that meets the hole save it: it may die before its write is answered. Asking for the partition's end before each write: the loss can come between the two. Saving the leader's epoch: a clean election raises it too.
 
 **Cost.** One more commit in a takeover that finds a hole. No format changes.
 

@@ -12,8 +12,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -81,6 +83,14 @@ final class Excuses {
   /** By shard, when a relay last followed a batch of another run, and had compared nothing. */
   private final Map<Integer, Long> uncomparedMicros = new HashMap<>();
 
+  /** When the journal first had each new history. There is one at most for each fault. */
+  private final NavigableSet<Long> historyMicros = new TreeSet<>();
+
+  /** For each lane, the last of those that has excused a jump. */
+  private final Map<Oracle.LaneId, Long> jumpedMicros = new HashMap<>();
+
+  private int latestEpoch = 1;
+  private int unbindings;
   private long unboundMicros = NEVER;
 
   private record Live(long generation, long micros) {}
@@ -103,6 +113,7 @@ final class Excuses {
   /** The catalog has no binding, or has had none until now. */
   void setUnbound(boolean still) {
     unboundMicros = still ? OPEN : database.micros();
+    unbindings += still ? 1 : 0;
   }
 
   void askForRepair(TableName table) {
@@ -120,6 +131,11 @@ final class Excuses {
     if (restarted && furthest.to().pos() > lineage.headPos() && lineage.comparedPos() == 0) {
       uncomparedMicros.put(shard, database.micros());
     }
+    if (Epochs.hasLaterHistory(lineage.epoch(), latestEpoch)
+        && historyMicros.size() < database.crashes + unbindings) {
+      latestEpoch = lineage.epoch();
+      historyMicros.add(database.micros());
+    }
     if (Epochs.hasLaterHistory(lineage.epoch(), furthest.lineage().epoch())) {
       // In a new history, a merger passes over all that is older than the relay.
       LongStream.rangeClosed(batch.from().pos() + 1, lineage.openedPos())
@@ -134,6 +150,7 @@ final class Excuses {
         List.of(
             Backups.of(settledMicros, micros -> micros),
             Backups.of(live, one -> one),
+            Backups.of(jumpedMicros, micros -> micros),
             Backups.of(saves, save -> save));
     return () -> {
       steps.forEach(Runnable::run);
@@ -228,7 +245,7 @@ final class Excuses {
    * Without the log or any one shard's journal, nothing shows that a restart was no restore. And
    * without a journal, only the binding says that there was no restart.
    */
-  boolean mayBeRestored(Placement table) {
+  private boolean mayBeRestored(Placement table) {
     boolean restarted = isRecent(table, database.crashedMicros);
     return isRecent(table, database.restoredMicros)
         || (restarted && isRecent(table, database.expiredMicros))
@@ -273,6 +290,16 @@ final class Excuses {
       micros = Math.min(micros, other.micros);
     }
     settledMicros.put(table, micros);
+  }
+
+  /** Each new history excuses one jump in each lane. */
+  boolean takeRestoreJump(Placement table, Oracle.LaneId lane) {
+    Optional<Long> unused =
+        historyMicros.tailSet(jumpedMicros.getOrDefault(lane, NEVER), false).stream()
+            .filter(micros -> mayBeRestored(table) && isRecent(table, micros))
+            .findFirst();
+    unused.ifPresent(micros -> jumpedMicros.put(lane, micros));
+    return unused.isPresent();
   }
 
   /** Each loss excuses one jump in each lane of its shard, and its repeats until that is saved. */

@@ -208,7 +208,7 @@ final class Oracle {
     boolean first = lastSeq == 0 && excuses.hasEverLost(shard);
     return sent.row().seq() > lastSeq + LOSS_SKIP
         && (first
-            || (!sent.early() && excuses.mayBeRestored(placement(sent, shard)))
+            || (!sent.early() && excuses.takeRestoreJump(placement(sent, shard), sent.id()))
             || (sent.early()
                 ? mirror(sent.id()).earlyMayJump || excuses.hasLost(shard)
                 : excuses.takeJump(shard, sent.id())));
