@@ -41,6 +41,10 @@ final class AbortedChunks {
               Optional.ofNullable(row.after()).ifPresent(image -> staged.add(image, row.count()));
             }
           });
+      if (seq[0] == lane.emitter.save().seq()) {
+        // The window alone can give the bytes, but that owner may have passed the chunk over.
+        return Optional.empty();
+      }
       Segment.Builder builder = new Segment.Builder(segments::add);
       for (RowCursor row = staged.sorted(); row.next(); ) {
         builder.add(row.hash(), row.image(), row.count());

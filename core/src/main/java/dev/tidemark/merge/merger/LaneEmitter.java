@@ -25,6 +25,9 @@ final class LaneEmitter {
   /** More than a lane sends between two commits. */
   private static final long TAIL_SEQS = 250 * SEQS_PER_MILLI;
 
+  /** Longer than the clock stays near a stored seq, where a jump adds only a part of the time. */
+  private static final long NEAR_MILLIS = 2000;
+
   private static final long JUMP_EPOCH_MILLIS =
       Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
@@ -161,7 +164,7 @@ final class LaneEmitter {
     long byTime = millis * SEQS_PER_MILLI;
     return stored > byTime + 4 * TAIL_SEQS
         ? stored + TAIL_SEQS + millis
-        : Math.max(byTime, stored + TAIL_SEQS);
+        : Math.max(byTime, stored + TAIL_SEQS + millis % NEAR_MILLIS);
   }
 
   /**

@@ -65,6 +65,28 @@ class LostChunkTest {
     assertWhole("a");
   }
 
+  /** The window alone gives its bytes, but the first owner has passed it over. */
+  @Test
+  void oneWhoseRowsWereAllDeletedIsNotRebuiltFromNoRecord() {
+    beginRead();
+    shard.delete("a");
+    table.offer(stage("a"), false);
+    shard.loseStaging();
+    openAnotherRead();
+    table.token = new Token(shard.cursor.pos() + 1, List.of());
+    table.offer(stage("b"), false);
+    // This owner commits nothing more.
+    shard.gapMillis = Integer.MAX_VALUE;
+    shard.settle();
+    assertThat(shard.sent).extracting(Sent::what).containsExactly("b");
+    shard.gapMillis = 0;
+    shard.takeOver();
+    shard.insert("c");
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("truncate");
+  }
+
   @Test
   void aCommittedChunkIsNotNeededAgain() {
     beginRead();

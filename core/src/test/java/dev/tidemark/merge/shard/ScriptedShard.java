@@ -102,6 +102,10 @@ final class ScriptedShard implements ShardLog, Output {
     append(nextTransaction(), batch -> batch.row(1, 1, 1, null, image));
   }
 
+  void delete(String value) {
+    append(nextTransaction(), batch -> batch.row(1, 1, 1, Image.of(List.of(value)), null));
+  }
+
   void truncate() {
     append(nextTransaction(), batch -> batch.truncate(1, 1));
   }
