@@ -30,6 +30,7 @@ public final class Sequencer {
   private @Nullable LastTransaction last;
   private OtherRuns others;
   private boolean lossIsAnswered;
+  private boolean hadEntriesBeforeLoss;
 
   public Sequencer(int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
     this(epoch, boot, cursor, last, OtherRuns.NONE);
@@ -69,8 +70,11 @@ public final class Sequencer {
   /**
    * The listener goes on from a loss, beyond all that earlier owners can have emitted. Nobody has
    * emitted anything above the cursor since, so from now on a missing batch is only a gap.
+   *
+   * @param hadEntries whether the transaction at the cursor came from the present run
    */
-  public void noteLossAnswered() {
+  public void noteLossAnswered(boolean hadEntries) {
+    hadEntriesBeforeLoss = hadEntries;
     lossIsAnswered = true;
   }
 
@@ -104,6 +108,7 @@ public final class Sequencer {
     }
     others = new OtherRuns(restarted ? boot : others.formerBoot(), null);
     boot = lineage.boot();
+    hadEntriesBeforeLoss = false;
     long pos = 0;
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Begin begin) {
@@ -197,7 +202,7 @@ public final class Sequencer {
       long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
       // Once it has entries of this run, it has compared all before them. A fork then concerns only
       // late batches that it has passed over.
-      boolean compared = lineage.boot() == boot && last != null;
+      boolean compared = lineage.boot() == boot && (last != null || hadEntriesBeforeLoss);
       listener.gap(
           Math.min(vouchedPos, compared ? reached : belowTheFork(lineage, reached)), resumePos);
     } else {

@@ -378,7 +378,7 @@ final class JournalReplayer implements AutoCloseable {
       merger.restart(from.epoch(), furthest.pos());
     }
     sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null, from.sequencer().others());
-    sequencer.noteLossAnswered();
+    sequencer.noteLossAnswered(from.last() != null && furthest.pos() == from.cursor().pos());
     merger.journalLost(sequencer.epoch());
     merger.recall(log::lastReport);
     merger.setOutput(log.output(), false);

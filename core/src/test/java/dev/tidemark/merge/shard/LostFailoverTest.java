@@ -165,6 +165,19 @@ class LostFailoverTest {
     assertThat(shard.gaps.getLast().from()).isEqualTo(reportedPos);
   }
 
+  /** Each batch of a relay names its fork, however long ago that was announced. */
+  @Test
+  void aLostBatchDoesNotBringBackTheForkOfItsOwnRun() {
+    shard.lineage = new Batch.Lineage(1, 2, 0, 501, 0, 2, forkPos);
+    shard.takeOver();
+    assertGapCoversTheFork();
+    table.loseABatch();
+    shard.settle();
+    table.goLive();
+
+    assertThat(shard.gaps.getLast().from()).isGreaterThan(500);
+  }
+
   /** The fork precedes the reported commit in the journal, but no merger has heeded it. */
   @Test
   void aSalvageHeedsAForkThatALateBatchFollows(@TempDir Path spills) {
