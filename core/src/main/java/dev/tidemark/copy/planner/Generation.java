@@ -3,6 +3,7 @@ package dev.tidemark.copy.planner;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ record Generation(int epoch, long pos, boolean retracting) {
         records.add(
             new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
         digest = digest.plus(lane.frozen().digest());
+      } else if (lane.state() != TableState.COPYING) {
+        // A lane has a generation in every state, but only a fresh copy has nothing to subtract.
+        return Optional.empty();
       }
     }
     return Optional.of(new Repair(records, digest, retracting));

@@ -11,6 +11,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.source.Description;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Decides what marks, truncates and changes of shape mean for a lane. */
 final class LaneLifecycle {
@@ -103,7 +104,8 @@ final class LaneLifecycle {
     }
     if (confirmed && lane.canTruncate()) {
       lane.move(Transition.EMPTY);
-    } else if (lane.mirrorsItsTable()) {
+    } else if (lane.mirrorsItsTable() && lane.shard.journalIsCurrent) {
+      // Releases before 0.5.0 waited for a start, and so must their replay.
       lane.copyAfterTruncate();
     } else {
       lane.freeze();
@@ -197,7 +199,7 @@ final class LaneLifecycle {
         lane.fail(SHAPE_CHANGED, false);
         return;
       }
-      boolean sameRows = next.shape().continues(lane.capture().shape());
+      boolean sameRows = keepsRows(lane, next.shape());
       boolean outdated =
           abandoned
               || (afterKeptRows && lane.canTruncate())
@@ -251,7 +253,17 @@ final class LaneLifecycle {
   private static boolean mustStop(LaneState lane, Mark.Start start) {
     return start.capture().settings().stopOnSchemaChange()
         && !lane.isApproved()
-        && !start.capture().shape().continues(lane.capture().shape());
+        && !keepsRows(lane, start.capture().shape());
+  }
+
+  /** Up to 0.3.0 even a new limit on a type outdated the rows, and so it must in their replay. */
+  private static boolean keepsRows(LaneState lane, Shape shape) {
+    Shape old = lane.capture().shape();
+    return shape.continues(old)
+        && (!lane.shard.replaysUnpairedRepairs
+            || IntStream.range(0, old.columns().size())
+                .allMatch(index ->
+                    shape.columns().get(index).type().equals(old.columns().get(index).type())));
   }
 
   private static void retire(LaneState lane, Mark.Retire retire) {
@@ -291,7 +303,7 @@ final class LaneLifecycle {
     boolean sameRows =
         !imagesChanged
             && lane.next() == null
-            && shape.continues(old.shape())
+            && keepsRows(lane, shape)
             && !Codecs.changesKeys(
                 old, new Capture(shape, lane.placement, old.settings(), List.of()));
     if (sameRows && lane.fingerprint != null) {

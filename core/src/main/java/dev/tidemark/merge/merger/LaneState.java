@@ -215,7 +215,9 @@ final class LaneState {
     following.resume(shard.pos());
     // A table that is to stop at a rewrite must also do so at one that the log did not announce,
     // and at a swap. A table that comes after its namesake was retired is simply new.
+    // Releases before 0.5.0 compared nothing across a start.
     if (!capture.settings().stopOnSchemaChange()
+        || !shard.journalIsCurrent
         || approved
         || !written
         || (state == TableState.RETIRED
@@ -475,10 +477,12 @@ final class LaneState {
 
   /**
    * Whether consumers hold rows or positions that the lane no longer counts, and that no truncate
-   * has voided.
+   * has voided. Releases before 0.5.0 saw those only in a table that had not been started.
    */
   boolean hasInheritedRows() {
-    return (freshSeq != 0 && !(isKnown() && canTruncate())) || (owesTruncate && !isKnown());
+    return isKnown()
+        ? freshSeq != 0 && !canTruncate() && shard.journalIsCurrent
+        : freshSeq != 0 || owesTruncate;
   }
 
   void dropCopy() {

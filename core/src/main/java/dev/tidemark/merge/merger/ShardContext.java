@@ -63,7 +63,10 @@ final class ShardContext {
   /** What {@link #emitted} was at the last commit before this run. */
   long committedEmitted;
 
-  /** Whether it replays a run of 0.3.0 or earlier, whose repairs had no updates. */
+  /**
+   * Whether it replays a run of 0.3.0 or earlier, whose repairs had no updates, and which took any
+   * change of type for other rows.
+   */
   boolean replaysUnpairedRepairs;
 
   /** False for journal from before 0.5.0, which must give the records that it gave then. */

@@ -12,6 +12,8 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Samples;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class GenerationTest {
   private static final Placement PLACEMENT = Samples.placement("p", "t", 0, 1);
@@ -41,13 +43,36 @@ class GenerationTest {
         .containsExactly(new Repair.Records(1, 1, 9, true));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"PENDING", "LIVE", "FAILED"})
+  void aReportThatDoesNotSayWhatToSubtractIsWaitedOut(TableState state) {
+    report(0, 2, 1);
+    report(1, 2, 1, state);
+
+    assertThat(generation.repair(PLACEMENT, progress)).isEmpty();
+  }
+
+  @Test
+  void aLaneThatIsCopiedAfreshHasNothingToSubtract() {
+    report(0, 2, 1);
+    report(1, 2, 1, TableState.COPYING);
+
+    assertThat(generation.repair(PLACEMENT, progress).orElseThrow().lanes())
+        .containsExactly(new Repair.Records(0, 1, 9, true));
+  }
+
   private void report(int lane, int epoch, long relation) {
-    LaneProgress.Frozen frozen = new LaneProgress.Frozen(9, Digest.EMPTY);
-    LaneProgress repairing =
+    report(lane, epoch, relation, TableState.REPAIRING);
+  }
+
+  private void report(int lane, int epoch, long relation, TableState state) {
+    LaneProgress.Frozen frozen =
+        state == TableState.REPAIRING ? new LaneProgress.Frozen(9, Digest.EMPTY) : null;
+    LaneProgress reported =
         new LaneProgress(
             PLACEMENT,
             lane,
-            TableState.REPAIRING,
+            state,
             relation,
             1,
             null,
@@ -72,6 +97,6 @@ class GenerationTest {
             0,
             false,
             0);
-    progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(repairing)));
+    progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(reported)));
   }
 }

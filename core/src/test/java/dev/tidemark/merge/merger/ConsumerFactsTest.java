@@ -16,6 +16,7 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a merger tells consumers besides rows, so that they can order records and trust a cut. */
@@ -154,6 +156,56 @@ class ConsumerFactsTest implements Output {
     insertPrice();
 
     assertThat(merger.emitted()).isOne();
+  }
+
+  @Test
+  void norATruncateForTheRowsThatAFreshCopyHasLeft() {
+    goLiveInAnEarlierRelease();
+    mark(new Mark.FreshCopy(CAPTURE.placement()));
+    mark(new Mark.Start(priced(Format.JSON, false, false), 0, pos, false, 0, 0));
+
+    assertThat(merger.emitted()).isOne();
+  }
+
+  @Test
+  void aTruncateWaitsForAStartInTheJournalOfAnEarlierRelease() {
+    goLiveInAnEarlierRelease();
+    commit(new Entry.Truncate(1, RELATION));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.PENDING);
+  }
+
+  @Test
+  void aRewriteBeforeAStartStopsNoTableInTheJournalOfAnEarlierRelease() {
+    Settings stop = new Settings(Format.JSON, true, false, false, false);
+    Capture stopping = new Capture(CAPTURE.shape(), CAPTURE.placement(), stop, List.of());
+    merger.setJournalIsCurrent(false);
+    mark(new Mark.Start(stopping, 0, pos, false, 0, 0));
+    goLive();
+    inspect(1);
+    mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true));
+    mark(new Mark.Start(stopping, 0, pos, true, 0, 0));
+    inspect(2);
+
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  /** 0.3.0 took any other type for other rows, whether the log or a start told of it. */
+  @ParameterizedTest
+  @CsvSource({"true, true, 1", "true, false, 1", "false, true, 0", "false, false, 0"})
+  void aWiderColumnIsATruncateOnlyInARunOfTheThirdRelease(
+      boolean third, boolean logged, long records) {
+    merger.setJournalIsCurrent(false);
+    merger.takeOver(records, List.of(), !third);
+    mark(new Mark.Start(limitedTo(10), 0, pos, false, 0, 0));
+    goLive();
+    if (logged) {
+      commit(altered(limitedTo(20).shape()));
+    } else {
+      mark(new Mark.Start(limitedTo(20), 0, pos, true, 0, 0));
+    }
+
+    assertThat(merger.emitted()).isEqualTo(records);
   }
 
   @Test
@@ -410,6 +462,17 @@ class ConsumerFactsTest implements Output {
         new Settings(format, false, schemas, false, decimalStrings),
         List.of(Samples.column("price", "numeric(8,2)")),
         List.of(0));
+  }
+
+  private static Capture limitedTo(int length) {
+    Column name = Samples.column("name", "character varying(" + length + ")");
+    return Samples.capture(CAPTURE.placement(), CAPTURE.settings(), List.of(name), List.of());
+  }
+
+  private void inspect(long file) {
+    List<Fingerprint.Field> fields = List.of(new Fingerprint.Field(1, file, false));
+    Fingerprint now = new Fingerprint(RELATION, file, 0, fields, List.of());
+    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), 0, List.of(now)));
   }
 
   private void insertPrice() {
