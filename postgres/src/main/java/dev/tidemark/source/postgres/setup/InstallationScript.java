@@ -37,6 +37,7 @@ final class InstallationScript {
           "spares.sql",
           "partitions.sql",
           "unlogged.sql",
+          "lost_grants.sql",
           "triggers.sql",
           "deferred.sql",
           "upgrade.sql",
