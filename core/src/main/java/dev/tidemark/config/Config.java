@@ -2,6 +2,8 @@ package dev.tidemark.config;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -160,11 +162,12 @@ public record Config(
 
   /** Differs between configs whose {@code exclude_columns} do. Zero if none is set. */
   public int exclusionsHash() {
-    return excludingSections.patterns().stream()
-        .mapToInt(section ->
-            (section + new TreeSet<>(requireNonNull(tables.get(section)).excludeColumns()))
-                .hashCode())
-        .sum();
+    HashStream64 hash = Hashing.xxh3_64().hashStream();
+    for (String section : new TreeSet<>(excludingSections.patterns())) {
+      Set<String> columns = new TreeSet<>(requireNonNull(tables.get(section)).excludeColumns());
+      hash.putString(section).putOrderedIterable(columns, (name, sink) -> sink.putString(name));
+    }
+    return excludingSections.patterns().isEmpty() ? 0 : hash.getAsInt();
   }
 
   public boolean includes(TableName table) {

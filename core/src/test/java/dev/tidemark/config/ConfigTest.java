@@ -73,6 +73,33 @@ class ConfigTest {
   }
 
   @Test
+  void otherExclusionsHaveAnotherHash() {
+    assertThat(
+            List.of(
+                Config.parse(SMALLEST).exclusionsHash(),
+                exclusionsHash("a", "'pan'", "b", "'ssn'"),
+                exclusionsHash("a", "'ssn'", "b", "'pan'"),
+                exclusionsHash("a", "'tel1'", "b", "'tel2'"),
+                exclusionsHash("a", "'tel0'", "b", "'tel3'"),
+                exclusionsHash("a", "'pan', 'ssn'", "b", ""),
+                exclusionsHash("a", "'pan, ssn'", "b", "")))
+        .startsWith(0)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theOrderOfExclusionsLeavesTheirHashAlone() {
+    assertThat(exclusionsHash("a", "'pan', 'ssn'", "b", "'tel'"))
+        .isEqualTo(exclusionsHash("b", "'tel'", "a", "'ssn', 'pan'"));
+  }
+
+  private static int exclusionsHash(String one, String columns, String other, String others) {
+    String section = "[tables.'public.%s']\nexclude_columns = [%s]\n";
+    return Config.parse(SMALLEST + (section + section).formatted(one, columns, other, others))
+        .exclusionsHash();
+  }
+
+  @Test
   void aTableOverridesTheDefaults() {
     Config config =
         Config.parse(
