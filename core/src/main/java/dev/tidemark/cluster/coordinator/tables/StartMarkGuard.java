@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes start marks safe to act on. A table can be renamed or refused between its description and
+ * Makes start marks safe to act on. A table can be altered or refused between its description and
  * its start mark, and a lane that does not follow it yet would not hear of that. So the lanes are
  * first told to watch the relation, and then the source is asked once more.
  *
@@ -135,11 +135,14 @@ final class StartMarkGuard {
     if (now instanceof Description.Refused refused) {
       return new Mark.Refuse(start.placement(), start.basis(), refused.reason(), true);
     }
-    // The key decides each change's lane, and nothing in a row shows that the key has changed, so
-    // it is compared here. Any other change of shape shows in the rows themselves.
+    // No lane need have heard of DDL before the watch. A row or a read would show other columns only
+    // at the cost of a gap, and no row shows another key.
+    Shape described = start.capture().shape();
     return now instanceof Description.Usable(Shape shape)
             && shape.relation() == start.relation()
-            && shape.key().equals(start.capture().shape().key())
+            && shape.layout() == described.layout()
+            && shape.columns().equals(described.columns())
+            && shape.key().equals(described.key())
         ? start.confirmed(pos, isLate(start))
         : null;
   }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,21 @@ class StartMarkGuardTest {
   }
 
   @Test
+  void aStartIsWithdrawnIfTheLayoutHasChanged() {
+    assertThat(confirm(described(now.layout() + 1, now.columns()), 0)).isNull();
+  }
+
+  @Test
+  void aStartIsWithdrawnIfAColumnHasChangedWithinTheLayout() {
+    List<Column> columns = new ArrayList<>(now.columns());
+    Column is = columns.getFirst();
+    columns.set(
+        0, new Column(is.name(), is.type(), is.kind(), is.order(), !is.nullable(), is.labels()));
+
+    assertThat(confirm(described(now.layout(), columns), 0)).isNull();
+  }
+
+  @Test
   void aFirstTableIsLateOnceOneOfItsLanesHasMoved() {
     assertThat(((Mark.Start) confirm(now.relation(), now.key(), 0)).late()).isFalse();
     assertThat(((Mark.Start) confirm(now.relation(), now.key(), 5)).late()).isTrue();
@@ -54,12 +71,19 @@ class StartMarkGuardTest {
     assertThat(((Mark.Start) confirm(now.relation(), now.key())).late()).isTrue();
   }
 
+  private Shape described(int layout, List<Column> columns) {
+    return new Shape(name, now.relation(), layout, columns, now.key(), List.of());
+  }
+
   private @Nullable Mark confirm(long relation, List<Integer> key) {
     return confirm(relation, key, 0);
   }
 
   private @Nullable Mark confirm(long relation, List<Integer> key, long basis) {
-    Shape described = new Shape(name, relation, now.layout(), now.columns(), key, List.of());
+    return confirm(new Shape(name, relation, now.layout(), now.columns(), key, List.of()), basis);
+  }
+
+  private @Nullable Mark confirm(Shape described, long basis) {
     Placement placement = new Placement(name, "topic", false, List.of(0, 1));
     Settings settings = new Settings(Format.JSON, false, false, false, false);
     Mark start =
