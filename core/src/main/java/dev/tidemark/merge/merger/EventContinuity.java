@@ -38,12 +38,16 @@ final class EventContinuity {
   /** Whether the table that has vacated the name may have had changes under another. */
   private boolean strayed;
 
+  /** Whether it stopped at the table's drop, so that this table cannot have the name again. */
+  private boolean dropped;
+
   EventContinuity(SavedLane saved) {
     phase = !saved.following() ? Phase.STOPPED : saved.joining() ? Phase.JOINING : Phase.STEADY;
     eventsTo = saved.followedToPos();
     gap = saved.gap();
     vacant = saved.vacant();
     strayed = saved.strayed();
+    dropped = saved.dropped();
   }
 
   /** Whether the relation's changes belong to this table. */
@@ -75,6 +79,7 @@ final class EventContinuity {
     phase = Phase.STOPPED;
     vacant = false;
     strayed = false;
+    dropped = false;
   }
 
   /** As {@link #stop}, because the table has left its name or is no longer wanted. */
@@ -82,6 +87,15 @@ final class EventContinuity {
     boolean missesNothing = vacant || phase == Phase.STEADY;
     stop(pos);
     vacant = missesNothing;
+  }
+
+  /** To be called after {@link #vacate}. */
+  void noteDrop() {
+    dropped = true;
+  }
+
+  boolean stoppedAtADrop() {
+    return dropped;
   }
 
   /** Some table may have had the name after all. */

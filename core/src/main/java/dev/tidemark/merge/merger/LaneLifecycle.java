@@ -134,6 +134,7 @@ final class LaneLifecycle {
         KeptRows.dropped(lane, dropped);
         lane.freeze();
         lane.vacate();
+        lane.following.noteDrop();
       }
     }
   }

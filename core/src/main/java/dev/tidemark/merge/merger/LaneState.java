@@ -171,7 +171,11 @@ final class LaneState {
   }
 
   void watch(long relation) {
-    following.doubtVacancy();
+    // A watch that comes after its table's drop was decided before it, and so tells nothing new.
+    boolean outdated = following.stoppedAtADrop() && capture().shape().relation() == relation;
+    if (!(outdated && shard.journalIsCurrent)) {
+      following.doubtVacancy();
+    }
     if (watch == null || watch.relation() != relation) {
       watch = new Watch(relation, shard.pos());
     }

@@ -118,6 +118,7 @@ public record MergerState(
         false,
         false,
         false,
+        false,
         lane.state() == TableState.RETIRED && lane.error() != null,
         0);
   }

@@ -39,6 +39,7 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean vacant,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean strayed,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropped,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean incomplete,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy) {
@@ -68,6 +69,7 @@ record SavedLane(
         0,
         false,
         null,
+        false,
         false,
         false,
         false,
@@ -104,6 +106,7 @@ record SavedLane(
         lane.debts.equals(Debts.NONE) ? null : lane.debts,
         lane.following.isVacant(),
         lane.following.hasStrayed(),
+        lane.following.stoppedAtADrop(),
         lane.standing.disowned,
         lane.standing.incomplete,
         lane.alteredBy);

@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -227,6 +228,14 @@ class ConsumerFactsTest implements Output {
   }
 
   @Test
+  void norIsADropThatALateWatchFollows(@TempDir Path spills) {
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    merger = resume(merger.save(), spills);
+
+    assertThat(gapAfterAWatchAndRetirement()).isNull();
+  }
+
+  @Test
   void norIsAPlainRename() {
     commit(renamedTo("aside"));
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
@@ -264,6 +273,22 @@ class ConsumerFactsTest implements Output {
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap())
         .isEqualTo(new LaneProgress.Gap(101, 104));
+  }
+
+  @Test
+  void soDoesOneThatIsWatchedBeforeItsDroppedPredecessor() {
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    mark(new Mark.Watch(CAPTURE.placement(), RELATION + 1));
+
+    assertThat(gapAfterAWatchAndRetirement()).isEqualTo(new LaneProgress.Gap(101, 105));
+  }
+
+  /** It may have got its name back unheard. */
+  @Test
+  void soDoesATableThatIsWatchedAfterItsRename() {
+    commit(renamedTo("aside"));
+
+    assertThat(gapAfterAWatchAndRetirement()).isEqualTo(new LaneProgress.Gap(101, 104));
   }
 
   @Test
@@ -407,6 +432,12 @@ class ConsumerFactsTest implements Output {
 
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true, new Token(pos, List.of())));
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  private LaneProgress.@Nullable Gap gapAfterAWatchAndRetirement() {
+    mark(new Mark.Watch(CAPTURE.placement(), RELATION));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    return merger.report(pos, true).lanes().getFirst().gap();
   }
 
   private Merger resume(MergerState state, Path spills) {

@@ -135,7 +135,8 @@ final class StartMarkGuard {
     if (now instanceof Description.Refused refused) {
       return new Mark.Refuse(start.placement(), start.basis(), refused.reason(), true);
     }
-    // No lane need have heard of DDL before the watch. A row or a read would show other columns only
+    // No lane need have heard of DDL before the watch. A row or a read would show other columns
+    // only
     // at the cost of a gap, and no row shows another key.
     Shape described = start.capture().shape();
     return now instanceof Description.Usable(Shape shape)
