@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How far one lane has been delivered. It drops resends, and decides what a hole means. */
@@ -52,9 +53,18 @@ final class Cursor {
   /** The rest of a record that has been delivered in part. */
   private Deque<Change> opened = new ArrayDeque<>(0);
 
+  /** The cursors of all the table's lanes. */
+  private final Supplier<List<Cursor>> lanes;
+
   LaneReport laneReport;
 
-  Cursor(LaneReport laneReport, Saved saved, Schemas schemas, Selection selection) {
+  Cursor(
+      LaneReport laneReport,
+      Saved saved,
+      Schemas schemas,
+      Selection selection,
+      Supplier<List<Cursor>> lanes) {
+    this.lanes = lanes;
     this.laneReport = laneReport;
     this.schemas = schemas;
     wantsEvents = selection.wantsEvents();
@@ -109,7 +119,7 @@ final class Cursor {
     if (!wantsEvents && laneRecord.seq() > seq + 1 && laneRecord.seq() <= laneReport.firstSeq()) {
       startOver(laneRecord.pos(), changes);
     } else if (laneRecord.seq() > seq + 1 && mayGoWithout()) {
-      goWithout(laneRecord.pos());
+      goWithout(laneRecord.pos(), changes);
     }
     if (laneRecord.lastSeq() > seq) {
       if (schemas.isReadable(laneReport.id(), laneRecord.seq())) {
@@ -158,7 +168,7 @@ final class Cursor {
       startOver(targetPos, changes);
     }
     if (seq < dueSeq && mayGoWithout()) {
-      goWithout(targetPos);
+      goWithout(targetPos, changes);
     }
     if (seq < dueSeq) {
       throw missing(false, dueSeq);
@@ -184,9 +194,14 @@ final class Cursor {
   }
 
   Optional<String> error() {
-    return rows == Rows.FORGONE && laneReport.isRetired()
-        ? Optional.of("Kafka no longer holds all of its rows, so none was delivered")
-        : laneReport.error();
+    if (rows != Rows.FORGONE || !laneReport.rowsAreRetired()) {
+      return laneReport.error();
+    }
+    // Why a namesake has failed matters more.
+    return laneReport
+        .error()
+        .filter(unused -> !laneReport.isRetired())
+        .or(() -> Optional.of("Kafka no longer holds all of its rows, so it is left empty"));
   }
 
   Optional<Schema> schemaAt(long pos) {
@@ -207,7 +222,11 @@ final class Cursor {
 
   /** The lost records, with all before them, add up to nothing. */
   private void startOver(long pos, List<Change> changes) {
-    long lastSeq = laneReport.firstSeq() - 1;
+    truncate(laneReport.firstSeq() - 1, pos, changes);
+    rows = Rows.OWED;
+  }
+
+  private void truncate(long lastSeq, long pos, List<Change> changes) {
     changes.add(
         new Change(
             schemas.of(laneReport.id(), lastSeq),
@@ -222,14 +241,27 @@ final class Cursor {
             0,
             Change.Origin.REPAIR));
     seq = lastSeq;
-    rows = Rows.OWED;
   }
 
   private boolean mayGoWithout() {
-    return rows == Rows.OPTIONAL && wantsAllTables && laneReport.isRetired();
+    return rows == Rows.OPTIONAL && wantsAllTables && laneReport.rowsAreRetired();
   }
 
-  private void goWithout(long pos) {
+  /** A lane of another generation may already have the rows of a namesake. */
+  private void goWithout(long pos, List<Change> changes) {
+    for (Cursor lane : lanes.get()) {
+      if (lane.laneReport.rowsAreRetired()
+          && lane.laneReport.generation() == laneReport.generation()) {
+        lane.forgo(pos, changes);
+      }
+    }
+  }
+
+  /** Another lane's loss may show only after this one has delivered rows. */
+  private void forgo(long pos, List<Change> changes) {
+    if (rows == Rows.OWED && seq >= laneReport.firstSeq()) {
+      truncate(laneReport.seq(), pos, changes);
+    }
     seq = laneReport.seq();
     jumpPos = pos;
     rows = Rows.FORGONE;

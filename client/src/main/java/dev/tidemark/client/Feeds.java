@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -204,7 +206,7 @@ final class Feeds {
     boolean optional =
         isNew
             && !selection.wantsEvents()
-            && laneReport.isRetired()
+            && laneReport.rowsAreRetired()
             && laneReport.seq() >= laneReport.firstSeq();
     Cursor.Saved start =
         Cursor.Saved.at(
@@ -212,7 +214,22 @@ final class Feeds {
             0,
             optional ? Cursor.Rows.OPTIONAL : Cursor.Rows.OWED);
     return new Cursor(
-        laneReport, savedLanes.getOrDefault(laneReport.id(), start), schemas, selection);
+        laneReport,
+        savedLanes.getOrDefault(laneReport.id(), start),
+        schemas,
+        selection,
+        lanesOf(laneReport));
+  }
+
+  private Supplier<List<Cursor>> lanesOf(LaneReport laneReport) {
+    String table = laneReport.id().table();
+    int lanes = laneReport.shards().size();
+    return () ->
+        IntStream.range(0, lanes)
+            .mapToObj(lane -> new LaneId(table, lane))
+            .filter(cursors::containsKey)
+            .map(this::of)
+            .toList();
   }
 
   private Feed open(TopicPartition partition, boolean early, Map<TopicPartition, Long> opened) {

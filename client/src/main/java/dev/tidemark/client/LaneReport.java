@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param settledSeq its seq at the first report of this epoch. Records up to there can be from
  *     before a restore, so their positions say nothing.
  * @param gapPos zero if there has been no gap
+ * @param rowsAreRetired whether all its records are of tables that are no longer captured
  */
 record LaneReport(
     LaneId id,
@@ -30,6 +31,7 @@ record LaneReport(
     long settledEarlySeq,
     long gapPos,
     boolean readable,
+    boolean rowsAreRetired,
     Optional<String> error) {
 
   /** {@code earlier} is the lane's last report in this epoch. */
@@ -58,15 +60,20 @@ record LaneReport(
         earlier != null ? earlier.settledEarlySeq : opensEpoch ? earlySeq : 0,
         lane.has("gap") ? lane.object("gap").number("to") : 0,
         state == TablePosition.State.RETIRED || isReadable(lane),
+        state == TablePosition.State.RETIRED,
         lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty());
   }
 
   /**
    * The later of this and a dropped table's last report. A lane that was forgotten is in no epoch's
-   * first report, so only its last one tells which of its records are of a former history.
+   * first report, so only its last one tells which of its records are of a former history. A
+   * namesake's reports know neither the gaps of the dropped table nor the rows that it has left,
+   * which stand until the namesake starts.
    */
   LaneReport with(LaneReport ended) {
     LaneReport later = seq >= ended.seq && earlySeq >= ended.earlySeq ? this : ended;
+    boolean sameRows = seq == ended.seq && later.isIdle();
+    LaneReport counting = !sameRows ? later : countsRowsBetterThan(ended) ? this : ended;
     return new LaneReport(
         id,
         later.partition,
@@ -75,15 +82,47 @@ record LaneReport(
         later.generation,
         later.seq,
         later.earlySeq,
-        later.firstSeq,
+        counting.firstSeq,
         later.sincePos,
         later.stateSincePos,
         Math.min(later.seq, Math.max(settledSeq, ended.settledSeq)),
         Math.min(later.earlySeq, Math.max(settledEarlySeq, ended.settledEarlySeq)),
-        // A last report comes again, with a gap, if early loses records.
-        generation == ended.generation ? Math.max(gapPos, ended.gapPos) : later.gapPos,
+        Math.max(gapPos, ended.gapPos),
         later.readable,
-        later.error);
+        later.rowsAreRetired || sameRows,
+        sameRows ? later.error.or(this::error).or(ended::error) : later.error);
+  }
+
+  /** A gap of a former history may end above all of this one's, and so would hide them. */
+  LaneReport withGapUpTo(long pos) {
+    return new LaneReport(
+        id,
+        partition,
+        shards,
+        state,
+        generation,
+        seq,
+        earlySeq,
+        firstSeq,
+        sincePos,
+        stateSincePos,
+        settledSeq,
+        settledEarlySeq,
+        Math.min(gapPos, pos),
+        readable,
+        rowsAreRetired,
+        error);
+  }
+
+  private boolean isIdle() {
+    return isRetired()
+        || state == TablePosition.State.FAILED
+        || state == TablePosition.State.PENDING;
+  }
+
+  /** A table that has not started claims none of its lane's records, or else all of them. */
+  private boolean countsRowsBetterThan(LaneReport other) {
+    return firstSeq <= seq && (other.firstSeq > seq || firstSeq >= other.firstSeq);
   }
 
   /** Takes a lane's report or its schema. */

@@ -26,11 +26,24 @@ final class Progress {
 
   private record End(LaneId lane, long epoch) {}
 
+  /** {@code earlier} sums up the lane's other last reports of that epoch, if it has any. */
+  private record Ending(Json report, Optional<LaneReport> earlier) {
+    LaneReport at(long pos, boolean settled) {
+      Json lane = report.objects("lanes").get(0);
+      LaneReport last = LaneReport.of(idOf(lane), lane, pos, settled, null);
+      return earlier.map(last::with).orElse(last);
+    }
+
+    Ending then(Ending next) {
+      return new Ending(next.report, Optional.of(at(report.number("pos"), false)));
+    }
+  }
+
   private static final class Shard {
     Map<LaneId, LaneReport> laneReports = new HashMap<>();
 
     /** The last reports of lanes that the pipeline has forgotten, from the schemas topic. */
-    final Map<End, Json> lastReports = new HashMap<>();
+    final Map<End, Ending> lastReports = new HashMap<>();
 
     boolean whole;
     int epoch = -1;
@@ -98,20 +111,22 @@ final class Progress {
       shards
           .get((int) report.number("shard"))
           .lastReports
-          .put(new End(id, report.number("epoch")), report);
+          .merge(
+              new End(id, report.number("epoch")),
+              new Ending(report, Optional.empty()),
+              Ending::then);
     }
   }
 
   /** A lane whose reports were all missed still has records to deliver. */
   private static void reportEnded(Shard shard) {
-    for (Json report : shard.lastReports.values()) {
+    for (Ending ending : shard.lastReports.values()) {
+      Json report = ending.report;
       SourcePosition end = new SourcePosition((int) report.number("epoch"), report.number("pos"));
       if (end.compareTo(new SourcePosition(shard.epoch, shard.pos)) <= 0) {
-        Json lane = report.objects("lanes").get(0);
         boolean settled = end.compareTo(new SourcePosition(shard.epoch, shard.epochSeenPos)) <= 0;
-        LaneReport last =
-            LaneReport.of(
-                idOf(lane), lane, settled ? shard.epochSeenPos : end.pos(), settled, null);
+        long pos = settled ? shard.epochSeenPos : end.pos();
+        LaneReport last = ending.at(pos, settled).withGapUpTo(settled ? pos : Long.MAX_VALUE);
         shard.laneReports.merge(last.id(), last, LaneReport::with);
       }
     }

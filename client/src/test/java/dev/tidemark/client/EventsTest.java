@@ -192,6 +192,49 @@ class EventsTest {
   }
 
   @Test
+  void aNamesakeHidesNoGapOfAForgottenTable() {
+    script.table("s.t");
+    Table dropped = script.table("s.dropped");
+    dropped.gapPos = 5;
+    dropped.forget();
+    script.pos++;
+    dropped.revive();
+    dropped.gapPos = 0;
+    dropped.truncate(0);
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    assertThat(script.position("s.dropped").gapPos()).hasValue(5);
+
+    dropped.forget();
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    assertThat(script.position("s.dropped").gapPos()).hasValue(5);
+  }
+
+  @Test
+  void norDoesThatTablesGapOfAFormerHistoryHideTheNamesakes() {
+    Table table = script.table("s.t");
+    script.pos = 500;
+    table.gapPos = 400;
+    table.forget();
+    script.epoch = 2;
+    script.pos = 20;
+    table.revive();
+    table.gapPos = 0;
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    assertThat(script.position("s.t").gapPos()).hasValue(20);
+
+    table.gapPos = 21;
+    script.report();
+    script.drain();
+    assertThat(script.position("s.t").gapPos()).hasValue(21);
+  }
+
+  @Test
   void aJumpBeforeARestoreHidesNoLaterGap() {
     Table table = script.table("s.t");
     script.pos = 500;

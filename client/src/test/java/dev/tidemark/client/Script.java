@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,19 @@ final class Script {
     private Runnable held = () -> {};
     String padding = "";
 
+    private final int lane;
+    private final int lanes;
+
     Table(String name) {
+      this(name, 0, 1);
+    }
+
+    private Table(String name, int lane, int lanes) {
       this.name = name;
-      partition = new TopicPartition(shared ? "p.tables" : "p." + name, 0);
+      this.lane = lane;
+      this.lanes = lanes;
+      partition =
+          shared ? new TopicPartition("p.tables", 0) : new TopicPartition("p." + name, lane);
       describe("n", "json");
     }
 
@@ -49,8 +60,8 @@ final class Script {
       topics.append(
           new TopicPartition("p.schemas", 0),
           json(
-              "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
-              name, seq + 1, earlySeq + 1, pos, format, column),
+              "{'version':1,'table':'%s','schema':'s','name':'t','lane':%d,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
+              name, lane, seq + 1, earlySeq + 1, pos, format, column),
           FakeTopics.OWN);
     }
 
@@ -96,7 +107,8 @@ final class Script {
     }
 
     Map<String, Object> headers(long id) {
-      return new HashMap<>(Map.of("table", name, "seq", id, "pos", pos, "epoch", epoch));
+      return new HashMap<>(
+          Map.of("table", name, "lane", lane, "seq", id, "pos", pos, "epoch", epoch));
     }
 
     /** As the pipeline forgets a dropped table. */
@@ -128,13 +140,28 @@ final class Script {
 
     private String report() {
       return json(
-          "{'table':'%s','lane':0,'topic':'%s','partition':0,'shards':[0],'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
-          name, partition.topic(), state, firstSeq, seq, firstSeq, earlySeq, gapPos);
+          "{'table':'%s','lane':%d,'topic':'%s','partition':%d,'shards':%s,'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
+          name,
+          lane,
+          partition.topic(),
+          partition.partition(),
+          Collections.nCopies(lanes, 0),
+          state,
+          firstSeq,
+          seq,
+          firstSeq,
+          earlySeq,
+          gapPos);
     }
   }
 
   Table table(String name) {
     return tables.computeIfAbsent(name, Table::new);
+  }
+
+  /** One lane of a table that has several. */
+  Table lane(String name, int lane, int lanes) {
+    return tables.computeIfAbsent(name + "/" + lane, _ -> new Table(name, lane, lanes));
   }
 
   /** Ends the present transaction. */

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What looks like a loss, and must not stop a consumer. */
@@ -261,6 +262,54 @@ class SeemingLossTest {
 
     script.open(wanted().tables(List.of("s.kept")));
     assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 1", "true, 0"})
+  void soTheyDoIfItHasSeveralLanes(boolean shared, int trimmedLane) {
+    script.shared = shared;
+    List<Table> lanes = List.of(script.lane("s.kept", 0, 2), script.lane("s.kept", 1, 2));
+    lanes.get(trimmedLane).insert(1);
+    script.pos++;
+    lanes.get(0).insert(2);
+    script.pos++;
+    lanes.get(1).insert(3);
+    lanes.forEach(lane -> lane.state = "retired");
+    script.topics.trim(lanes.get(trimmedLane).partition, 1);
+    script.report();
+    script.open(wanted());
+    script.drain();
+
+    assertThat(script.values()).isEqualTo(trimmedLane == 0 ? List.of() : List.of(2L, 0L));
+    assertThat(script.changes).allMatch(change -> change.lane() == 0);
+    assertThat(script.position("s.kept").error()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamesakeThatNeverStartedHidesNoKeptRows(boolean forgotten) {
+    script.table("s.t");
+    Table kept = script.table("s.kept");
+    LongStream.of(2, 3).forEach(kept::insert);
+    kept.forget();
+    script.pos++;
+    kept.revive();
+    kept.state = "failed";
+    kept.firstSeq = 3;
+    if (forgotten) {
+      kept.forget();
+    }
+    script.report();
+    script.open(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(2L, 3L);
+
+    script.changes.clear();
+    script.topics.trim(kept.partition, 1);
+    script.open(wanted());
+    script.drain();
+    assertThat(script.values()).isEmpty();
+    assertThat(script.position("s.kept").error()).isPresent();
   }
 
   @Test

@@ -76,6 +76,13 @@ public final class SchemaJson {
     return json.has(LAST_REPORT) ? Optional.empty() : Optional.of(shape(json));
   }
 
+  /** Whether it only ends a table that was never described, and so tells nothing of its topic. */
+  public static boolean isBare(JsonNode record) {
+    return record.has(LAST_REPORT)
+        && record.path("columns").isEmpty()
+        && !record.path(LAST_REPORT).at("/lanes/0").has("format");
+  }
+
   /** The lane that ended with this record, if one did. */
   public static Optional<Lane> ended(Slice value) {
     return lastReport(value)

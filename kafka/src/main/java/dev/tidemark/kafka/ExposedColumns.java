@@ -6,6 +6,7 @@ import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.arrow.ArrowCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ public final class ExposedColumns {
           if (ForeignRecords.isOwn(record)) {
             JsonNode schema = JsonMapper.shared().readTree(record.value());
             Optional.ofNullable(lanes.get(schema.path("table").asString()))
+                .filter(_ -> !SchemaJson.isBare(schema))
                 .ifPresent(lane -> lane.add(schema));
           }
           return true;

@@ -4,6 +4,10 @@ import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Lane;
 import java.util.List;
@@ -27,21 +31,46 @@ final class Tombstones {
             .equals(tombstone)) {
       return;
     }
-    ShardContext shard = lane.shard;
     if (lane.hasCapture()) {
-      long micros = shard.transaction.commitMicros();
-      ShardProgress last =
-          new ShardProgress(
-              shard.index,
-              shard.epoch,
-              shard.pos(),
-              micros,
-              0,
-              false,
-              List.of(LaneReporter.report(lane)));
-      lane.emitter.schema(new Lane(lane.capture(), lane.index, lane.lane().freshSeq(), last));
+      end(lane, lane.capture(), lane.lane().freshSeq());
+    } else if (lane.shard.journalIsCurrent && hasOwnGap(lane, tombstone)) {
+      if (lane.freshSeq() != 0) {
+        // A consumer may go by the latest last report alone, and must still find the kept rows.
+        lane.emitter =
+            new LaneEmitter(
+                lane.shard,
+                new LaneEmitter.Saved(emitted.seq(), emitted.earlySeq(), 1, Digest.EMPTY));
+      }
+      Shape none = new Shape(lane.placement.table(), 0, 0, List.of(), List.of(), List.of());
+      Settings any = new Settings(Format.JSON, false, false, false, false);
+      end(lane, new Capture(none, lane.placement, any, List.of()), 0);
     }
-    shard.forgotten.add(lane.placement.table());
+    lane.shard.forgotten.add(lane.placement.table());
+  }
+
+  /** A lane that a late mark has made lacks the seqs, and must not replace the last report. */
+  private static boolean hasOwnGap(LaneState lane, Tombstone tombstone) {
+    LaneEmitter.Saved emitted = lane.emitter.save();
+    return lane.state() == TableState.RETIRED
+        && lane.following.gap() != null
+        && lane.index < tombstone.seqs().size()
+        && emitted.seq() == tombstone.seqs().get(lane.index)
+        && emitted.earlySeq() == tombstone.earlySeqs().get(lane.index);
+  }
+
+  private static void end(LaneState lane, Capture capture, long freshSeq) {
+    ShardContext shard = lane.shard;
+    long micros = shard.transaction.commitMicros();
+    ShardProgress last =
+        new ShardProgress(
+            shard.index,
+            shard.epoch,
+            shard.pos(),
+            micros,
+            0,
+            false,
+            List.of(LaneReporter.report(lane)));
+    lane.emitter.schema(new Lane(capture, lane.index, freshSeq, last));
   }
 
   /** A lane that was not forgotten is at or beyond the tombstone, and stays as it is. */

@@ -3,10 +3,12 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.delivery.UnmatchedTails;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LaneProgress.Gap;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
@@ -21,6 +23,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A takeover finds that early, or the topic of a forgotten table, has lost its last records. */
 class HolesTest {
@@ -93,6 +96,33 @@ class HolesTest {
   }
 
   @Test
+  void oneThatFailedBeforeItsStartLeavesItsOwnGapInALastReport() {
+    LaneProgress last = failAndForget(Tombstone.of(PLACEMENT, List.of(1L)));
+
+    assertThat(last.state()).isEqualTo(TableState.RETIRED);
+    assertThat(last.gap()).isNotNull().isEqualTo(shard.gaps.getLast());
+    assertThat(SchemaJson.isBare(JsonMapper.shared().readTree(lastSchema().toArray()))).isTrue();
+  }
+
+  @Test
+  void thatReportLeavesConsumersTheRowsOfAKeptNamesake() {
+    Tombstone kept = Tombstone.of(PLACEMENT, List.of(1L)).raised(0, 300, 0, true);
+    shard.mark(new Mark.Revive(kept));
+    LaneProgress last = failAndForget(kept);
+
+    assertThat(last.seq()).isEqualTo(300);
+    assertThat(last.firstSeq()).isOne();
+  }
+
+  @Test
+  void aLateMarkForAForgottenTableDoesNotReplaceItsLastReport() {
+    Tombstone dead = dropAndForget();
+
+    assertThat(failAndForget(dead).seq()).isEqualTo(shard.committed.getLast().seq());
+    assertThat(SchemaJson.isBare(JsonMapper.shared().readTree(lastSchema().toArray()))).isFalse();
+  }
+
+  @Test
   void aForgottenTableGetsItsTruncateAgain() {
     dropAndForget();
     find(IN_ITS_TOPIC);
@@ -132,6 +162,24 @@ class HolesTest {
 
     assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
     assertThat(shard.lane().eventsTo()).isZero();
+  }
+
+  /** Returns the latest last report, as it is read back. */
+  private LaneProgress failAndForget(Tombstone dead) {
+    shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "it has no replica identity", true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.settle();
+    shard.mark(new Mark.Forget(dead));
+    shard.settle();
+
+    assertThat(shard.described).isNotEmpty();
+    return SchemaJson.ended(lastSchema()).orElseThrow().lastReport().lanes().getFirst();
+  }
+
+  private Slice lastSchema() {
+    Recorder schemas = new Recorder(table.capture);
+    SchemaJson.write(shard.described.getLast(), 1, 1, schemas);
+    return schemas.records.getLast().value();
   }
 
   private Tombstone dropAndForget() {

@@ -156,6 +156,21 @@ class KeptRowsTest {
   }
 
   @Test
+  @KnownIssue("the reports of a namesake that has not started leave the kept rows out")
+  void aFailedNamesakesReportsCountTheKeptRows() {
+    goLiveKeepingRows();
+    shard.drop();
+    retireKeepingRows();
+    Tombstone dead = shard.lane().raise(Tombstone.of(PLACEMENT, List.of(1L)));
+    shard.mark(new Mark.Forget(dead));
+    shard.mark(new Mark.Revive(dead));
+    shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "it has no replica identity", true));
+    shard.settle();
+
+    assertThat(shard.lane().firstSeq()).isOne();
+  }
+
+  @Test
   void theLastReportOfSuchATableAddsUp() {
     goLiveKeepingRows();
     table.heartbeat();

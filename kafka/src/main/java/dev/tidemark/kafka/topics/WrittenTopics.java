@@ -1,6 +1,7 @@
 package dev.tidemark.kafka.topics;
 
 import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.output.SchemaJson;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,14 @@ public final class WrittenTopics {
             found.merge(lane.path("topic").asString(), written, Boolean::logicalOr);
           }
         });
-    read(topics, Topic.SCHEMAS, schema -> found.putIfAbsent(schema.path("topic").asString(), true));
+    read(
+        topics,
+        Topic.SCHEMAS,
+        schema -> {
+          if (!SchemaJson.isBare(schema)) {
+            found.putIfAbsent(schema.path("topic").asString(), true);
+          }
+        });
     found.remove("");
     return found;
   }
