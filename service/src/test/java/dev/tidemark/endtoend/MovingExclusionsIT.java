@@ -3,7 +3,9 @@ package dev.tidemark.endtoend;
 import static dev.tidemark.endtoend.Secrets.filesThatHold;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.testing.CommandResult;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -165,6 +167,40 @@ class MovingExclusionsIT {
 
     secrets.rig.run("verify").succeeded();
     assertThat(filesThatHold(secrets.rig, "withheld")).anyMatch(file -> file.contains("cards"));
+    assertThat(secrets.lanes("cards").getFirst().gap()).isNull();
+  }
+
+  @Test
+  void waitLiveWaitsForAColumnThatIsNoLongerExcluded() {
+    start();
+    secrets.exclude(Map.of("cards", List.of()));
+
+    secrets
+        .rig
+        .watch()
+        .await(
+            "the command misses the column",
+            () -> {
+              CommandResult result = secrets.rig.run("status", "--wait-live", "1");
+              assertThat(result.code()).isOne();
+              return result.err().contains("other columns than the config selects");
+            });
+
+    secrets.rig.restartNodesInTurn();
+    secrets.awaitLive();
+    assertThat(secrets.rig.run("tail", "cards").out()).contains("withheld");
+  }
+
+  @Test
+  @KnownIssue("the relay leaves the column out before any mark gives the lane that shape")
+  void aColumnThatIsNewlyExcludedCostsNoEvent() {
+    secrets.exclude(Map.of());
+    start();
+    secrets.rig.killNodes();
+    secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld')");
+    secrets.exclude(Map.of("cards", List.of("pan")));
+    start();
+
     assertThat(secrets.lanes("cards").getFirst().gap()).isNull();
   }
 
