@@ -219,6 +219,7 @@ public record ExclusionRules(
             both(blank.formerNames(), namesake.formerNames()),
             found,
             namesake.order(),
+            namesake.heirs(),
             upgrade != null && upgrade.judged().isEmpty() ? upgrade : null);
   }
 

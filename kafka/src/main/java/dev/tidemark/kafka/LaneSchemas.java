@@ -11,13 +11,15 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Tells from a lane's schemas which of its records may hold an excluded column. They know columns
- * only by name, so any column that the lane has lost may have been renamed to an excluded one.
+ * only by name, so any column that the lane has lost may have been renamed to an excluded one, even
+ * if another has taken its name since.
  */
 final class LaneSchemas {
   /** Records that are older than any schema may have any column. */
-  private static final Schema LOST = new Schema(1, 0, "", Set.of());
+  private static final Schema LOST = new Schema(1, 0, "", Set.of(), Set.of());
 
-  private record Schema(long seq, long pos, String format, Set<String> columns) {}
+  /** {@code early} are the table's columns, where its topic still has rows with others. */
+  private record Schema(long seq, long pos, String format, Set<String> columns, Set<String> early) {}
 
   /**
    * The lane's records below {@code cleanSeq}, or all of them if that is zero.
@@ -48,7 +50,12 @@ final class LaneSchemas {
             seq,
             record.path("pos").asLong(),
             record.path("format").asString(),
-            Set.copyOf(record.path("columns").findValuesAsString("name"))));
+            names(record),
+            names(record.optional("early").orElse(record))));
+  }
+
+  private static Set<String> names(JsonNode shape) {
+    return Set.copyOf(shape.path("columns").findValuesAsString("name"));
   }
 
   Optional<Exposed> exposed() {
@@ -56,6 +63,7 @@ final class LaneSchemas {
       return lane.seq() == 0 ? Optional.empty() : Optional.of(new Exposed(0, LOST.format()));
     }
     int clean = Math.max(after(schemas.size(), this::isExposed), afterFormerNames());
+    clean = Math.max(clean, afterLosses());
     if (clean == 0) {
       return Optional.empty();
     }
@@ -68,6 +76,8 @@ final class LaneSchemas {
     int clean = afterFormerNames();
     return !Collections.disjoint(columns, lane.excluded())
         || (seq <= lane.earlySeq() && !isKept(columns))
+        || losesLater(columns, pos)
+        || (pos <= lane.gapPos() && hasHeir(columns))
         || (!Collections.disjoint(columns, lane.former())
             && clean > 0
             && (clean == schemas.size() || pos < schemas.get(clean).pos()));
@@ -79,9 +89,54 @@ final class LaneSchemas {
   }
 
   private boolean isExposed(Schema schema) {
-    return schema.equals(LOST)
-        || !Collections.disjoint(schema.columns(), lane.excluded())
-        || !isKept(schema.columns());
+    return schema.equals(LOST) || !Collections.disjoint(schema.columns(), lane.excluded());
+  }
+
+  /**
+   * A topic is emptied before its own schema loses a column. If only early loses it, or a gap hides
+   * the loss, and its name comes back, a repair may build on the old rows.
+   */
+  private int afterLosses() {
+    int emptied = 0;
+    for (int index = 1; index < schemas.size(); index++) {
+      if (!schemas.get(index).columns().containsAll(schemas.get(index - 1).columns())) {
+        emptied = index;
+      }
+    }
+    int doubtful =
+        after(
+            schemas.size(),
+            schema ->
+                !schema.early().containsAll(schema.columns())
+                    || (schema.pos() <= lane.gapPos() && hasHeir(schema.columns())));
+    if (doubtful <= emptied) {
+      return emptied;
+    }
+    return latestCopy() >= doubtful ? latestCopy() : schemas.size();
+  }
+
+  private boolean losesLater(Set<String> columns, long pos) {
+    for (int index = 1; index < schemas.size(); index++) {
+      Set<String> before = schemas.get(index - 1).early();
+      Schema next = schemas.get(index);
+      if (pos <= next.pos()
+          && columns.stream().anyMatch(name -> before.contains(name) && !next.early().contains(name))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A column that some schema has under its own name was not renamed unseen. */
+  private boolean hasHeir(Set<String> columns) {
+    return lane.heirs().entrySet().stream()
+        .filter(heirs -> !Collections.disjoint(heirs.getValue(), columns))
+        .anyMatch(heirs -> after(schemas.size(), one -> one.columns().contains(heirs.getKey())) == 0);
+  }
+
+  /** The index of the schema with which the latest copy began. */
+  private int latestCopy() {
+    return after(schemas.size(), schema -> schema.seq() <= lane.firstSeq()) - 1;
   }
 
   /** Where a name has passed to another column, only the latest copy is known to be free of it. */
@@ -89,7 +144,7 @@ final class LaneSchemas {
     Set<String> taken = new HashSet<>(lane.former());
     taken.removeIf(name -> !isKept(Set.of(name)));
     Predicate<Schema> hasTaken = schema -> !Collections.disjoint(schema.columns(), taken);
-    int latestCopy = after(schemas.size(), schema -> schema.seq() <= lane.firstSeq()) - 1;
+    int latestCopy = latestCopy();
     if (latestCopy > 0 && schemas.get(latestCopy).seq() > 1) {
       return after(latestCopy, hasTaken) > 0 ? latestCopy : 0;
     }

@@ -1,6 +1,8 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.model.table.Placement;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -9,6 +11,8 @@ import java.util.Set;
  *
  * @param excluded the names that none of its records may have
  * @param former names that an excluded column once had here, and that another may have taken since
+ * @param heirs by excluded column, the names that it may have had before a gap hid its renaming
+ * @param gapPos the position after which the lane's latest gap begins; zero if it has none
  * @param earlySeq of its last record in early
  * @param awaitsStart whether early may have a newer shape than any schema
  */
@@ -17,6 +21,8 @@ public record SoughtLane(
     int index,
     Set<String> excluded,
     Set<String> former,
+    Map<String, List<String>> heirs,
+    long gapPos,
     long seq,
     long firstSeq,
     long earlySeq,

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 class LaneSchemasTest {
   @Test
@@ -47,6 +48,45 @@ class LaneSchemasTest {
   }
 
   @Test
+  void aLostColumnCountsEvenIfItsNameHasComeBack() {
+    LaneSchemas lane =
+        lane(Set.of(), schema(1, "id", "phone"), schema(50, "id"), schema(50, "id", "phone"));
+
+    assertThat(lane.exposed()).contains(new LaneSchemas.Exposed(50, "json"));
+    assertThat(lane.exposesEarly(Set.of("id", "phone"), 1, 49)).isTrue();
+    assertThat(lane.exposesEarly(Set.of("id", "phone"), 2, 51)).isFalse();
+  }
+
+  @Test
+  void ifOnlyEarlyHasLostItThenItCountsUntilTheNextCopy() {
+    JsonNode first = schema(1, "id", "phone");
+    LaneSchemas copied = lane(Set.of(), first, withoutPhoneInEarly(20), schema(50, "id", "phone"));
+    LaneSchemas repaired =
+        lane(Set.of(), first, withoutPhoneInEarly(60), schema(70, "id", "phone"));
+
+    assertThat(copied.exposed()).contains(new LaneSchemas.Exposed(50, "json"));
+    assertThat(repaired.exposed()).contains(new LaneSchemas.Exposed(0, "json"));
+    assertThat(repaired.exposesEarly(Set.of("id", "phone"), 1, 59)).isTrue();
+    assertThat(repaired.exposesEarly(Set.of("id", "phone"), 2, 61)).isFalse();
+  }
+
+  @Test
+  void soDoesOneThatAGapMayHaveHiddenTheLossOf() {
+    var heirs = Map.of("mobile", List.of("phone"));
+    JsonNode first = schema(1, "id", "phone");
+    JsonNode repair = schema(70, "id", "phone");
+    LaneSchemas repaired = lane(Set.of(), heirs, 60, first, repair);
+    LaneSchemas copied = lane(Set.of(), heirs, 20, first, schema(50, "id", "phone"));
+
+    assertThat(repaired.exposed()).contains(new LaneSchemas.Exposed(0, "json"));
+    assertThat(repaired.exposesEarly(Set.of("id", "phone"), 1, 60)).isTrue();
+    assertThat(repaired.exposesEarly(Set.of("id", "phone"), 2, 71)).isFalse();
+    assertThat(copied.exposed()).contains(new LaneSchemas.Exposed(50, "json"));
+    assertThat(lane(Set.of(), heirs, 0, first, repair).exposed()).isEmpty();
+    assertThat(lane(Set.of(), heirs, 60, schema(1, "id"), repair).exposed()).isEmpty();
+  }
+
+  @Test
   void recordsWhoseSchemasAreLostMayHoldAnything() {
     assertThat(lane(Set.of()).exposed().orElseThrow().cleanSeq()).isZero();
     assertThat(lane(Set.of(), schema(50, "id")).exposed().orElseThrow().cleanSeq()).isEqualTo(50);
@@ -54,14 +94,22 @@ class LaneSchemasTest {
 
   /** It excludes {@code mobile}, and its latest copy began at 50. */
   private static LaneSchemas lane(Set<String> former, JsonNode... records) {
+    return lane(former, Map.of(), 0, records);
+  }
+
+  private static LaneSchemas lane(Set<String> former, Map<String, List<String>> heirs, long gapPos, JsonNode... records) {
     var table = new Placement(new TableName("public", "t"), "topic", false, List.of(0));
     var schemas =
-        new LaneSchemas(new SoughtLane(table, 0, Set.of("mobile"), former, 90, 50, 9, false));
+        new LaneSchemas(new SoughtLane(table, 0, Set.of("mobile"), former, heirs, gapPos, 90, 50, 9, false));
     Stream.of(records).forEach(schemas::add);
     return schemas;
   }
 
-  private static JsonNode schema(long seq, String... names) {
+  private static JsonNode withoutPhoneInEarly(long seq) {
+    return schema(seq, "id", "phone").set("early", schema(seq, "id"));
+  }
+
+  private static ObjectNode schema(long seq, String... names) {
     var columns = Stream.of(names).map(name -> Map.of("name", name)).toList();
     return JsonMapper.shared()
         .valueToTree(Map.of("seq", seq, "pos", seq, "format", "json", "columns", columns));

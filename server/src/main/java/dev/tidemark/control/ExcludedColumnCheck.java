@@ -32,6 +32,7 @@ public final class ExcludedColumnCheck {
   private final Pipeline pipeline;
   private final Map<TableName, Tombstone> tombstones;
   private final Map<Placement, Set<String>> excluded = new HashMap<>();
+  private final Map<Placement, Map<String, List<String>>> heirs = new HashMap<>();
 
   /** With every name that an excluded column may have had in the table's topic. */
   private final Map<Placement, Set<String>> sought = new LinkedHashMap<>();
@@ -65,6 +66,7 @@ public final class ExcludedColumnCheck {
               .map(one -> rules.listed(one, table.table()))
               .orElse(rules.lists().apply(table.table()));
       excluded.put(table, listed);
+      record.ifPresent(one -> heirs.put(table, one.heirs()));
       Set<String> names = new TreeSet<>(listed);
       record.stream()
           .flatMap(one -> one.columns().stream())
@@ -159,7 +161,7 @@ public final class ExcludedColumnCheck {
     if (lane == null) {
       Tombstone dead = tombstones.get(table.table());
       long seq = dead == null ? 0 : dead.seqs().get(index);
-      return new SoughtLane(table, index, names, Set.of(), seq, seq + 1, Long.MAX_VALUE, false);
+      return new SoughtLane(table, index, names, Set.of(), Map.of(), 0, seq, seq + 1, Long.MAX_VALUE, false);
     }
     Set<String> never =
         lane.state() == TableState.RETIRED ? names : excluded.getOrDefault(table, Set.of());
@@ -170,6 +172,6 @@ public final class ExcludedColumnCheck {
             || lane.state() == TableState.FAILED
             || lane.retracting();
     return new SoughtLane(
-        table, index, never, former, lane.seq(), lane.firstSeq(), lane.earlySeq(), awaitsStart);
+        table, index, never, former, heirs.getOrDefault(table, Map.of()), lane.gap() == null ? 0 : lane.gap().from(), lane.seq(), lane.firstSeq(), lane.earlySeq(), awaitsStart);
   }
 }

@@ -76,6 +76,35 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
+  void theValuesAreFoundIfAnotherColumnTookTheirNameInTheSameStop() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      List<String> tables = List.of("idle", "busy");
+      tables.forEach(secrets::createCards);
+      rig.startNodes();
+      secrets.awaitLive();
+      rig.killNodes();
+      // The relay refuses this row, so the lane hears nothing of the migration.
+      secrets.sql("INSERT INTO busy VALUES ('visible', 'withheld')");
+      for (String table : tables) {
+        secrets.sql("ALTER TABLE %s RENAME pan TO raw; ALTER TABLE %1$s ADD pan text".formatted(table));
+      }
+      secrets.exclude(Map.of("idle", List.of("raw"), "busy", List.of("raw")));
+      rig.startNodes();
+      secrets.awaitLive();
+
+      assertThat(rig.run("check").out()).contains("of public.idle hold", "of public.busy hold");
+      assertThat(rig.run("purge", "--yes").err()).contains("public.busy", "resnapshot --fresh");
+      rig.run("resnapshot", "--fresh", "busy").succeeded();
+      secrets.awaitLive();
+      rig.run("purge", "--yes").succeeded();
+
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+      assertThat(rig.run("purge").out()).contains("No record holds");
+    }
+  }
+
+  @Test
   void aFormerNameIsStillKnownAfterARestore() {
     try (Secrets secrets = new Secrets(1)) {
       Rig rig = secrets.rig;

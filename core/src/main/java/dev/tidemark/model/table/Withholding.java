@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param section what the section of exactly this {@code name} listed, sorted; null if none did
  * @param formerNames those whose {@code exclude_columns} it keeps
  * @param order the names of all its columns when the coordinator last looked
+ * @param heirs by each column that was first seen when it was withheld, and the table had records
+ *     already, the columns behind it. It may have been captured under one of their names.
  * @param upgrade null unless a release before 0.5.0, which kept no such record, captured the table
  */
 public record Withholding(
@@ -28,6 +31,8 @@ public record Withholding(
     List<TableName> formerNames,
     List<Withheld> columns,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> order,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, List<String>> heirs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Upgrade upgrade) {
   /** As {@link Withheld#listedAs}, for a column that may be an excluded one under a new name. */
   public static final String UNSURE = "";
@@ -39,7 +44,7 @@ public record Withholding(
       @Nullable List<String> section,
       List<TableName> formerNames,
       List<Withheld> columns) {
-    this(relation, version, name, section, formerNames, columns, List.of(), null);
+    this(relation, version, name, section, formerNames, columns, List.of(), Map.of(), null);
   }
 
   /**
@@ -132,21 +137,21 @@ public record Withholding(
 
   public Withholding with(List<TableName> otherNames, List<Withheld> otherColumns) {
     return new Withholding(
-        relation, version, name, section, otherNames, otherColumns, order, upgrade);
+        relation, version, name, section, otherNames, otherColumns, order, heirs, upgrade);
   }
 
   public Withholding with(Upgrade other) {
-    return new Withholding(relation, version, name, section, formerNames, columns, order, other);
+    return new Withholding(relation, version, name, section, formerNames, columns, order, heirs, other);
   }
 
   /** As the record that replaces this version. */
   public Withholding next() {
     return new Withholding(
-        relation, version + 1, name, section, formerNames, columns, order, upgrade);
+        relation, version + 1, name, section, formerNames, columns, order, heirs, upgrade);
   }
 
   /** For a source whose ids mean other things now. */
   public Withholding withoutRelation() {
-    return new Withholding(0, version, name, section, formerNames, columns, order, upgrade);
+    return new Withholding(0, version, name, section, formerNames, columns, order, heirs, upgrade);
   }
 }

@@ -17,11 +17,13 @@ import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.TableColumns;
 import dev.tidemark.source.TableColumns.Member;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class ExclusionReview {
   private final Session session;
   private final Config config;
   private final boolean agreed;
+  private final Set<Long> emitted;
   private final ExclusionRules rules;
   private final ExclusionMemory memory;
   private final Map<Long, Withholding> reviewed = new HashMap<>();
@@ -41,10 +44,12 @@ final class ExclusionReview {
 
   /**
    * Reviews these tables. Only if all nodes have {@code agreed} on the config can it lift a list.
+   * The relations in {@code emitted} have records in their topics.
    */
   ExclusionReview(
-      Session session, Config config, Catalog catalog, boolean agreed, List<Listing> tables) {
+      Session session, Config config, Catalog catalog, boolean agreed, List<Listing> tables, Set<Long> emitted) {
     this.agreed = agreed;
+    this.emitted = emitted;
     this.session = session;
     this.config = config;
     rules = config.exclusionRules();
@@ -180,7 +185,31 @@ final class ExclusionReview {
         List.copyOf(former),
         record.columns(),
         table.names(),
+        heirs(record, table),
         record.upgrade());
+  }
+
+  /** A renamed column keeps its place, and one that is added under its old name comes last. */
+  private Map<String, List<String>> heirs(Withholding record, TableColumns table) {
+    Map<String, List<String>> heirs = new TreeMap<>(record.heirs());
+    boolean justUpgraded = record.upgrade() != null && record.order().isEmpty();
+    if (!emitted.contains(table.relation()) || justUpgraded) {
+      return heirs;
+    }
+    List<String> names = table.names();
+    for (int index = 0; index < names.size() - 1; index++) {
+      Member column = table.columns().get(index);
+      List<String> withheldAs =
+          record.columns().stream()
+              .filter(one -> one.inForce() && one.listedAs() != null)
+              .filter(one -> ExclusionRules.isOf(one, column))
+              .map(Withheld::name)
+              .toList();
+      if (!withheldAs.isEmpty() && Collections.disjoint(withheldAs, record.order())) {
+        heirs.put(column.name(), List.copyOf(names.subList(index + 1, names.size())));
+      }
+    }
+    return heirs;
   }
 
   private static @Nullable Member column(Withheld withheld, TableColumns table) {

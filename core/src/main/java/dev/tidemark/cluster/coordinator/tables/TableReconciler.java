@@ -282,7 +282,12 @@ public final class TableReconciler implements AutoCloseable {
             config,
             catalog,
             exclusionsAgreed,
-            batch.stream().map(PendingTable::listing).toList());
+            batch.stream().map(PendingTable::listing).toList(),
+            batch.stream()
+                .flatMap(table -> table.lanes().stream())
+                .filter(lane -> lane.seq() > 0)
+                .map(LaneProgress::relation)
+                .collect(Collectors.toSet()));
     witness.compare();
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());

@@ -13,6 +13,7 @@ import dev.tidemark.source.ExclusionRules;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.TableColumns;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,20 @@ class ExclusionReviewTest {
     review(CARDS, true);
 
     assertThat(withheld()).containsExactlyInAnyOrder("pan_old", "pan");
+  }
+
+  @Test
+  void onlyAColumnThatIsFirstSeenWhenItIsWithheldHasHeirs() {
+    define("cards", "holder", "pan", "memo");
+    review(CARDS, true);
+    assertThat(world.withholdings().getLast().heirs()).isEmpty();
+
+    define("cards", "holder", "pan_old", "memo_old", "memo");
+    review("'public.cards'.exclude_columns = ['pan_old', 'memo_old']", true);
+    review("'public.cards'.exclude_columns = ['pan_old', 'memo_old']", true);
+
+    assertThat(world.withholdings().getLast().heirs())
+        .isEqualTo(Map.of("memo_old", List.of("memo")));
   }
 
   @Test
@@ -287,7 +302,7 @@ class ExclusionReviewTest {
 
   private Set<String> heldAgainstABackup() {
     Listing backup = new Listing(new TableName("public", "backup"), RELATION + 1, 0, 0, 0);
-    return new ExclusionReview(world, config(CARDS), world, true, List.of(backup))
+    return new ExclusionReview(world, config(CARDS), world, true, List.of(backup), Set.of())
         .widen(ExclusionGuard.among(config(CARDS), List.of()))
         .all()
         .getOrDefault("public.cards", Set.of());
@@ -309,7 +324,7 @@ class ExclusionReviewTest {
   private Description review(String sections, boolean agreed, String... omitted) {
     Shape shape = new Shape(name, RELATION, 1, List.of(), List.of(), List.of(), List.of(omitted));
     return new ExclusionReview(
-            world, config(sections), world, agreed, List.of(new Listing(name, RELATION, 0, 0, 0)))
+            world, config(sections), world, agreed, List.of(new Listing(name, RELATION, 0, 0, 0)), Set.of(RELATION))
         .of(new Description.Usable(shape));
   }
 

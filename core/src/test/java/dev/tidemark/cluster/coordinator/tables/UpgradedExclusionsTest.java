@@ -134,7 +134,7 @@ class UpgradedExclusionsTest {
     world.columns.clear();
     world.columns.add(table(now, true));
     List<Listing> tables = List.of(new Listing(CARDS, RELATION, 0, 0, 0));
-    return new ExclusionReview(world, config, world, true, tables)
+    return new ExclusionReview(world, config, world, true, tables, Set.of(RELATION))
         .of(new Description.Usable(new Shape(CARDS, RELATION, 1, List.of(), List.of(), List.of())));
   }
 
