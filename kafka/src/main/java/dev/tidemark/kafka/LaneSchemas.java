@@ -19,7 +19,8 @@ final class LaneSchemas {
   private static final Schema LOST = new Schema(1, 0, "", Set.of(), Set.of());
 
   /** {@code early} are the table's columns, where its topic still has rows with others. */
-  private record Schema(long seq, long pos, String format, Set<String> columns, Set<String> early) {}
+  private record Schema(
+      long seq, long pos, String format, Set<String> columns, Set<String> early) {}
 
   /**
    * The lane's records below {@code cleanSeq}, or all of them if that is zero.
@@ -120,7 +121,8 @@ final class LaneSchemas {
       Set<String> before = schemas.get(index - 1).early();
       Schema next = schemas.get(index);
       if (pos <= next.pos()
-          && columns.stream().anyMatch(name -> before.contains(name) && !next.early().contains(name))) {
+          && columns.stream()
+              .anyMatch(name -> before.contains(name) && !next.early().contains(name))) {
         return true;
       }
     }
@@ -131,7 +133,8 @@ final class LaneSchemas {
   private boolean hasHeir(Set<String> columns) {
     return lane.heirs().entrySet().stream()
         .filter(heirs -> !Collections.disjoint(heirs.getValue(), columns))
-        .anyMatch(heirs -> after(schemas.size(), one -> one.columns().contains(heirs.getKey())) == 0);
+        .anyMatch(
+            heirs -> after(schemas.size(), one -> one.columns().contains(heirs.getKey())) == 0);
   }
 
   /** The index of the schema with which the latest copy began. */

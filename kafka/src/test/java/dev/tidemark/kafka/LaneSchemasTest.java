@@ -97,10 +97,12 @@ class LaneSchemasTest {
     return lane(former, Map.of(), 0, records);
   }
 
-  private static LaneSchemas lane(Set<String> former, Map<String, List<String>> heirs, long gapPos, JsonNode... records) {
+  private static LaneSchemas lane(
+      Set<String> former, Map<String, List<String>> heirs, long gapPos, JsonNode... records) {
     var table = new Placement(new TableName("public", "t"), "topic", false, List.of(0));
     var schemas =
-        new LaneSchemas(new SoughtLane(table, 0, Set.of("mobile"), former, heirs, gapPos, 90, 50, 9, false));
+        new LaneSchemas(
+            new SoughtLane(table, 0, Set.of("mobile"), former, heirs, gapPos, 90, 50, 9, false));
     Stream.of(records).forEach(schemas::add);
     return schemas;
   }

@@ -161,7 +161,8 @@ public final class ExcludedColumnCheck {
     if (lane == null) {
       Tombstone dead = tombstones.get(table.table());
       long seq = dead == null ? 0 : dead.seqs().get(index);
-      return new SoughtLane(table, index, names, Set.of(), Map.of(), 0, seq, seq + 1, Long.MAX_VALUE, false);
+      return new SoughtLane(
+          table, index, names, Set.of(), Map.of(), 0, seq, seq + 1, Long.MAX_VALUE, false);
     }
     Set<String> never =
         lane.state() == TableState.RETIRED ? names : excluded.getOrDefault(table, Set.of());
@@ -172,6 +173,15 @@ public final class ExcludedColumnCheck {
             || lane.state() == TableState.FAILED
             || lane.retracting();
     return new SoughtLane(
-        table, index, never, former, heirs.getOrDefault(table, Map.of()), lane.gap() == null ? 0 : lane.gap().from(), lane.seq(), lane.firstSeq(), lane.earlySeq(), awaitsStart);
+        table,
+        index,
+        never,
+        former,
+        heirs.getOrDefault(table, Map.of()),
+        lane.gap() == null ? 0 : lane.gap().from(),
+        lane.seq(),
+        lane.firstSeq(),
+        lane.earlySeq(),
+        awaitsStart);
   }
 }

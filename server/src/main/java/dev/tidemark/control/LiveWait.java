@@ -117,8 +117,8 @@ public final class LiveWait implements AutoCloseable {
   }
 
   /**
-   * The layout that this config, with its excluded columns, gives each relation. It has none
-   * while the catalog still withholds a column that the config selects.
+   * The layout that this config, with its excluded columns, gives each relation. It has none while
+   * the catalog still withholds a column that the config selects.
    */
   private Map<Long, Integer> layouts(List<Session.Listing> tables) {
     // Read first, as an exclusion that ends in between would be in the shapes alone.

@@ -87,7 +87,8 @@ class PurgeAfterMigrationsIT {
       // The relay refuses this row, so the lane hears nothing of the migration.
       secrets.sql("INSERT INTO busy VALUES ('visible', 'withheld')");
       for (String table : tables) {
-        secrets.sql("ALTER TABLE %s RENAME pan TO raw; ALTER TABLE %1$s ADD pan text".formatted(table));
+        secrets.sql(
+            "ALTER TABLE %s RENAME pan TO raw; ALTER TABLE %1$s ADD pan text".formatted(table));
       }
       secrets.exclude(Map.of("idle", List.of("raw"), "busy", List.of("raw")));
       rig.startNodes();

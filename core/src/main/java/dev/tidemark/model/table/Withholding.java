@@ -141,7 +141,8 @@ public record Withholding(
   }
 
   public Withholding with(Upgrade other) {
-    return new Withholding(relation, version, name, section, formerNames, columns, order, heirs, other);
+    return new Withholding(
+        relation, version, name, section, formerNames, columns, order, heirs, other);
   }
 
   /** As the record that replaces this version. */

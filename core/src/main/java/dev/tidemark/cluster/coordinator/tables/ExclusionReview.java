@@ -47,7 +47,12 @@ final class ExclusionReview {
    * The relations in {@code emitted} have records in their topics.
    */
   ExclusionReview(
-      Session session, Config config, Catalog catalog, boolean agreed, List<Listing> tables, Set<Long> emitted) {
+      Session session,
+      Config config,
+      Catalog catalog,
+      boolean agreed,
+      List<Listing> tables,
+      Set<Long> emitted) {
     this.agreed = agreed;
     this.emitted = emitted;
     this.session = session;

@@ -324,7 +324,12 @@ class ExclusionReviewTest {
   private Description review(String sections, boolean agreed, String... omitted) {
     Shape shape = new Shape(name, RELATION, 1, List.of(), List.of(), List.of(), List.of(omitted));
     return new ExclusionReview(
-            world, config(sections), world, agreed, List.of(new Listing(name, RELATION, 0, 0, 0)), Set.of(RELATION))
+            world,
+            config(sections),
+            world,
+            agreed,
+            List.of(new Listing(name, RELATION, 0, 0, 0)),
+            Set.of(RELATION))
         .of(new Description.Usable(shape));
   }
 
