@@ -1,6 +1,6 @@
 # The set-up script had every table copied again at an upgrade
 
-**Found by** an outside tester of the latest fixes. No release had it.
+**Found by** an outside tester of the latest fixes, and a run of random upgrades. No release had it.
 
 **Seen.** A plain upgrade from 0.4.0 gave every table a gap, a `truncate` and a new copy.
 

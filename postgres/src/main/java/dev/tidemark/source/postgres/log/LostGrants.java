@@ -15,7 +15,7 @@ import java.util.Set;
 
 /**
  * The columns that Tidemark's role could not read when a command dropped them, or dropped or moved
- * their tables. See {@code announce_lost_grants} in triggers.sql.
+ * their tables. See {@code announce_lost_grants} in lost_grants.sql.
  *
  * @param tables their names until then, by relation
  * @param columns by number
