@@ -115,8 +115,9 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   /** Turns a standby into a primary, and returns once it takes writes. */
+  /** Not by a query, which the last of the replay could cancel. */
   public void promote() {
-    execute("SELECT pg_promote()");
+    run("pg_ctl", "promote");
   }
 
   /** Leaves out the log, which the standby fetches, and what belongs to the running server. */
