@@ -12,12 +12,13 @@ No table failed, `status --wait-live` exited 0, and `check` exited 0 with a note
 - that topic was made for a plain table of the root's name, or
 - that topic was the root's name's, has none of the root's present partitions, and the table's first root has no partitions left. That is the same swap between two partitioned tables.
 
-An attach, a move to another root and a plain rename stop nothing. The partitions still [cannot take the topic over](partitioned-table-left-its-topic.md).
+An attach, a move to another root and a plain rename stop nothing at the time. The partitions still [cannot take the topic over](partitioned-table-left-its-topic.md).
 
 **Still open.** Between two partitioned tables, the swap goes unnoticed if the new one gets a partition before the coordinator's next look, or if the two exchange names.
 In the first case the catalog and the list are those of a plain rename whose later partitions come and go, which must not fail.
 
 **Cost.** The partitions' topic stands still until an operator acts, and their changes go to `early`. A swap under 0.4.0 fails them at the upgrade, unless the config names their topic.
-The first partitions of a renamed root fail too, at their next audit, if all its later ones are gone. The guard lets go once the replaced table's tombstone is archived, which takes 100 later drops at least.
+A tester of this fix found that a partition which was moved from a root that is now empty fails too, at its next audit, once its new root's own partitions are gone. So do the first partitions of a renamed root.
+Nothing records when the parents changed, so that looks like a swap while no node ran. The fix was kept, since the old bug was silent. The guard lets go once the replaced table's tombstone is archived, which takes 100 later drops at least.
 
-**Test.** `SwappedPartitionsTest`, and its `alsoIfTheSwapBringsAnotherPartition` for what is open.
+**Test.** `SwappedPartitionsTest`, and its `alsoIfTheSwapBringsAnotherPartition` and `norIfItLeftNoneBehindAndOutlivesItsNewSiblings` for what is open.

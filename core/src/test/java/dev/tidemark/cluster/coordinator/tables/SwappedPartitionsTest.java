@@ -110,6 +110,17 @@ class SwappedPartitionsTest {
     assertThat(lane().state()).isEqualTo(TableState.LIVE);
   }
 
+  @Test
+  @KnownIssue("a partition that was moved passes for swapped in once it is its root's only one")
+  void norIfItLeftNoneBehindAndOutlivesItsNewSiblings() {
+    list(name("former"), ORDERS);
+    list(PARTITION, ORDERS);
+    world.tables.remove(name("former"));
+    restart(CONFIG);
+
+    assertThat(lane().state()).isEqualTo(TableState.LIVE);
+  }
+
   private void replaceAPlainTable() {
     world.create("orders", 1);
     settle();
