@@ -70,7 +70,9 @@ if [[ $during == repairing ]]; then
   "$old" resnapshot --config config.toml --all
   until [[ $("$old" status --config config.toml) == *repairing* ]]; do sleep 1; done
 fi
-until state=$("$old" status --config config.toml | grep -E '\([0-9]{2} live'); do sleep 1; done
+until state=$("$old" status --config config.toml | grep -E '\([0-9]{2} live' | grep -v pending); do
+  sleep 1
+done
 echo "$state"
 [[ $state == *$during* ]] || { echo "no table was $during when the upgrade could begin"; exit 1; }
 
@@ -86,4 +88,4 @@ sed -i /max_read_mb_s/d config.toml
 "$new" down --dir run --keep-broker
 generations >after
 echo "$(wc -l <before) tables had started, and $(comm -23 before after | wc -l) were started again"
-[[ -s before && -z $(comm -23 before after) ]]
+[[ -s before ]] && cmp before after

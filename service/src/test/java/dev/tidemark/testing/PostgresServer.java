@@ -114,8 +114,10 @@ public final class PostgresServer implements AutoCloseable {
             .formatted(slot));
   }
 
-  /** Turns a standby into a primary, and returns once it takes writes. */
-  /** Not by a query, which the last of the replay could cancel. */
+  /**
+   * Turns a standby into a primary, and returns once it takes writes. Not by a query, which the
+   * last of the replay could cancel.
+   */
   public void promote() {
     run("pg_ctl", "promote");
   }
