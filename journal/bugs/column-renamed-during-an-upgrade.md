@@ -17,6 +17,6 @@ unless it is a plain addition behind all the known ones. The log's definitions a
 At the first look, a captured column with such a row is a suspect if a listed one has such a row too, or is missing. So a table also fails if a captured and an excluded column were both added or altered harmlessly in that stop, or just before it.
 
 **Still open.** The same migration, if the slot is lost or the source is upgraded or restored in that stop too. Names cannot show it: `id, note, pan` is what an untouched table has, and the schema gives neither the excluded column's place nor any number.
-Only failing tables with a list on no evidence would be safe. The second fix has not been run across a real upgrade.
+Only failing tables with a list on no evidence would be safe.
 
 **Test.** `UpgradedExclusionsTest` and `ColumnLookupIT`. `oneThatTakesTheNameOfACapturedColumnStaysOut` is marked, and shows what is open.

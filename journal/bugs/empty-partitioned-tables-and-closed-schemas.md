@@ -8,6 +8,6 @@
 
 **Fix.** It passes over only the tables of that tree which have no other leaf below them.
 
-**Cost.** A schema with another empty partitioned table that the role has a grant on stays closed, so the new partition fails until someone grants it.
+**Cost.** A schema with another empty partitioned table that the role has a grant on stays closed, so the new partition fails until someone grants it. That [went too far](subpartitions-of-two-tables-in-a-new-schema.md) for parts of other captured tables.
 
 **Test.** `PartitionGrantsIT.anUnrelatedTableWithNoPartitionYetDoes` and `norDoesThatParentsEmptySibling`.

@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.source.TableColumns.Member;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
@@ -27,6 +28,33 @@ class ColumnLookupIT {
 
     assertThat(altered("old")).containsExactly("note", "pan");
     assertThat(altered("young")).isEmpty();
+  }
+
+  @Test
+  void aGrantOnSystemColumnsHidesNoChange() {
+    database.execute("CREATE TABLE old (id int, pan text, note text)");
+    database.capture("old");
+    database.disconnect();
+
+    database.execute(
+        """
+        ALTER TABLE old DROP note; ALTER TABLE old RENAME pan TO note; ALTER TABLE old ADD pan text;
+        GRANT SELECT (note, ctid, xmin, xmax, cmin, cmax, tableoid) ON old TO PUBLIC
+        """);
+
+    assertThat(altered("old")).containsExactly("note", "pan");
+  }
+
+  @Test
+  @KnownIssue("a column's catalog row does not show why it was written")
+  void aGrantAloneAltersNoColumn() {
+    database.execute("CREATE TABLE old (id int, pan text, note text)");
+    database.capture("old");
+    database.disconnect();
+
+    database.execute("GRANT SELECT (id, pan, note) ON old TO PUBLIC");
+
+    assertThat(altered("old")).isEmpty();
   }
 
   private List<String> altered(String table) {

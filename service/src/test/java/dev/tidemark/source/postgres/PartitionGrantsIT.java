@@ -81,6 +81,31 @@ class PartitionGrantsIT {
   }
 
   @Test
+  void norDoesAnEmptyPartOfAnotherCapturedTable() {
+    makeLeafBesideAnEmptyPartOfAnotherTable("");
+    database.execute("CREATE TABLE parts.other_leaf PARTITION OF parts.other_rest DEFAULT");
+
+    assertThat(mayRead(role, "parts.leaf")).isTrue();
+    assertThat(mayRead(role, "parts.other_leaf")).isTrue();
+  }
+
+  @Test
+  void anEmptyPartOfATableThatTheRoleMayNotReadDoes() {
+    makeLeafBesideAnEmptyPartOfAnotherTable("REVOKE SELECT ON other FROM " + role);
+
+    assertThat(mayRead(role, "parts.other_rest")).isFalse();
+  }
+
+  private void makeLeafBesideAnEmptyPartOfAnotherTable(String revoke) {
+    database.execute(
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,
+        "CREATE SCHEMA parts; CREATE TABLE other (id int) PARTITION BY LIST (id);" + revoke,
+        "CREATE TABLE parts.other_rest PARTITION OF other DEFAULT PARTITION BY LIST (id)",
+        "CREATE TABLE parts.rest PARTITION OF whole DEFAULT PARTITION BY LIST (id)",
+        "CREATE TABLE parts.leaf PARTITION OF parts.rest DEFAULT");
+  }
+
+  @Test
   void anUnrelatedTableWithNoPartitionYetDoes() {
     database.execute(
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO " + role,

@@ -15,14 +15,18 @@ import java.util.Set;
 
 /** Finds tables' columns as they are now. It takes no lock on the tables. */
 public record ColumnLookup(Database database, Names names) {
-  /** A column that is as its table was made has the same writer as the system columns. */
+  /**
+   * A column that is as its table was made has the same writer as the link to the table's row type.
+   * The system columns would not do, as a grant writes their rows too.
+   */
   private static final String COLUMNS =
       """
       SELECT c.oid, n.nspname, c.relname, a.attnum, a.attname,
         NOT has_column_privilege(c.oid, a.attnum, 'SELECT'), NOT has_schema_privilege(n.oid, 'USAGE'),
         coalesce(age(a.xmin) BETWEEN 0 AND (
           SELECT age(catalog_xmin) FROM pg_replication_slots WHERE slot_name = '@name@'), false)
-        AND NOT EXISTS (SELECT FROM pg_attribute s WHERE s.attrelid = c.oid AND s.attnum < 0 AND s.xmin = a.xmin)
+        AND NOT EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_type'::regclass
+          AND d.objid = c.reltype AND d.deptype = 'i' AND d.xmin = a.xmin)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
       WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid, a.attnum

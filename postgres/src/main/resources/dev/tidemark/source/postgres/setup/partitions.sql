@@ -131,8 +131,10 @@ BEGIN
         -- A table that this transaction has made was never closed. A move leaves the system columns alone.
         WHEN NOT EXISTS (SELECT FROM pg_attribute
                          WHERE attrelid = c.oid AND attnum < 0 AND NOT @name@.mine(xmin)) THEN false
-        WHEN relkind = 'r' OR pg_partition_root(oid) <> pg_partition_root(relation) THEN true
-        -- A part of the same table that holds nothing but the new partition has no other rows to show.
+        WHEN relkind = 'r' THEN true
+        WHEN pg_partition_root(oid) <> pg_partition_root(relation)
+          AND NOT (@name@.selected(oid) AND @name@.precedent(oid) IS NOT NULL) THEN true
+        -- A part of the same table, or one whose first leaf would be granted anyway, counts by its other leaves.
         ELSE EXISTS (SELECT FROM pg_class leaf WHERE leaf.oid = ANY (@name@.family(ARRAY[c.oid]))
                        AND leaf.relkind <> 'p' AND leaf.oid <> relation) END)
   THEN statements || format('GRANT USAGE ON SCHEMA %s TO %s;', namespace, reader) END;
