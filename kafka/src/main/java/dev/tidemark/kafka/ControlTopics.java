@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,7 +36,7 @@ public final class ControlTopics implements AutoCloseable {
   static final String BEATS = "beats";
 
   /** The header of a record, with or without a message, from a node that a quota holds back. */
-  static final String THROTTLED = "throttled";
+  static final String THROTTLED = ForeignRecords.THROTTLED;
 
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
 

@@ -3,16 +3,27 @@ package dev.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.StreamSupport;
+import org.apache.kafka.common.record.internal.FileRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +88,47 @@ class CatalogGoesBackIT {
         assertThatThrownBy(() -> catalog.add(route(1))).hasMessageContaining("p._catalog");
         fresh.restoreCatalog();
         assertThat(catalog.add(route(1))).isEqualTo(route(0));
+      }
+    }
+  }
+
+  @Test
+  void theSearchPassesOverADamagedBatchAndMissesNothingAroundIt(@TempDir Path directory)
+      throws IOException {
+    try (Broker broker = Broker.start(directory);
+        Pipeline pipeline = Observe.create(broker.bootstrap(), "p", Map.of())) {
+      Placement table = pipeline.catalog().add(route(0)).getFirst().placement();
+      try (ShardLog log = pipeline.openShard(0, "node")) {
+        for (int version = 1; version <= 3; version++) {
+          log.output().schema(new Lane(Samples.capture(table, Format.JSON), 0), version, version);
+          Observe.commit(pipeline, log, version);
+        }
+      }
+      Path segment = directory.resolve("data/p.schemas-0/00000000000000000000.log");
+      Observe.await(() -> Observe.committed(pipeline, "p.schemas", 0).size() == 3);
+      try (FileRecords stored = FileRecords.open(segment.toFile(), false);
+          RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+        var second =
+            StreamSupport.stream(stored.batches().spliterator(), false)
+                .filter(batch -> !batch.isControlBatch())
+                .toList()
+                .get(1);
+        long lastByte = second.position() + second.sizeInBytes() - 1L;
+        file.seek(lastByte);
+        int intact = file.read();
+        file.seek(lastByte);
+        file.write(intact ^ 1);
+      }
+
+      var another = List.of(new Catalog.Route(8, Samples.placement("p", "u", 0)));
+      try (Pipeline fresh = Observe.create(broker.bootstrap(), "p", Map.of())) {
+        assertThat(fresh.catalog().add(another)).isEqualTo(another);
+      }
+      KafkaOptions options = new KafkaOptions("p", broker.bootstrap(), Map.of(), 2, false);
+      try (Clients clients = new Clients(options)) {
+        List<Slice> read = new ArrayList<>();
+        new Topics(options, clients).readIntact(Topic.SCHEMAS, 0, read::add);
+        assertThat(read).hasSize(2);
       }
     }
   }

@@ -92,6 +92,8 @@ class ClusterWatchIT extends OnOpenBroker implements ControlTopics.Listener {
       assertThat(Observe.committed(pipeline, beats.topic(), 0).getLast().headers())
           .extracting(Header::key)
           .containsExactly(ControlTopics.THROTTLED);
+
+      assertThat(pipeline.destroy(false)).contains(beats.topic());
     }
   }
 

@@ -51,16 +51,22 @@ public final class CatalogRecovery {
   static Set<TableName> startedTables(Topics topics) {
     CatalogRecovery search = new CatalogRecovery(topics, _ -> Optional.empty());
     Set<TableName> names = new HashSet<>();
-    search.readAll(Topic.JOURNAL, search::batch);
-    search.readAll(Topic.PROGRESS, ifIntact(search::report));
-    search.readAll(
+    search.readIntact(Topic.JOURNAL, search::batch);
+    search.readIntact(Topic.PROGRESS, search::report);
+    search.readIntact(
         Topic.SCHEMAS,
-        ifIntact(value ->
+        value ->
             SchemaJson.lastReport(value).stream()
                 .flatMap(report -> report.lanes().stream())
-                .forEach(lane -> names.add(lane.placement().table()))));
+                .forEach(lane -> names.add(lane.placement().table())));
     search.routes.forEach(route -> names.add(route.placement().table()));
     return names;
+  }
+
+  private void readIntact(Topic topic, Consumer<Slice> sink) {
+    for (int shard = 0; shard < topics.shards(); shard++) {
+      topics.readIntact(topic, shard, ifIntact(sink));
+    }
   }
 
   private static Consumer<Slice> ifIntact(Consumer<Slice> sink) {

@@ -249,19 +249,32 @@ public final class Topics {
 
   /** Gives the value of each record of a fixed topic's partition, whether committed or not. */
   public void readAll(Topic topic, int shard, Consumer<Slice> sink) {
+    read(topic, shard, sink, false);
+  }
+
+  /** As {@link #readAll}, but passes over each batch that fails Kafka's checksum. */
+  public void readIntact(Topic topic, int shard, Consumer<Slice> sink) {
+    read(topic, shard, sink, true);
+  }
+
+  private void read(Topic topic, int shard, Consumer<Slice> sink, boolean passesOverDamage) {
     TopicPartition partition = names.partition(topic, shard);
     id(partition.topic());
+    Consumer<Fetches.Fetched> own =
+        record -> {
+          // In a public topic, a record without that header is another program's.
+          if (record.hasPos() || (topic != Topic.PROGRESS && topic != Topic.SCHEMAS)) {
+            sink.accept(record.value());
+          }
+        };
     fromLeader(
         partition,
         fetches -> {
-          fetches.all(
-              partition,
-              record -> {
-                // In a public topic, a record without that header is another program's.
-                if (record.hasPos() || (topic != Topic.PROGRESS && topic != Topic.SCHEMAS)) {
-                  sink.accept(record.value());
-                }
-              });
+          if (passesOverDamage) {
+            fetches.allIntact(partition, own);
+          } else {
+            fetches.all(partition, own);
+          }
           return partition;
         });
   }

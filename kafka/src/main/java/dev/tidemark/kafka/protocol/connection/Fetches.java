@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -71,14 +72,39 @@ public final class Fetches {
    * Gives each record with a value that was there before the call, and is not trimmed meanwhile.
    */
   public void all(TopicPartition partition, Consumer<Fetched> sink) {
+    all(partition, offset -> from(partition, offset, BULK_BYTES), sink);
+  }
+
+  private void all(
+      TopicPartition partition, LongFunction<List<Fetched>> fetch, Consumer<Fetched> sink) {
     long end = end(partition);
     for (long offset = 0; offset < end; ) {
-      List<Fetched> records = from(partition, offset, BULK_BYTES);
+      List<Fetched> records = fetch.apply(offset);
       records.stream().filter(record -> record.value().length() > 0).forEach(sink);
       offset =
           records.isEmpty()
               ? Math.max(offset + 1, start(partition))
               : records.getLast().offset() + 1;
+    }
+  }
+
+  /** As {@link #all}, but passes over each batch that fails Kafka's checksum. */
+  public void allIntact(TopicPartition partition, Consumer<Fetched> sink) {
+    all(
+        partition,
+        // A fetch of one byte brings one batch, so the damaged one takes no neighbour with it.
+        offset ->
+            ifIntact(partition, offset, BULK_BYTES)
+                .or(() -> ifIntact(partition, offset, 1))
+                .orElse(List.of()),
+        sink);
+  }
+
+  private Optional<List<Fetched>> ifIntact(TopicPartition partition, long offset, int maxBytes) {
+    try {
+      return Optional.of(from(partition, offset, maxBytes));
+    } catch (DamagedDataException damaged) {
+      return Optional.empty();
     }
   }
 

@@ -13,10 +13,13 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * Finds records that another program wrote. Each of Tidemark's own has a {@code pos} header or is
- * an {@link Envelope}.
+ * Finds records that another program wrote. Each of Tidemark's own has a {@code pos} header, is an
+ * {@link Envelope}, or only tells of a quota.
  */
 public final class ForeignRecords {
+  /** The header by which a node says that a quota holds it back. */
+  public static final String THROTTLED = "throttled";
+
   private static final int FETCH_BYTES = 1 << 20;
 
   private ForeignRecords() {}
@@ -57,7 +60,11 @@ public final class ForeignRecords {
   }
 
   static boolean hasPos(Header[] headers) {
-    return Stream.of(headers).anyMatch(header -> header.key().equals(Headers.POS.text()));
+    return has(headers, Headers.POS.text());
+  }
+
+  private static boolean has(Header[] headers, String key) {
+    return Stream.of(headers).anyMatch(header -> header.key().equals(key));
   }
 
   /** A batch has one writer, so its first record speaks for it. */
@@ -76,6 +83,7 @@ public final class ForeignRecords {
     // A merger writes an empty value to staging to find the true leader, so that is Tidemark's too.
     return hasPos(record.headers())
         || record.valueSize() == 0
+        || (!record.hasValue() && has(record.headers(), THROTTLED))
         || (record.hasValue() && Envelope.isIntact(Slice.of(Utils.toArray(record.value()))));
   }
 }
