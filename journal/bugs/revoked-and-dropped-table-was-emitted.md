@@ -12,7 +12,7 @@ and the relay refuses that transaction's changes of the table, unless those colu
 **Cost.** One more kind of signed message. On a saturated machine, with 800 partitions, dropping the parent or one of its columns took 17 to 35 ms longer, and dropping revoked partitions one by one 0.6 ms each.
 A transaction that writes to a table and drops a column between a `REVOKE` and a `GRANT` gives that table a gap.
 
-**Limit.** Above `READ COMMITTED` that snapshot is the transaction's first, so it misses a table that was published after it.
+**Still open.** Above `READ COMMITTED` that snapshot is the transaction's first, so it misses a table that was published after it.
 
 **Tried and undone.** A `REVOKE` also described its tables at once, and a later `GRANT` in that transaction described them again. That held the rows back,
 but it made a [common migration hold writers up](regranting-held-writers-up.md).
@@ -20,3 +20,4 @@ but it made a [common migration hold writers up](regranting-held-writers-up.md).
 **Turned down.** Describing at a `REVOKE` alone. A migration that resets its grants and then drops a table or a column would lose events, though the role never lacked a right.
 
 **Test.** `ColumnGrantsIT.soDoesOneThatIsRevokedAndDroppedInOneTransaction` and `GrantedColumnsIT.aColumnThatIsRevokedAndDroppedTogetherHasAGap`. `aRightThatIsBackByThenCostsNoEvent` has what the fix must keep.
+`ColumnGrantsIT.alsoIfItWasPublishedAfterThatTransactionsSnapshot` is marked, and shows what is open.

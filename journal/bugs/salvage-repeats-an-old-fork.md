@@ -10,6 +10,9 @@
 
 **Turned down.** Forgetting the forks that precede the reported commit in the journal. That commit can be in a late batch of the former run, and a fork that was never announced would then be lost.
 
-**Cost.** One more pass over the journal in a salvage. A fork that first shows, or shows again, after that head is still heeded, as the journal does not say whether its run was earlier or later.
+**Cost.** One more pass over the journal in a salvage.
+
+**Still open.** A fork that first shows, or shows again, after that head is still heeded, as the journal does not say whether its run was earlier or later.
 
 **Test.** `LostFailoverTest.aSalvageLeavesOutAForkThatEarlierReportsHaveAnnounced` and `orOneOfAnEarlierHistory`. `aSalvageHeedsAForkThatALateBatchFollows` fails under the rule that was turned down.
+`evenIfALateBatchNamesItAgain` is marked, and shows what is open.

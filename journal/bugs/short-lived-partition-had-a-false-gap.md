@@ -10,8 +10,10 @@
 **Fix.** A lane remembers that it followed its table to the drop. A watch on that very relation is then no such sign. One on any other still is.
 
 **Turned down.** Ignoring every watch on the lane's own relation. A table that was renamed or left out can come back, and the watch may be the only sign of that.
-So a rename just before the watch can still give a needless gap under the old name.
+
+**Still open.** A rename just before the watch gives a needless gap under the old name. A lane hears the same as of a table that has come back, so a fix needs a watch that says when it was decided.
 
 **Cost.** Checkpoints have one more optional field.
 
 **Tests.** `ConsumerFactsTest.norIsADropThatALateWatchFollows`. `soDoesOneThatIsWatchedBeforeItsDroppedPredecessor` and `soDoesATableThatIsWatchedAfterItsRename` show the gaps that must stay.
+`norIsARenameThatALateWatchFollows` is marked, and shows what is open.

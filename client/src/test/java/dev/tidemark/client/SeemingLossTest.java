@@ -4,6 +4,7 @@ import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.List;
@@ -283,6 +284,50 @@ class SeemingLossTest {
     assertThat(script.values()).isEqualTo(trimmedLane == 0 ? List.of() : List.of(2L, 0L));
     assertThat(script.changes).allMatch(change -> change.lane() == 0);
     assertThat(script.position("s.kept").error()).isPresent();
+  }
+
+  @Test
+  void alsoIfTheyAreInSeveralShards() {
+    assertLeftEmptyIfAtFirstTheOtherLaneIs("retired");
+  }
+
+  @Test
+  @KnownIssue("a lane that is not yet known to be retired keeps its rows")
+  void alsoIfOneShardHasYetToReportTheRetirement() {
+    assertLeftEmptyIfAtFirstTheOtherLaneIs("live");
+  }
+
+  private void assertLeftEmptyIfAtFirstTheOtherLaneIs(String state) {
+    script.topics.shards = 2;
+    Table trimmed = script.lane("s.kept", 0, 2);
+    trimmed.insert(1);
+    script.lane("s.kept", 1, 2).insert(2);
+    script.topics.trim(trimmed.partition, 1);
+    reportKeptLane(0, 10, "live");
+    reportKeptLane(1, 10, "live");
+    reportKeptLane(0, 11, "retired");
+    reportKeptLane(1, state.equals("live") ? 10 : 11, state);
+    script.open(wanted());
+    script.drain();
+    reportKeptLane(0, 12, "retired");
+    reportKeptLane(1, 12, "retired");
+    script.drain();
+
+    assertThat(script.position("s.kept").error()).get().asString().contains("left empty");
+    assertThat(script.values()).isIn(List.of(), List.of(2L, 0L));
+  }
+
+  /** Each of the two lanes has one row, and a shard of its own. */
+  private void reportKeptLane(int lane, long pos, String state) {
+    script.topics.append(
+        new TopicPartition("p.progress", lane),
+        """
+        {"version":1,"epoch":1,"pos":%2$d,"ts":0,"full":true,"roll_call":{"pos":%2$d,"ts":0,"absent":[]},
+         "lanes":[{"table":"s.kept","lane":%1$d,"topic":"p.s.kept","partition":%1$d,"shards":[0,1],
+                   "state":"%3$s","generation":1,"seq":1,"first_seq":1,"early_seq":0}]}
+        """
+            .formatted(lane, pos, state),
+        FakeTopics.OWN);
   }
 
   @ParameterizedTest

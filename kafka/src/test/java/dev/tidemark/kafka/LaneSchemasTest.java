@@ -2,6 +2,7 @@ package dev.tidemark.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
@@ -84,6 +85,18 @@ class LaneSchemasTest {
     assertThat(copied.exposed()).contains(new LaneSchemas.Exposed(50, "json"));
     assertThat(lane(Set.of(), heirs, 0, first, repair).exposed()).isEmpty();
     assertThat(lane(Set.of(), heirs, 60, schema(1, "id"), repair).exposed()).isEmpty();
+  }
+
+  /** The restore's gap begins at zero, and its copy at 50. */
+  @Test
+  @KnownIssue("a restore's gap replaces the one that hid the rename")
+  void alsoAfterARestoreOfTheSource() {
+    var heirs = Map.of("mobile", List.of("phone"));
+    JsonNode first = schema(1, "id", "phone");
+    JsonNode repair = schema(30, "id", "phone");
+
+    assertThat(lane(Set.of(), heirs, 0, first, repair, schema(50, "id", "phone")).exposed())
+        .contains(new LaneSchemas.Exposed(50, "json"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -238,6 +239,18 @@ class ConsumerFactsTest implements Output {
   @Test
   void norIsAPlainRename() {
     commit(renamedTo("aside"));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
+  }
+
+  /** To tell this from {@link #soDoesATableThatIsWatchedAfterItsRename}, the mark must say more. */
+  @Test
+  @KnownIssue("a watch does not say whether it was decided before the rename")
+  void norIsARenameThatALateWatchFollows() {
+    Mark.Watch decided = new Mark.Watch(CAPTURE.placement(), RELATION);
+    commit(renamedTo("aside"));
+    mark(decided);
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();

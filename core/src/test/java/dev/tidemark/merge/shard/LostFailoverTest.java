@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import java.nio.file.Path;
@@ -120,27 +121,23 @@ class LostFailoverTest {
 
   @Test
   void aSalvageLeavesOutAForkThatEarlierReportsHaveAnnounced(@TempDir Path spills) {
-    shard = new ScriptedShard(spills);
-    shard.lineage = shard.lineage.introduced();
-    table = new ScriptedTable(shard);
-    table.goLive();
-    forkPos = shard.cursor.pos();
-    table.heartbeat();
-    shard.lineage = new Batch.Lineage(1, 2, 0, shard.cursor.pos(), 0, 2, forkPos);
-    shard.cursor = Cursor.after(500);
-    table.heartbeat();
-    table.beginRead();
-    shard.settle();
+    announceAFork(spills);
     shard.lineage = new Batch.Lineage(1, 3, shard.cursor.pos(), shard.cursor.pos(), 0, 2, 0);
-    shard.commitMicros = 2;
+    reportAndSalvage();
+
+    assertThat(shard.gaps.getLast().from()).isGreaterThan(500);
+  }
+
+  @Test
+  @KnownIssue("the journal does not say whether the run of a late batch was earlier or later")
+  void evenIfALateBatchNamesItAgain(@TempDir Path spills) {
+    announceAFork(spills);
+    long headPos = shard.cursor.pos();
     table.heartbeat();
-    shard.settle();
-    assertThat(shard.lane().eventsTo()).isNull();
-    shard.loseCheckpoints();
-    shard.takeOver();
+    shard.lineage = new Batch.Lineage(1, 3, headPos + 1, headPos, 0, 2, 0);
+    shard.cursor = Cursor.after(headPos);
     table.heartbeat();
-    table.beginRead();
-    shard.settle();
+    reportAndSalvage();
 
     assertThat(shard.gaps.getLast().from()).isGreaterThan(500);
   }
@@ -229,6 +226,32 @@ class LostFailoverTest {
     shard.takeOver();
 
     assertGapCoversTheFork();
+  }
+
+  private void announceAFork(Path spills) {
+    shard = new ScriptedShard(spills);
+    shard.lineage = shard.lineage.introduced();
+    table = new ScriptedTable(shard);
+    table.goLive();
+    forkPos = shard.cursor.pos();
+    table.heartbeat();
+    shard.lineage = new Batch.Lineage(1, 2, 0, shard.cursor.pos(), 0, 2, forkPos);
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    table.beginRead();
+    shard.settle();
+  }
+
+  private void reportAndSalvage() {
+    shard.commitMicros = 2;
+    table.heartbeat();
+    shard.settle();
+    assertThat(shard.lane().eventsTo()).isNull();
+    shard.loseCheckpoints();
+    shard.takeOver();
+    table.heartbeat();
+    table.beginRead();
+    shard.settle();
   }
 
   private void assertGapCoversTheFork() {

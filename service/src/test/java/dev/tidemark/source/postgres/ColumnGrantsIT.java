@@ -282,6 +282,17 @@ class ColumnGrantsIT {
     assertThat(rows(logOf("BEGIN", withWrite(commands), "COMMIT"))).isEmpty();
   }
 
+  @Test
+  void alsoIfItWasPublishedAfterThatTransactionBegan() {
+    assertThat(rowsOfALateTableThatIsRevokedAndDropped("READ COMMITTED")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("the trigger on a drop goes by the transaction's snapshot")
+  void alsoIfItWasPublishedAfterThatTransactionsSnapshot() {
+    assertThat(rowsOfALateTableThatIsRevokedAndDropped("REPEATABLE READ")).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -374,6 +385,24 @@ class ColumnGrantsIT {
             database.execute(
                 "REVOKE ALL ON t FROM %s; %s".formatted(administrator.role(), ALTER_EVERY_TABLE)))
         .doesNotThrowAnyException();
+  }
+
+  private List<Slice> rowsOfALateTableThatIsRevokedAndDropped(String isolation) {
+    database.execute(
+        "CREATE TABLE u (id int); ALTER TABLE u REPLICA IDENTITY FULL",
+        "GRANT SELECT ON u TO " + administrator.role());
+    LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
+    log.events(session);
+    TestDatabase.Client migration =
+        database.client().execute("BEGIN ISOLATION LEVEL " + isolation, "SELECT 1");
+    session.capture(List.of(new TableName("public", "u")));
+
+    migration.execute(
+        "REVOKE ALL ON u FROM " + administrator.role(),
+        "INSERT INTO u VALUES (0)",
+        "DROP TABLE u",
+        "COMMIT");
+    return rows(log.events(session));
   }
 
   private static String withWrite(String commands) {

@@ -122,6 +122,15 @@ class UpgradedExclusionsTest {
     assertThat(log("id note - pan").names(RELATION, CARDS)).contains("note");
   }
 
+  /** Where a gap hides the migration, only the heirs lead purge to the records with a note. */
+  @Test
+  @KnownIssue("the first look after an upgrade records no heirs")
+  void aCapturedColumnThatIsRenamedAsideAndExcludedIsKnownToPurge() {
+    review(listing("'pan', 'old'"), "id pan old note");
+
+    assertThat(world.withholdings().getLast().heirs()).containsEntry("old", List.of("note"));
+  }
+
   private LogExclusions log(String now) {
     return exclusions().inLog(1, List.of(table(now, true)));
   }
