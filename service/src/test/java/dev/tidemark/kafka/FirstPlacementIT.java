@@ -1,0 +1,55 @@
+package dev.tidemark.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.local.Broker;
+import dev.tidemark.output.Samples;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The relay places a new partition, and every table waits for that. */
+class FirstPlacementIT {
+  @Test
+  @KnownIssue("a process reads the whole journal before it first places a table")
+  void itDoesNotWaitForAShardsBacklog(@TempDir Path directory) throws Exception {
+    try (Broker broker = Broker.start(directory);
+        Pipeline pipeline = Observe.create(broker.bootstrap(), "p", Map.of())) {
+      Map<String, Object> address = Map.of("bootstrap.servers", broker.bootstrap());
+      try (Admin admin = Admin.create(address);
+          var producer =
+              new KafkaProducer<>(address, new ByteArraySerializer(), new ByteArraySerializer())) {
+        byte[] backlog = new byte[100_000];
+        new Random(1).nextBytes(backlog);
+        for (int record = 0; record < 200; record++) {
+          producer.send(new ProducerRecord<>("p._journal", 0, null, backlog)).get();
+        }
+        // A link on which that backlog takes 100 s.
+        var user = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "ANONYMOUS"));
+        var rate = new ClientQuotaAlteration.Op("consumer_byte_rate", 200_000.0);
+        admin
+            .alterClientQuotas(List.of(new ClientQuotaAlteration(user, List.of(rate))))
+            .all()
+            .get();
+      }
+      Thread.sleep(Duration.ofSeconds(2));
+      var route = List.of(new Catalog.Route(7, Samples.placement("p", "t", 0)));
+
+      assertThat(CompletableFuture.supplyAsync(() -> pipeline.catalog().add(route)))
+          .succeedsWithin(Duration.ofSeconds(5));
+    }
+  }
+}
