@@ -7,6 +7,7 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords.Sample;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,7 +25,6 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Tells by their records whether topics are another program's. */
 final class ForeignTopicCheck {
@@ -47,12 +47,12 @@ final class ForeignTopicCheck {
 
   /** Those in which a partition's oldest record is another program's. */
   Set<String> begunByOthers(Collection<TopicDescription> topics) {
-    return sample(topics, 1, ForeignRecords::isForeign);
+    return sample(topics, 1, Sample::isForeign);
   }
 
   /** Those in which any record is another program's. It reads them whole. */
   Set<String> writtenByOthers(Collection<TopicDescription> topics) {
-    return sample(topics, Long.MAX_VALUE, ForeignRecords::isForeign);
+    return sample(topics, Long.MAX_VALUE, Sample::isForeign);
   }
 
   /**
@@ -74,7 +74,7 @@ final class ForeignTopicCheck {
   }
 
   private Set<String> sample(
-      Collection<TopicDescription> topics, long batches, Predicate<RecordBatch> foreign) {
+      Collection<TopicDescription> topics, long batches, Predicate<Sample> foreign) {
     List<TopicPartition> partitions = partitions(topics);
     Map<TopicPartition, Long> starts = offsets(partitions, OffsetSpec.earliest());
     Map<TopicPartition, Topics.Extent> wanted = new HashMap<>();
@@ -95,7 +95,7 @@ final class ForeignTopicCheck {
       List<TopicPartition> partitions,
       Map<TopicPartition, Topics.Extent> extents,
       long batches,
-      Predicate<RecordBatch> foreign) {
+      Predicate<Sample> foreign) {
     try (BrokerClient brokerClient = clients.brokerClient("topic-check")) {
       brokerClient.leaders(partitions);
       Fetches fetches = new Fetches(brokerClient, () -> {});

@@ -22,6 +22,17 @@ public final class ForeignRecords {
 
   private static final int FETCH_BYTES = 1 << 20;
 
+  /** A batch, for callers that may not use what Kafka's client does not publish. */
+  public record Sample(RecordBatch batch) {
+    public long producerId() {
+      return batch.producerId();
+    }
+
+    public boolean isForeign() {
+      return ForeignRecords.isForeign(batch);
+    }
+  }
+
   private ForeignRecords() {}
 
   /** Whether any of so many batches from {@code start} is {@code foreign}. */
@@ -31,14 +42,14 @@ public final class ForeignRecords {
       long start,
       long end,
       long batches,
-      Predicate<RecordBatch> foreign) {
+      Predicate<Sample> foreign) {
     long offset = start;
     long seen = 0;
     while (offset < end) {
       long from = offset;
       for (RecordBatch batch : fetches.batches(partition, from, batches == 1 ? 1 : FETCH_BYTES)) {
         if (!batch.isControlBatch()) {
-          if (foreign.test(batch)) {
+          if (foreign.test(new Sample(batch))) {
             return true;
           } else if (++seen == batches) {
             return false;
@@ -68,7 +79,7 @@ public final class ForeignRecords {
   }
 
   /** A batch has one writer, so its first record speaks for it. */
-  public static boolean isForeign(RecordBatch batch) {
+  private static boolean isForeign(RecordBatch batch) {
     boolean[] foreign = {false};
     StoredRecords.visit(
         batch,
