@@ -63,12 +63,17 @@ final class LaneSchemas {
     if (schemas.isEmpty()) {
       return lane.seq() == 0 ? Optional.empty() : Optional.of(new Exposed(0, LOST.format()));
     }
-    int clean = Math.max(after(schemas.size(), this::isExposed), afterFormerNames());
-    clean = Math.max(clean, afterLosses());
+    int bySchema = Math.max(after(schemas.size(), this::isExposed), afterLosses());
+    int byCopy = Math.max(afterFormerNames(), afterHiddenLosses());
+    int clean = Math.max(bySchema, byCopy);
     if (clean == 0) {
       return Optional.empty();
     }
     long cleanSeq = clean < schemas.size() ? schemas.get(clean).seq() : 0;
+    if (byCopy > bySchema && clean < schemas.size()) {
+      // If a TRUNCATE has emptied the topic since, that schema may be a repair's.
+      cleanSeq = lane.firstSeq();
+    }
     return Optional.of(new Exposed(cleanSeq, schemas.get(clean - 1).format()));
   }
 
@@ -93,10 +98,7 @@ final class LaneSchemas {
     return schema.equals(LOST) || !Collections.disjoint(schema.columns(), lane.excluded());
   }
 
-  /**
-   * A topic is emptied before its own schema loses a column. If only early loses it, or a gap hides
-   * the loss, and its name comes back, a repair may build on the old rows.
-   */
+  /** A topic is emptied before its own schema loses a column. */
   private int afterLosses() {
     int emptied = 0;
     for (int index = 1; index < schemas.size(); index++) {
@@ -104,14 +106,22 @@ final class LaneSchemas {
         emptied = index;
       }
     }
+    return emptied;
+  }
+
+  /**
+   * If only early loses a column, or a gap hides the loss, and its name comes back, a repair may
+   * build on the old rows.
+   */
+  private int afterHiddenLosses() {
     int doubtful =
         after(
             schemas.size(),
             schema ->
                 !schema.early().containsAll(schema.columns())
                     || (schema.pos() <= lane.gapPos() && hasHeir(schema.columns())));
-    if (doubtful <= emptied) {
-      return emptied;
+    if (doubtful <= afterLosses()) {
+      return 0;
     }
     return latestCopy() >= doubtful ? latestCopy() : schemas.size();
   }

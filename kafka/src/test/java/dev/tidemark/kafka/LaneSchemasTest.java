@@ -87,6 +87,19 @@ class LaneSchemasTest {
     assertThat(lane(Set.of(), heirs, 60, schema(1, "id"), repair).exposed()).isEmpty();
   }
 
+  /** The repair's schema is at 30, and its deletes hold the old rows. */
+  @Test
+  void aTruncateDoesNotMakeARepairPassForACopy() {
+    var heirs = Map.of("mobile", List.of("phone"));
+    JsonNode first = schema(1, "id", "phone");
+    JsonNode repair = schema(30, "id", "phone");
+
+    assertThat(lane(Set.of(), heirs, 20, first, repair).exposed())
+        .contains(new LaneSchemas.Exposed(50, "json"));
+    assertThat(lane(Set.of("phone"), first, repair).exposed())
+        .contains(new LaneSchemas.Exposed(50, "json"));
+  }
+
   /** The restore's gap begins at zero, and its copy at 50. */
   @Test
   @KnownIssue("a restore's gap replaces the one that hid the rename")

@@ -3,6 +3,7 @@ package dev.tidemark.endtoend;
 import static dev.tidemark.endtoend.PurgeIT.topicsWithTheValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.Programs;
@@ -102,6 +103,28 @@ class PurgeAfterMigrationsIT {
 
       assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
       assertThat(rig.run("purge").out()).contains("No record holds");
+    }
+  }
+
+  @Test
+  @KnownIssue("a topic that has ended is searched only for a column's present name")
+  void soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      secrets.createCards("cards");
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.sql("ALTER TABLE cards RENAME TO wallet");
+      secrets.awaitLive();
+      secrets.sql("ALTER TABLE wallet RENAME pan TO card_no");
+      secrets.awaitLive();
+      secrets.exclude(Map.of("wallet", List.of("card_no")));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+
+      rig.run("purge", "--yes").succeeded();
+
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
     }
   }
 
