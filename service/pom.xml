@@ -11,11 +11,6 @@
   <name>Tidemark service</name>
   <description>Puts the modules together, tests them on real processes, and makes the release archive.</description>
 
-  <properties>
-    <!-- No other module runs beside these tests, and they mostly wait. -->
-    <test.forks>0.32C</test.forks>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
