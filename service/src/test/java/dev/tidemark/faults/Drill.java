@@ -8,6 +8,8 @@ import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.LaneProgress.Gap;
 import dev.tidemark.testing.MarkTrap;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.RigBuilder;
@@ -16,9 +18,12 @@ import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestSource;
 import dev.tidemark.testing.Watch;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,6 +43,7 @@ final class Drill implements AutoCloseable {
   private final TestSource.Kind kind;
   private final AtomicReference<Consumer<TestNode>> atLow = new AtomicReference<>();
   private final AtomicReference<Consumer<TestNode>> atHigh = new AtomicReference<>();
+  private final Map<Table, List<Gap>> firstGaps = new HashMap<>();
   private boolean copying = true;
   private int readersStruck;
 
@@ -77,11 +83,42 @@ final class Drill implements AutoCloseable {
   /** The output is exact, and got there with no gap, no repair and no second copy. */
   void assertNothingWasReadAgain() {
     Verdict verdict = rig.assertExact();
-    assertThat(verdict.gaps()).as("tables with a gap").isZero();
+    assertThat(verdict.gaps()).as("tables with a gap").isEqualTo(firstGaps.size());
+    firstGaps.forEach((table, gaps) -> assertThat(gapsOf(table)).isEqualTo(gaps));
     assertThat(verdict.recopies()).as("copies after the first").isZero();
     assertThat(rig.nodes())
         .as("nodes that say otherwise")
         .noneMatch(node -> node.log().contains("copied again"));
+  }
+
+  List<Table> unstarted() {
+    return rig.load().tables().stream()
+        .filter(table -> watch.lanes(table).stream().allMatch(lane -> lane.generation() == 0))
+        .toList();
+  }
+
+  /**
+   * A table whose first start was left to a second coordinator may announce a gap from 0, as the
+   * manual says. It must be over before the next fault, and stay as it is.
+   */
+  void allowFirstGap(Table table) {
+    watch.await(
+        table.name() + " has events",
+        () -> {
+          List<LaneProgress> lanes = watch.lanes(table);
+          return !lanes.isEmpty()
+              && lanes.size() == lanes.getFirst().placement().lanes()
+              && lanes.stream().allMatch(lane -> lane.generation() != 0 && lane.eventsTo() == null);
+        });
+    List<Gap> gaps = gapsOf(table);
+    if (!gaps.isEmpty()) {
+      assertThat(gaps).allMatch(gap -> gap.from() == 0);
+      firstGaps.put(table, gaps);
+    }
+  }
+
+  private List<Gap> gapsOf(Table table) {
+    return watch.lanes(table).stream().map(LaneProgress::gap).filter(Objects::nonNull).toList();
   }
 
   /** The cluster must go on while the fault lasts, and again after it has healed. */

@@ -126,9 +126,11 @@ class OutagesIT {
   private static void killAllNodes(Drill drill) {
     drill.rig.killNodes();
     drill.rig.awaitWrites(Drill.WRITES_PER_SECOND);
+    var unstarted = drill.unstarted();
     Instant began = Instant.now();
     drill.rig.startNodes();
     drill.awaitRecovery("all nodes killed, from their start", began);
+    unstarted.forEach(drill::allowFirstGap);
   }
 
   private static void crashSource(Drill drill) {

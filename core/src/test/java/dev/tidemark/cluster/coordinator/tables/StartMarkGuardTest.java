@@ -2,8 +2,10 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -69,6 +71,21 @@ class StartMarkGuardTest {
     guard.listed(List.of(), List.of(first.placement()), world);
 
     assertThat(((Mark.Start) confirm(now.relation(), now.key())).late()).isTrue();
+  }
+
+  @Test
+  @KnownIssue("a successor cannot tell a first table from one that joined later")
+  void aFirstTableIsOnTimeThoughAPredecessorStartedAnother() {
+    TableName other = world.create("other", 1);
+    Shape shape = ((Description.Usable) world.capture(List.of(other)).getFirst()).shape();
+    Placement started = new Placement(other, "other", false, List.of(0));
+    Settings settings = new Settings(Format.JSON, false, false, false, false);
+    Capture capture = new Capture(shape, started, settings, List.of());
+    world.lanes.put(other, List.of(FakeWorld.lane(capture, 0, TableState.COPYING, 77)));
+    Placement left = new Placement(name, "topic", false, List.of(0, 1));
+    guard.listed(List.of(name, other), List.of(started, left), world);
+
+    assertThat(((Mark.Start) confirm(now.relation(), now.key())).late()).isFalse();
   }
 
   private Shape described(int layout, List<Column> columns) {
