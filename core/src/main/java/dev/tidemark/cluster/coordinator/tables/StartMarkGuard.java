@@ -136,8 +136,7 @@ final class StartMarkGuard {
       return new Mark.Refuse(start.placement(), start.basis(), refused.reason(), true);
     }
     // No lane need have heard of DDL before the watch. A row or a read would show other columns
-    // only
-    // at the cost of a gap, and no row shows another key.
+    // only at the cost of a gap, and no row shows another key.
     Shape described = start.capture().shape();
     return now instanceof Description.Usable(Shape shape)
             && shape.relation() == start.relation()
