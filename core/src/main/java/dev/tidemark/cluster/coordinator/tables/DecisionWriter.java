@@ -98,15 +98,8 @@ final class DecisionWriter {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    // A watch mark makes a new lane for a table that was forgotten, and that lane would report seqs
-    // below those of the dropped table. So its tombstone is revived first.
-    List<byte[]> revivals = revivals(pending.decisions());
-    if (!revivals.isEmpty()) {
-      session.mark(revivals);
-    }
-    publish(
-        starts.confirm(pending.decisions().stream().map(this::refuseWithoutTopic).toList()),
-        nowMillis);
+    List<Decision> decisions = pending.decisions().stream().map(this::refuseWithoutTopic).toList();
+    publish(starts.confirm(decisions, revivals(decisions)), nowMillis);
   }
 
   /** A topic that cannot be had fails its own table, and not the rest of its batch. */

@@ -77,8 +77,13 @@ final class StartMarkGuard {
     return since != null && !latest.seesAllBelow(since.txid()) && PendingTable.basis(lanes) == 0;
   }
 
-  /** Returns the decisions, with each start confirmed or withdrawn. Their routes must exist. */
-  List<Decision> confirm(List<Decision> decisions) {
+  /**
+   * Returns the decisions, with each start confirmed or withdrawn. Their routes must exist.
+   *
+   * @param revivals the marks that give forgotten tables their seqs back. A watch would make such a
+   *     table a lane that counts from 0, so these share its transaction, in which no gap can end.
+   */
+  List<Decision> confirm(List<Decision> decisions, List<byte[]> revivals) {
     List<Mark.Start> starts =
         decisions.stream()
             .map(Decision::mark)
@@ -88,10 +93,10 @@ final class StartMarkGuard {
     if (starts.isEmpty()) {
       return decisions;
     }
-    session.mark(
-        starts.stream()
-            .map(start -> new Mark.Watch(start.placement(), start.relation()).encode())
-            .toList());
+    List<byte[]> marks = new ArrayList<>(revivals);
+    starts.forEach(
+        start -> marks.add(new Mark.Watch(start.placement(), start.relation()).encode()));
+    session.mark(marks);
     // A mark's own position is unknown, but the result of the next one lies above it.
     long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
     Logged logged = new Logged(pos, session.token().end());

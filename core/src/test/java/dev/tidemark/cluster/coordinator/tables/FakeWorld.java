@@ -47,6 +47,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
   final Set<String> forbiddenTopics = new HashSet<>();
   final List<Tombstone> buried = new ArrayList<>();
+  final Map<TableName, Tombstone> tombstones = new HashMap<>();
+  final List<List<Mark>> transactions = new ArrayList<>();
   final List<Long> openTransactions = new ArrayList<>();
   final List<TableColumns> columns = new ArrayList<>();
   final Map<Long, Withholding> withholdings = new TreeMap<>();
@@ -212,9 +214,9 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public long mark(List<byte[]> marks) {
-    for (byte[] bytes : marks) {
-      if (Mark.decode(Slice.of(bytes)) instanceof Mark.ForTable mark
-          && !(mark instanceof Mark.Watch)) {
+    transactions.add(marks.stream().map(bytes -> Mark.decode(Slice.of(bytes))).toList());
+    for (Mark logged : transactions.getLast()) {
+      if (logged instanceof Mark.ForTable mark && !(mark instanceof Mark.Watch)) {
         unmerged.add(mark);
         if (mark instanceof Mark.Start start) {
           assertThat(topics).contains(start.placement().topic());
@@ -265,7 +267,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public Map<TableName, Tombstone> tombstones() {
-    return Map.of();
+    return tombstones;
   }
 
   @Override

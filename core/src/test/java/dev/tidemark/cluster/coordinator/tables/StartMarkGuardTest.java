@@ -107,6 +107,6 @@ class StartMarkGuardTest {
         new Mark.Start(
             new Capture(described, placement, settings, List.of()), 1, basis, false, 0, 0);
     guard.listed(List.of(name), List.of(), world);
-    return guard.confirm(List.of(new Decision(placement, start, 0))).getFirst().mark();
+    return guard.confirm(List.of(new Decision(placement, start, 0)), List.of()).getFirst().mark();
   }
 }

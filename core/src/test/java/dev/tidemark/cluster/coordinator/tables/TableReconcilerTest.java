@@ -218,6 +218,26 @@ class TableReconcilerTest {
   }
 
   @Test
+  void noGapCanEndBetweenAForgottenTablesRevivalAndItsWatch() {
+    world.reports = true;
+    TableName name = world.create("t", 1);
+    settle();
+    world.tables.remove(name);
+    settle();
+    settle();
+    world.tombstones.put(name, world.buried.getFirst());
+    world.transactions.clear();
+
+    world.create("t", 1);
+    settle();
+
+    assertThat(world.transactions)
+        .filteredOn(marks -> marks.stream().anyMatch(Mark.Watch.class::isInstance))
+        .isNotEmpty()
+        .allSatisfy(marks -> assertThat(marks.getFirst()).isInstanceOf(Mark.Revive.class));
+  }
+
+  @Test
   void anotherFormatOrOtherColumnsStartTheTableAgain() {
     world.create("t", 1);
     settle();
