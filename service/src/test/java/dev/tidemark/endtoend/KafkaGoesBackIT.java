@@ -9,6 +9,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.local.Broker;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.source.Source;
@@ -190,6 +191,48 @@ class KafkaGoesBackIT {
               reports.get().stream()
                   .flatMap(shard -> shard.lanes().stream())
                   .anyMatch(lane -> lane.state() == TableState.LIVE && lane.seq() > 1_000_000));
+    }
+  }
+
+  @Test
+  void aCompactedTableWhoseConsumersHoldADeletedRowDoesNotGoLive() {
+    rig.set("tables", Map.of("public.keyed", Map.of("format", "debezium", "compact", true)));
+    secrets.sql(
+        "CREATE TABLE keyed (id text PRIMARY KEY); ALTER TABLE keyed REPLICA IDENTITY FULL",
+        "INSERT INTO keyed VALUES ('lasting')");
+    start();
+    withBrokerDown(() -> Programs.copy(disk, backup));
+    start();
+    secrets.sql("INSERT INTO keyed VALUES ('fleeting')");
+    Programs.await("it is emitted", () -> rig.run("tail", "keyed").out().contains("fleeting"));
+    rig.watch().awaitCaughtUp();
+    long emittedPos =
+        rig.watch().shards().stream().mapToLong(ShardProgress::pos).min().orElseThrow();
+    Programs.await("the source has let go of it", () -> number(CONFIRMED) >= emittedPos);
+    rig.killNodes();
+    secrets.sql("DELETE FROM keyed WHERE id = 'fleeting'");
+    putBack();
+
+    try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      Supplier<List<LaneProgress>> settled =
+          () ->
+              Stream.of(0, 1)
+                  .flatMap(shard -> pipeline.progress().shard(shard).stream())
+                  .flatMap(shard -> shard.lanes().stream())
+                  .filter(lane -> lane.placement().table().table().equals("keyed"))
+                  .filter(lane -> lane.seq() > 1_000_000)
+                  .filter(lane -> lane.state() == TableState.LIVE || lane.error() != null)
+                  .toList();
+      Programs.await("the loss is answered", () -> !settled.get().isEmpty());
+      assertThat(settled.get().getFirst().state()).isEqualTo(TableState.FAILED);
+      assertThat(rig.run("resnapshot", "keyed").code()).isOne();
+
+      rig.run("resnapshot", "--fresh", "keyed").succeeded();
+      Programs.await(
+          "it is live, and consumers are told to drop what they had",
+          () ->
+              settled.get().stream()
+                  .anyMatch(lane -> lane.state() == TableState.LIVE && lane.freshSeq() != 0));
     }
   }
 

@@ -230,6 +230,7 @@ final class LaneLifecycle {
         lane.isWritten() ? LaneCopy.Mode.REPAIR : LaneCopy.Mode.FRESH,
         start.estimatedBytes(),
         start.estimatedRows());
+    LaneRestarter.failIfCompactionHidesALoss(lane);
   }
 
   /** Releases before 0.5.0 repaired across other changes of settings, and so must their replay. */
@@ -374,6 +375,7 @@ final class LaneLifecycle {
         lane.unfollow();
       }
       lane.beginCopy(LaneCopy.Mode.RETRACT, 0, lane.emitter.save().digest().rows());
+      LaneRestarter.failIfCompactionHidesALoss(lane);
     }
     return !lane.isWritten();
   }

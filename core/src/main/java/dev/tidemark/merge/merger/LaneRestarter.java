@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
 /** Stops a lane whose output cannot go on from where it is, and gets it going again. */
 final class LaneRestarter {
   private static final String FRESH = "run tidemark resnapshot --fresh";
+  private static final String UNREADABLE =
+      "what was emitted cannot be read back from its topic, and the debezium format has no truncate; "
+          + FRESH;
 
   private LaneRestarter() {}
 
@@ -43,7 +46,7 @@ final class LaneRestarter {
         lane.refusedMillis = lost ? lane.shard.wallMillis.getAsLong() : 0;
       } else {
         if (lost) {
-          lane.emitter.jump(lane.shard.wallMillis.getAsLong(), lane.shard.unreplayedSeqs());
+          jump(lane, lane.shard.wallMillis.getAsLong(), lane.shard.unreplayedSeqs());
         } else if (jumpsForARestore(lane)) {
           lane.emitter.jumpTo(restoredSeq);
         }
@@ -128,7 +131,7 @@ final class LaneRestarter {
    */
   static void resume(LaneState lane) {
     if (lane.refusedMillis != 0) {
-      lane.emitter.jump(lane.refusedMillis, 0);
+      jump(lane, lane.refusedMillis, 0);
     }
     if (lane.refusedMillis != 0 || (lane.owesTruncate && lane.isKnown())) {
       lane.refusedMillis = 0;
@@ -241,10 +244,27 @@ final class LaneRestarter {
       // The repair's own records can have replaced those that it began with. The next counts them.
       lane.freeze();
     } else {
-      lane.fail(
-          "what was emitted cannot be read back from its topic, and the debezium format has no truncate; "
-              + FRESH,
-          false);
+      lane.fail(UNREADABLE, false);
+    }
+  }
+
+  /**
+   * Call when a repair has begun. In any other topic a reader stops where seq has jumped, but in a
+   * compacted one it cannot tell a loss from compaction. Nor does the digest show it: the lost
+   * records may have inserted a row that a consumer now holds, and have deleted it again.
+   */
+  static void failIfCompactionHidesALoss(LaneState lane) {
+    if (lane.capture().isCompacted()
+        && lane.debts.lostSeq() >= lane.emitter.save().firstSeq()
+        && lane.debts.abandonedSeq() == 0) {
+      lane.fail(UNREADABLE, false);
+    }
+  }
+
+  private static void jump(LaneState lane, long wallMillis, long unreplayed) {
+    lane.emitter.jump(wallMillis, unreplayed);
+    if (!lane.canTruncate()) {
+      lane.debts = lane.debts.withLostSeq(lane.emitter.save().seq());
     }
   }
 
