@@ -8,9 +8,9 @@
 
 **Fix.** One lane's loss decides for all lanes that were retired with it. In a shared topic the loss may show only after other lanes have delivered rows, so those get a `truncate`.
 
-**Still open.** A lane whose shard has yet to report the retirement is not included, so its rows stay. No fix was tried.
+A lane whose shard reports the retirement only later gets its `truncate` at the next cut after that report.
 
 **Cost.** That `truncate` is no record of the topic, and has the lane's last `seq`.
 
 **Test.** `SeemingLossTest.soTheyDoIfItHasSeveralLanes`.
-`alsoIfOneShardHasYetToReportTheRetirement` is marked, and shows what is open.
+`alsoIfOneShardHasYetToReportTheRetirement` has the late report.

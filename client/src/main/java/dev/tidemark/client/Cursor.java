@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How far one lane has been delivered. It drops resends, and decides what a hole means. */
@@ -169,6 +170,11 @@ final class Cursor {
     }
     if (seq < dueSeq && mayGoWithout()) {
       goWithout(targetPos, changes);
+    } else if (isLeftEmpty()) {
+      // Another shard may have reported the retirement only since this lane's loss showed.
+      retiredWithIt()
+          .filter(lane -> lane.rows != Rows.FORGONE)
+          .forEach(lane -> lane.forgo(targetPos, changes));
     }
     if (seq < dueSeq) {
       throw missing(false, dueSeq);
@@ -247,14 +253,24 @@ final class Cursor {
     return rows == Rows.OPTIONAL && wantsAllTables && laneReport.rowsAreRetired();
   }
 
-  /** A lane of another generation may already have the rows of a namesake. */
+  /** A namesake's start would have given a lane with such records a truncate. */
+  private boolean isLeftEmpty() {
+    return rows == Rows.FORGONE
+        && wantsAllTables
+        && laneReport.rowsAreRetired()
+        && seq == laneReport.seq()
+        && seq >= laneReport.firstSeq();
+  }
+
   private void goWithout(long pos, List<Change> changes) {
-    for (Cursor lane : lanes.get()) {
-      if (lane.laneReport.rowsAreRetired()
-          && lane.laneReport.generation() == laneReport.generation()) {
-        lane.forgo(pos, changes);
-      }
-    }
+    retiredWithIt().forEach(lane -> lane.forgo(pos, changes));
+  }
+
+  /** A lane of another generation may already have the rows of a namesake. */
+  private Stream<Cursor> retiredWithIt() {
+    return lanes.get().stream()
+        .filter(lane -> lane.laneReport.rowsAreRetired())
+        .filter(lane -> lane.laneReport.generation() == laneReport.generation());
   }
 
   /** Another lane's loss may show only after this one has delivered rows. */

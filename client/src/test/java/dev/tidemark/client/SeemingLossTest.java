@@ -4,7 +4,6 @@ import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.List;
@@ -292,7 +291,6 @@ class SeemingLossTest {
   }
 
   @Test
-  @KnownIssue("a lane that is not yet known to be retired keeps its rows")
   void alsoIfOneShardHasYetToReportTheRetirement() {
     assertLeftEmptyIfAtFirstTheOtherLaneIs("live");
   }
