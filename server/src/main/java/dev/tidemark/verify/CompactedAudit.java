@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Compaction may remove that record as soon as the key has another, so the {@code before} of the
  * first that it did not see counts instead. If records were removed that are newer than the round,
  * that one may be gone too. The keys that have changed since the snapshot are then left out.
+ *
+ * <p>Under a retention, a key with no record at all is left to the digest. Any other has its
+ * latest.
  */
 final class CompactedAudit implements AutoCloseable {
   /** Ranks rise with offsets up to here. From the top they fall, for the unseen records. */
@@ -34,10 +37,13 @@ final class CompactedAudit implements AutoCloseable {
   private final LatestByKey rows;
   private final UnaryOperator<Slice> keys;
   private final List<Lane> lanes = new ArrayList<>();
+  private final boolean expires;
+  private boolean hasExpiredKeys;
   private long leftOut;
   private long leftBehind;
 
-  CompactedAudit(Capture capture, LatestByKey rows) {
+  CompactedAudit(Capture capture, LatestByKey rows, boolean expires) {
+    this.expires = expires;
     this.capture = capture;
     this.rows = rows;
     keys = new DebeziumCodec(capture).keys();
@@ -103,6 +109,10 @@ final class CompactedAudit implements AutoCloseable {
           leftOut += key.expected().size();
           return;
         }
+        if (key.rank() < 0 && expires) {
+          hasExpiredKeys = true;
+          return;
+        }
         key.expected().forEach(row -> sum.add(row, -1));
         if (LEFT_BEHIND.equals(key.row())) {
           leftBehind++;
@@ -111,6 +121,10 @@ final class CompactedAudit implements AutoCloseable {
         }
       });
     }
+  }
+
+  boolean hasExpiredKeys() {
+    return hasExpiredKeys;
   }
 
   /** What an operator must know even if nothing differs. */

@@ -8,6 +8,7 @@ import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.encoding.LaneReplay;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up one lane's records as a consumer would. */
@@ -16,9 +17,10 @@ final class LaneAudit {
   private final TableDifference.Part sum;
   private final LaneReplay replay;
   private final CompactedAudit.@Nullable Lane byKey;
+  private final @Nullable RemainingRecords remaining;
   private @Nullable Token token;
 
-  /** With {@code byDigest}, only the records after {@code start} are read. */
+  /** With {@code byDigest}, only the records after {@code start} are added up. */
   LaneAudit(
       Capture capture,
       LaneProgress start,
@@ -29,6 +31,8 @@ final class LaneAudit {
     sum = balance.new Part();
     replay = new LaneReplay(capture, byDigest ? start.seq() + 1 : start.firstSeq(), this::add);
     byKey = compacted == null ? null : compacted.new Lane(start, this::isSeen);
+    remaining =
+        byDigest && !capture.isCompacted() ? new RemainingRecords(capture, start.firstSeq()) : null;
     if (byDigest) {
       balance.add(start.digest());
     }
@@ -43,6 +47,9 @@ final class LaneAudit {
   }
 
   void accept(TopicReader.Stored record) {
+    if (remaining != null) {
+      remaining.accept(record);
+    }
     if (byKey == null) {
       replay.accept(record);
     } else {
@@ -61,14 +68,30 @@ final class LaneAudit {
   }
 
   /** {@code lastSeq} is one that the lane is known to have committed. Returns the flaws. */
-  List<String> finish(long lastSeq) {
+  List<String> finish(long lastSeq, TopicReader topics) {
     sum.close();
     if (byKey == null) {
       replay.expect(lastSeq);
     }
     List<String> flaws = byKey == null ? replay.flaws() : byKey.flaws();
+    if (remaining != null && flaws.isEmpty()) {
+      flaws = remaining.finish(lastSeq, () -> oldestOffset(topics));
+    }
     String lane = start.placement().lanes() > 1 ? "lane " + start.lane() + ": " : "";
     return flaws.stream().map(flaw -> lane + flaw).toList();
+  }
+
+  private long oldestOffset(TopicReader topics) {
+    AtomicLong oldest = new AtomicLong(Long.MAX_VALUE);
+    topics.read(
+        start.placement(),
+        start.lane(),
+        0,
+        record -> {
+          oldest.set(record.offset());
+          return false;
+        });
+    return oldest.get();
   }
 
   /** What was emitted before the round may be of another history, whose ids no token knows. */

@@ -53,7 +53,7 @@ final class Round {
       List<List<LaneProgress>> reached = tables.stream().map(this::progress).toList();
       join(each(partitions, PartitionAudit::readRest, threads));
       for (int index = 0; index < tables.size(); index++) {
-        tables.get(index).finish(reached.get(index));
+        tables.get(index).finish(reached.get(index), access.topics());
       }
       if (!tables.stream().allMatch(TableAudit::isExact)) {
         // The reading may have run into a new generation that progress did not show yet.

@@ -5,6 +5,7 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.TopicReader;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import java.util.ArrayList;
@@ -85,12 +86,12 @@ final class TableAudit implements AutoCloseable {
   }
 
   /** {@code reached} was committed before the topics' last reading began. */
-  void finish(List<LaneProgress> reached) {
+  void finish(List<LaneProgress> reached, TopicReader topics) {
     if (!continuesIn(reached)) {
       return;
     }
     for (int lane = 0; lane < lanes.size(); lane++) {
-      flaws.addAll(lanes.get(lane).finish(reached.get(lane).seq()));
+      flaws.addAll(lanes.get(lane).finish(reached.get(lane).seq(), topics));
     }
     if (compacted != null) {
       compacted.addTo(balance);
@@ -129,9 +130,11 @@ final class TableAudit implements AutoCloseable {
     return compacted == null ? List.of() : compacted.notes();
   }
 
-  /** A compacted topic does not show why a row is missing. */
+  /** Whether only the digest could settle it. That says nothing of a compacted topic's keys. */
   boolean lacksRecords() {
-    return compacted != null || lanes.stream().anyMatch(lane -> lane.replay().broken());
+    return compacted == null
+        ? !isExact() && lanes.stream().anyMatch(lane -> lane.replay().broken())
+        : isExact() && compacted.hasExpiredKeys();
   }
 
   boolean isExact() {

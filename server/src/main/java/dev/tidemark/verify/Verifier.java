@@ -135,8 +135,9 @@ public final class Verifier {
         LockSupport.parkNanos(NAP.toNanos());
         lanes = access.progress().lanes(table.placement);
       }
-      if (lanes.stream()
-          .anyMatch(lane -> lane.state() == TableState.RETIRED && !lane.leavesRows())) {
+      if (failure(lanes).isEmpty()
+          && lanes.stream()
+              .anyMatch(lane -> lane.state() == TableState.RETIRED && !lane.leavesRows())) {
         // It was dropped, and would not have been chosen a moment later.
         open.remove(table.placement.table());
       } else if (!isLive(table, lanes)) {
@@ -219,7 +220,10 @@ public final class Verifier {
         new TableDifference(shape, table.buckets, kept, shareBytes, access.spillDirectory());
     CompactedAudit compacted =
         capture.isCompacted() && !table.byDigest
-            ? new CompactedAudit(capture, new LatestByKey(shareBytes / 2, access.spillDirectory()))
+            ? new CompactedAudit(
+                capture,
+                new LatestByKey(shareBytes / 2, access.spillDirectory()),
+                access.expires().test(table.placement))
             : null;
     return Optional.of(new TableAudit(capture, lanes, balance, table.byDigest, compacted));
   }
@@ -230,12 +234,12 @@ public final class Verifier {
     Set<Integer> unequal = audit.balance().unequalBuckets();
     if (audit.obstacle().isPresent()) {
       retry(table, audit.obstacle().get());
-    } else if (audit.isExact()) {
-      conclude(new Finding.Exact(name, audit.sourceRows(), table.byDigest, audit.notes()));
     } else if (!table.byDigest && audit.lacksRecords() && access.expires().test(table.placement)) {
       table.byDigest = true;
       table.buckets = 1;
       table.suspects.clear();
+    } else if (audit.isExact()) {
+      conclude(new Finding.Exact(name, audit.sourceRows(), table.byDigest, audit.notes()));
     } else if (unequal.isEmpty()
         || (audit.sawAllBelow(barrier)
             && (table.suspects.containsAll(unequal) || table.rounds >= MAX_ROUNDS))) {
@@ -277,10 +281,13 @@ public final class Verifier {
         .anyMatch(lane -> lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED);
   }
 
+  private static Optional<LaneProgress> failure(List<LaneProgress> lanes) {
+    return lanes.stream().filter(lane -> lane.state() == TableState.FAILED).findFirst();
+  }
+
   private static String whyNotLive(List<LaneProgress> lanes) {
-    return lanes.stream()
-        .filter(lane -> lane.state() != TableState.LIVE)
-        .findFirst()
+    return failure(lanes)
+        .or(() -> lanes.stream().filter(lane -> lane.state() != TableState.LIVE).findFirst())
         .map(lane ->
             lane.state() == TableState.FAILED
                 ? "it has failed: " + lane.error()

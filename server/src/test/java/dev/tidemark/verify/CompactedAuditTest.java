@@ -24,7 +24,7 @@ class CompactedAuditTest {
     try (LatestByKey rows = new LatestByKey(1 << 20, spills);
         TableDifference difference =
             new TableDifference(capture.shape(), 1, Set.of(), 1 << 20, spills)) {
-      CompactedAudit audit = new CompactedAudit(capture, rows);
+      CompactedAudit audit = new CompactedAudit(capture, rows, false);
       // This lane's copy begins at seq 1.
       CompactedAudit.Lane lane = audit.new Lane(Samples.live(capture, 1), _ -> true);
       lane.accept(new Stored(0, table, 0, 1, value, Slice.utf8("stands")));

@@ -1,6 +1,7 @@
 package dev.tidemark.output.debezium;
 
 import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
@@ -105,6 +106,16 @@ public final class DebeziumCodec implements Codec {
   @Override
   public Consumer<Slice> decoder(Consumer<OutputRow> sink) {
     return new DebeziumDecoder(shape, row, sourceOpening, !compacted, sink);
+  }
+
+  /** Whether the value can be decoded by itself, if only as one half of a change of key. */
+  public boolean isEnvelope(Slice value) {
+    try {
+      new DebeziumDecoder(shape, row, sourceOpening, false, _ -> {}).accept(value);
+      return true;
+    } catch (DamagedDataException e) {
+      return false;
+    }
   }
 
   /** Gives a row's Kafka key. For one thread. */
