@@ -40,7 +40,12 @@ public final class Control implements AutoCloseable {
   /** The captured tables with these names; all of them if there are no names. */
   public List<Placement> tables(List<String> names) {
     Map<String, Placement> captured = reader.placements();
-    captured.values().removeIf(table -> anyLane(table, lane -> lane.state() == TableState.RETIRED));
+    // A lane that fails as the others are retired still needs its resnapshot.
+    captured
+        .values()
+        .removeIf(table ->
+            anyLane(table, lane -> lane.state() == TableState.RETIRED)
+                && !anyLane(table, lane -> lane.state() == TableState.FAILED));
     return TableChoice.among(config, captured, names);
   }
 

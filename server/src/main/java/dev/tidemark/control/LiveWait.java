@@ -19,6 +19,7 @@ import dev.tidemark.status.Units;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,8 +158,7 @@ public final class LiveWait implements AutoCloseable {
     for (Session.Listing table : tables) {
       Placement placement = placements.get(table.name().toString());
       List<LaneProgress> lanes = placement == null ? List.of() : progress.lanes(placement);
-      Optional<LaneProgress> failed =
-          lanes.stream().filter(lane -> lane.state() == TableState.FAILED).findFirst();
+      Optional<LaneProgress> failed = worstFailure(lanes);
       if (failed.isPresent()) {
         String text = table.name() + " (" + failed.get().error() + ")";
         if (staysFailed(table.name(), failed.get())) {
@@ -178,7 +178,7 @@ public final class LiveWait implements AutoCloseable {
         }
       }
     }
-    if (behind.isEmpty()) {
+    if (behind.isEmpty() || dropped.filter(Obstacle::lasting).isPresent()) {
       return dropped;
     }
     String more =
@@ -186,28 +186,48 @@ public final class LiveWait implements AutoCloseable {
     return Optional.of(new Obstacle(behind.getFirst() + more + " not live", false));
   }
 
-  /** A table that was gone when the list was made at {@code pos}, and still has rows downstream. */
+  /** A table that was gone when the list was made at {@code pos}, and has yet to be retired. */
   private Optional<Obstacle> dropped(
       List<Session.Listing> tables, long pos, Collection<Placement> placed, ProgressView progress) {
     Set<TableName> listed = tables.stream().map(Session.Listing::name).collect(Collectors.toSet());
     return placed.stream()
         .filter(table -> config.includes(table.table()) && !listed.contains(table.table()))
-        .flatMap(table -> progress.lanes(table).stream())
-        .filter(lane ->
-            lane.retracting() || (lane.digest().rows() != 0 && lane.state() != TableState.RETIRED))
-        .filter(lane -> !isNewerThan(lane, pos))
-        .findFirst()
-        .map(lane -> {
-          TableName name = lane.placement().table();
-          return lane.error() == null
-              ? new Obstacle(name + " is gone, and its rows are still being deleted", false)
-              : new Obstacle(name + " (" + lane.error() + ") has failed", staysFailed(name, lane));
-        });
+        .map(table ->
+            progress.lanes(table).stream()
+                .filter(lane -> isUnfinished(lane) && !isNewerThan(lane, pos))
+                .toList())
+        .filter(lanes -> !lanes.isEmpty())
+        .map(this::unfinished)
+        .max(Comparator.comparing(Obstacle::lasting));
   }
 
+  private Obstacle unfinished(List<LaneProgress> lanes) {
+    TableName name = lanes.getFirst().placement().table();
+    return worstFailure(lanes)
+        .map(lane ->
+            new Obstacle(name + " (" + lane.error() + ") has failed", staysFailed(name, lane)))
+        .orElse(new Obstacle(name + " is gone, and its rows are still being deleted", false));
+  }
+
+  /** Its count of rows cannot tell, as that leaves out the rows that a fresh copy has given up. */
+  private static boolean isUnfinished(LaneProgress lane) {
+    return lane.retracting()
+        || lane.state() == TableState.FAILED
+        || (lane.seq() > 0 && lane.state() != TableState.RETIRED);
+  }
+
+  /** A new table fails until the source accepts it, and has emitted nothing by then. */
   private static boolean isNewerThan(LaneProgress lane, long pos) {
     return lane.generation() > pos
-        && (lane.state() == TableState.COPYING || lane.state() == TableState.LIVE);
+        && (lane.state() == TableState.COPYING
+            || lane.state() == TableState.LIVE
+            || (lane.retry() && lane.seq() == 0));
+  }
+
+  private static Optional<LaneProgress> worstFailure(List<LaneProgress> lanes) {
+    return lanes.stream()
+        .filter(lane -> lane.state() == TableState.FAILED)
+        .min(Comparator.comparing(LaneProgress::retry));
   }
 
   /** Whether only an operator can help, or the nodes have had time to try the table again. */
