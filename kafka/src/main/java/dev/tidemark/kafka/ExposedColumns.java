@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.Headers;
@@ -19,9 +21,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -33,12 +38,17 @@ public final class ExposedColumns {
    * @param ownCut its topic has such records below this offset; zero if it has none
    * @param earlyCut the same for early
    * @param copied whether it has begun a copy that needs none of them, and will add no more
+   * @param doubt null unless the lane has ended, and more of its records may have such a column
    */
-  public record Exposure(SoughtLane lane, long ownCut, long earlyCut, boolean copied) {
+  public record Exposure(
+      SoughtLane lane, long ownCut, long earlyCut, boolean copied, @Nullable Doubt doubt) {
     public boolean remains() {
       return ownCut > 0 || earlyCut > 0 || !copied;
     }
   }
+
+  /** These columns, in the records below {@code offset}, may have become excluded ones. */
+  public record Doubt(List<String> columns, long offset) {}
 
   private final Topics topics;
   private final CommittedReads reads;
@@ -48,19 +58,30 @@ public final class ExposedColumns {
     this.reads = reads;
   }
 
-  public List<Exposure> among(Collection<SoughtLane> lanes) {
+  /** The {@code relatives} are not searched, but their schemas may show a rename. */
+  public List<Exposure> among(Collection<SoughtLane> lanes, Collection<SoughtLane> relatives) {
     Map<Integer, Map<String, LaneSchemas>> byShard = new TreeMap<>();
-    for (SoughtLane lane : lanes) {
+    for (SoughtLane lane : Stream.concat(lanes.stream(), relatives.stream()).toList()) {
       byShard
           .computeIfAbsent(lane.shard(), _ -> new TreeMap<>())
           .put(lane.name(), new LaneSchemas(lane));
     }
+    byShard.forEach(this::readSchemas);
+    byShard.values().stream()
+        .flatMap(own -> own.values().stream())
+        .collect(Collectors.groupingBy(one -> one.lane().lineage().family()))
+        .forEach((_, family) -> {
+          FormerColumns former = new FormerColumns(family);
+          family.forEach(one -> one.consult(former));
+        });
+    relatives.forEach(lane -> requireNonNull(byShard.get(lane.shard())).remove(lane.name()));
+    byShard.values().removeIf(Map::isEmpty);
     List<Exposure> all = new ArrayList<>();
     byShard.forEach((shard, own) -> all.addAll(inShard(shard, own)));
     return all;
   }
 
-  private List<Exposure> inShard(int shard, Map<String, LaneSchemas> lanes) {
+  private void readSchemas(int shard, Map<String, LaneSchemas> lanes) {
     reads.committed(
         topics.names().partition(Topic.SCHEMAS, shard),
         0,
@@ -73,6 +94,9 @@ public final class ExposedColumns {
           }
           return true;
         });
+  }
+
+  private List<Exposure> inShard(int shard, Map<String, LaneSchemas> lanes) {
     Map<String, Long> earlyCuts = new HashMap<>();
     Set<String> reshaping = new HashSet<>();
     readEarly(
@@ -95,16 +119,26 @@ public final class ExposedColumns {
       SoughtLane lane = schemas.lane();
       Optional<LaneSchemas.Exposed> exposed = schemas.exposed();
       long earlyCut = earlyCuts.getOrDefault(name, 0L);
-      if (exposed.isPresent() || earlyCut > 0) {
+      Doubt doubt = doubt(schemas);
+      if (exposed.isPresent() || earlyCut > 0 || doubt != null) {
         Optional<LaneSchemas.Exposed> own =
             exposed.filter(_ -> topics.exists(lane.table().topic()));
         boolean copied =
             own.stream().allMatch(old -> old.cleanSeq() > 0 && old.cleanSeq() <= lane.firstSeq());
         long ownCut = own.map(old -> cut(lane, old)).orElse(0L);
-        found.add(new Exposure(lane, ownCut, earlyCut, copied && !reshaping.contains(name)));
+        found.add(new Exposure(lane, ownCut, earlyCut, copied && !reshaping.contains(name), doubt));
       }
     });
     return found;
+  }
+
+  private @Nullable Doubt doubt(LaneSchemas schemas) {
+    SoughtLane lane = schemas.lane();
+    if (schemas.suspects().isEmpty() || !topics.exists(lane.table().topic())) {
+      return null;
+    }
+    long offset = cut(lane, new LaneSchemas.Exposed(0, ""));
+    return offset == 0 ? null : new Doubt(schemas.suspects(), offset);
   }
 
   private void readEarly(

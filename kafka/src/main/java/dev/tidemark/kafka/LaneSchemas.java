@@ -3,9 +3,11 @@ package dev.tidemark.kafka;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
@@ -16,11 +18,11 @@ import tools.jackson.databind.JsonNode;
  */
 final class LaneSchemas {
   /** Records that are older than any schema may have any column. */
-  private static final Schema LOST = new Schema(1, 0, "", Set.of(), Set.of());
+  private static final Schema LOST = new Schema(1, 0, 0, "", Set.of(), Set.of());
 
   /** {@code early} are the table's columns, where its topic still has rows with others. */
   private record Schema(
-      long seq, long pos, String format, Set<String> columns, Set<String> early) {}
+      long seq, long earlySeq, long pos, String format, Set<String> columns, Set<String> early) {}
 
   /**
    * The lane's records below {@code cleanSeq}, or all of them if that is zero.
@@ -30,10 +32,13 @@ final class LaneSchemas {
   record Exposed(long cleanSeq, String format) {}
 
   private final SoughtLane lane;
+  private final Set<String> former;
   private final List<Schema> schemas = new ArrayList<>();
+  private final Set<String> suspects = new TreeSet<>();
 
   LaneSchemas(SoughtLane lane) {
     this.lane = lane;
+    former = new HashSet<>(lane.former());
   }
 
   SoughtLane lane() {
@@ -49,6 +54,7 @@ final class LaneSchemas {
     schemas.add(
         new Schema(
             seq,
+            record.path("early_seq").asLong(0),
             record.path("pos").asLong(),
             record.path("format").asString(),
             names(record),
@@ -56,7 +62,52 @@ final class LaneSchemas {
   }
 
   private static Set<String> names(JsonNode shape) {
-    return Set.copyOf(shape.path("columns").findValuesAsString("name"));
+    return new LinkedHashSet<>(shape.path("columns").findValuesAsString("name"));
+  }
+
+  /** The table's captured columns over time, each in their order. */
+  List<List<String>> shapes() {
+    return shapes(schemas);
+  }
+
+  private static List<List<String>> shapes(List<Schema> schemas) {
+    return schemas.stream()
+        .filter(schema -> !schema.early().isEmpty())
+        .map(schema -> List.copyOf(schema.early()))
+        .toList();
+  }
+
+  /** Those that may be later than the columns which another lane got at {@code pos}. */
+  List<List<String>> shapesSince(List<String> columns, long pos) {
+    Predicate<Schema> matches =
+        schema ->
+            List.copyOf(schema.early()).equals(columns)
+                || (schema.pos() > pos && schema.early().containsAll(columns));
+    List<Schema> since = schemas.stream().dropWhile(matches.negate()).toList();
+    return shapes(since.isEmpty() ? schemas : since);
+  }
+
+  /** Where it got its last columns. It must have a schema. */
+  long reshapedPos() {
+    Set<String> last = schemas.getLast().early();
+    return schemas.get(after(schemas.size(), schema -> !schema.early().equals(last))).pos();
+  }
+
+  /** Learns what became of its columns after their table had left it. Follows the last add. */
+  void consult(FormerColumns family) {
+    if (lane.lineage().ended() && !schemas.isEmpty()) {
+      suspects.addAll(family.among(List.copyOf(schemas.getLast().columns()), reshapedPos()));
+    } else if (!lane.former().isEmpty()) {
+      List<List<String>> shapes = shapes();
+      for (int index = 0; index < shapes.size() - 1; index++) {
+        former.addAll(family.among(shapes.get(index), Long.MAX_VALUE));
+      }
+    }
+  }
+
+  /** The columns with which it ended, and that may since have been renamed to excluded ones. */
+  List<String> suspects() {
+    return List.copyOf(suspects);
   }
 
   Optional<Exposed> exposed() {
@@ -80,13 +131,18 @@ final class LaneSchemas {
   /** Whether a record in early with these columns must go. A stopped table's has no schema. */
   boolean exposesEarly(Set<String> columns, long seq, long pos) {
     int clean = afterFormerNames();
+    int resumed = resumption();
     return !Collections.disjoint(columns, lane.excluded())
         || (seq <= lane.earlySeq() && !isKept(columns))
-        || losesLater(columns, pos)
-        || (pos <= lane.gapPos() && hasHeir(columns))
-        || (!Collections.disjoint(columns, lane.former())
+        || !Collections.disjoint(columns, suspects)
+        || losesLater(columns, seq, pos)
+        || ((pos <= lane.gapPos() || (resumed > 0 && seq < schemas.get(resumed).earlySeq()))
+            && hasHeir(columns))
+        || (!Collections.disjoint(columns, former)
             && clean > 0
-            && (clean == schemas.size() || pos < schemas.get(clean).pos()));
+            && (clean == schemas.size()
+                || pos < schemas.get(clean).pos()
+                || seq < schemas.get(clean).earlySeq()));
   }
 
   /** Whether the latest schema has all of these. */
@@ -120,17 +176,26 @@ final class LaneSchemas {
             schema ->
                 !schema.early().containsAll(schema.columns())
                     || (schema.pos() <= lane.gapPos() && hasHeir(schema.columns())));
+    doubtful = Math.max(doubtful, after(resumption(), schema -> hasHeir(schema.columns())));
     if (doubtful <= afterLosses()) {
       return 0;
     }
     return latestCopy() >= doubtful ? latestCopy() : schemas.size();
   }
 
-  private boolean losesLater(Set<String> columns, long pos) {
+  /**
+   * The index of the schema with which the lane went on after its latest gap, or else zero. Those
+   * before it precede the gap, even if that begins at zero or they are of another history.
+   */
+  private int resumption() {
+    return Math.max(0, after(schemas.size(), schema -> schema.pos() <= lane.gapEndPos()) - 1);
+  }
+
+  private boolean losesLater(Set<String> columns, long seq, long pos) {
     for (int index = 1; index < schemas.size(); index++) {
       Set<String> before = schemas.get(index - 1).early();
       Schema next = schemas.get(index);
-      if (pos <= next.pos()
+      if ((pos <= next.pos() || seq < next.earlySeq())
           && columns.stream()
               .anyMatch(name -> before.contains(name) && !next.early().contains(name))) {
         return true;
@@ -154,7 +219,7 @@ final class LaneSchemas {
 
   /** Where a name has passed to another column, only the latest copy is known to be free of it. */
   private int afterFormerNames() {
-    Set<String> taken = new HashSet<>(lane.former());
+    Set<String> taken = new HashSet<>(former);
     taken.removeIf(name -> !isKept(Set.of(name)));
     Predicate<Schema> hasTaken = schema -> !Collections.disjoint(schema.columns(), taken);
     int latestCopy = latestCopy();

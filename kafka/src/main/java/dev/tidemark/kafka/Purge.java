@@ -12,6 +12,7 @@ import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Purge {
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
 
+  private final List<String> doubts = new ArrayList<>();
   private boolean leavesStaged;
 
   Purge(Clients clients, Topics topics, TableTopicSet tables) {
@@ -58,6 +60,27 @@ public final class Purge {
       cuts.merge(
           topics.names().partition(Topic.EARLY, lane.shard()), exposure.earlyCut(), Math::max);
     }
+    ExposedColumns.Doubt doubt = exposure.doubt();
+    if (doubt != null) {
+      doubts.add(
+          "%s, below offset %d (%s of %s%s)"
+              .formatted(
+                  describe(new TopicPartition(table.topic(), table.partition(lane.index()))),
+                  doubt.offset(),
+                  String.join(" or ", doubt.columns()),
+                  lane.name(),
+                  table.shared()
+                      ? "; first run tidemark resnapshot --fresh for the other tables there"
+                      : ""));
+    }
+  }
+
+  /**
+   * Where an excluded column may remain under a former name. Those records are not deleted on a
+   * guess, as they may be all that is left of a dropped table.
+   */
+  public List<String> doubts() {
+    return List.copyOf(doubts);
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.tidemark.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
@@ -102,7 +101,6 @@ class LaneSchemasTest {
 
   /** The restore's gap begins at zero, and its copy at 50. */
   @Test
-  @KnownIssue("a restore's gap replaces the one that hid the rename")
   void alsoAfterARestoreOfTheSource() {
     var heirs = Map.of("mobile", List.of("phone"));
     JsonNode first = schema(1, "id", "phone");
@@ -113,12 +111,24 @@ class LaneSchemasTest {
   }
 
   @Test
+  void soItDoesInEarlyThoughTheFormerHistoryHadHigherPositions() {
+    var heirs = Map.of("mobile", List.of("phone"));
+    JsonNode first = schema(1, "id", "phone").put("pos", 700);
+    LaneSchemas lane =
+        lane(Set.of(), heirs, 0, first, schema(50, "id", "phone").put("early_seq", 4));
+
+    assertThat(lane.exposed()).contains(new LaneSchemas.Exposed(50, "json"));
+    assertThat(lane.exposesEarly(Set.of("id", "phone"), 3, 800)).isTrue();
+    assertThat(lane.exposesEarly(Set.of("id", "phone"), 4, 51)).isFalse();
+  }
+
+  @Test
   void recordsWhoseSchemasAreLostMayHoldAnything() {
     assertThat(lane(Set.of()).exposed().orElseThrow().cleanSeq()).isZero();
     assertThat(lane(Set.of(), schema(50, "id")).exposed().orElseThrow().cleanSeq()).isEqualTo(50);
   }
 
-  /** It excludes {@code mobile}, and its latest copy began at 50. */
+  /** It excludes {@code mobile}, and its latest copy began at 50. Its gap ends no sooner. */
   private static LaneSchemas lane(Set<String> former, JsonNode... records) {
     return lane(former, Map.of(), 0, records);
   }
@@ -128,7 +138,19 @@ class LaneSchemasTest {
     var table = new Placement(new TableName("public", "t"), "topic", false, List.of(0));
     var schemas =
         new LaneSchemas(
-            new SoughtLane(table, 0, Set.of("mobile"), former, heirs, gapPos, 90, 50, 9, false));
+            new SoughtLane(
+                table,
+                0,
+                Set.of("mobile"),
+                former,
+                heirs,
+                gapPos,
+                Math.max(gapPos, 50),
+                90,
+                50,
+                9,
+                false,
+                new SoughtLane.Lineage(table.table(), false, false)));
     Stream.of(records).forEach(schemas::add);
     return schemas;
   }

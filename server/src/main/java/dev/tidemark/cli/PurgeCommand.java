@@ -43,13 +43,19 @@ final class PurgeCommand implements Runnable {
         purge.awaitEarlier(delay -> announceWait(delay, out));
         purge = new ExcludedColumnCheck(config, reader.pipeline(), tables).purge();
       }
-      if (purge.plan().isEmpty()) {
+      if (!purge.plan().isEmpty()) {
+        carryOut(purge, out);
+      } else if (purge.doubts().isEmpty()) {
         out.println(
             purge.leavesStaged()
                 ? "Only staged chunks are left."
                 : "No record holds an excluded column.");
-      } else {
-        carryOut(purge, out);
+      }
+      if (!purge.doubts().isEmpty()) {
+        out.flush();
+        throw new IllegalStateException(
+            "an excluded column may remain under a former name in %s; if so, delete those records yourself, and purge again"
+                .formatted(String.join(", and in ", purge.doubts())));
       }
       if (purge.leavesStaged() && delete) {
         throw new IllegalStateException(

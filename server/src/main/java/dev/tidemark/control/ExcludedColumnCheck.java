@@ -18,6 +18,7 @@ import dev.tidemark.source.ExclusionRules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,12 @@ public final class ExcludedColumnCheck {
   private final Map<TableName, Tombstone> tombstones;
   private final Map<Placement, Set<String>> excluded = new HashMap<>();
   private final Map<Placement, Map<String, List<String>>> heirs = new HashMap<>();
+
+  private final Set<Placement> alwaysExcluded = new HashSet<>();
+  private final Families families = new Families();
+
+  /** The tables that were asked for, under all their names. The rest only tell of renames. */
+  private final Set<Placement> wanted = new HashSet<>();
 
   /** With every name that an excluded column may have had in the table's topic. */
   private final Map<Placement, Set<String>> sought = new LinkedHashMap<>();
@@ -54,8 +61,14 @@ public final class ExcludedColumnCheck {
     List<List<TableName>> formerNames = pipeline.catalog().formerNames();
     ExclusionRules rules = config.exclusionRules();
     ExclusionMemory.Known known = new CatalogMemory(config, pipeline.catalog()).read();
-    for (Placement table : chosen) {
-      placements.put(table.table(), table);
+    chosen.forEach(table -> placements.put(table.table(), table));
+    formerNames.forEach(families::join);
+    homes.values().forEach(ofOne -> families.join(ofOne.stream().map(Placement::table).toList()));
+    for (Placement table : placements.values()) {
+      table.parents().forEach(parent -> families.join(List.of(parent, table.table())));
+    }
+    Set<Placement> asked = Set.copyOf(chosen);
+    for (Placement table : families.widen(chosen, placements.values())) {
       Long relation = relations.get(table);
       Optional<Withholding> record =
           relation == null
@@ -67,17 +80,31 @@ public final class ExcludedColumnCheck {
               .orElse(rules.lists().apply(table.table()));
       excluded.put(table, listed);
       record.ifPresent(one -> heirs.put(table, one.heirs()));
+      record
+          .filter(one -> one.heirs().isEmpty() && isReviewed(one, listed))
+          .ifPresent(_ -> alwaysExcluded.add(table));
       Set<String> names = new TreeSet<>(listed);
       record.stream()
           .flatMap(one -> one.columns().stream())
           .filter(column -> column.inForce() && column.listedAs() != null)
           .forEach(column -> names.add(column.name()));
-      allNames(homes.getOrDefault(relation, List.of(table)), formerNames).stream()
-          .map(placements::get)
-          .filter(Objects::nonNull)
-          .forEach(home -> sought.computeIfAbsent(home, _ -> new TreeSet<>()).addAll(names));
+      List<Placement> own =
+          allNames(homes.getOrDefault(relation, List.of(table)), formerNames).stream()
+              .map(placements::get)
+              .filter(Objects::nonNull)
+              .filter(home -> asked.contains(table) || !wanted.contains(home))
+              .toList();
+      own.forEach(home -> sought.computeIfAbsent(home, _ -> new TreeSet<>()).addAll(names));
+      if (asked.contains(table)) {
+        wanted.addAll(own);
+      }
     }
     sought.values().removeIf(Set::isEmpty);
+  }
+
+  /** Whether the coordinator has seen these columns, and so has recorded any heirs. */
+  private static boolean isReviewed(Withholding record, Set<String> listed) {
+    return record.order().containsAll(listed);
   }
 
   /** Only a name leads from one history of the source to the one before. */
@@ -95,11 +122,13 @@ public final class ExcludedColumnCheck {
   /** A line for each table that has some in its topic or in early. */
   public List<String> notes() {
     return exposures().stream()
-        .filter(Exposure::remains)
-        .map(Exposure::lane)
-        .map(lane ->
-            "earlier records of %s hold what is now excluded (%s); see tidemark purge"
-                .formatted(lane.name(), columns(lane)))
+        .filter(exposure -> exposure.remains() || exposure.doubt() != null)
+        .map(exposure ->
+            "earlier records of %s %s what is now excluded (%s); see tidemark purge"
+                .formatted(
+                    exposure.lane().name(),
+                    exposure.remains() ? "hold" : "may hold",
+                    columns(exposure.lane())))
         .distinct()
         .toList();
   }
@@ -144,12 +173,13 @@ public final class ExcludedColumnCheck {
 
   private List<Exposure> exposures() {
     List<SoughtLane> lanes = new ArrayList<>();
+    List<SoughtLane> relatives = new ArrayList<>();
     sought.forEach((table, names) -> {
       for (int index = 0; index < table.lanes(); index++) {
-        lanes.add(lane(table, index, names));
+        (wanted.contains(table) ? lanes : relatives).add(lane(table, index, names));
       }
     });
-    return pipeline.exposedColumns().among(lanes);
+    return pipeline.exposedColumns().among(lanes, relatives);
   }
 
   private SoughtLane lane(Placement table, int index, Set<String> names) {
@@ -158,11 +188,27 @@ public final class ExcludedColumnCheck {
             .filter(one -> one.lane() == index)
             .findFirst()
             .orElse(null);
+    var lineage =
+        new SoughtLane.Lineage(
+            families.of(table.table()),
+            lane == null || lane.state() == TableState.RETIRED || lane.retracting(),
+            alwaysExcluded.contains(table));
     if (lane == null) {
       Tombstone dead = tombstones.get(table.table());
       long seq = dead == null ? 0 : dead.seqs().get(index);
       return new SoughtLane(
-          table, index, names, Set.of(), Map.of(), 0, seq, seq + 1, Long.MAX_VALUE, false);
+          table,
+          index,
+          names,
+          Set.of(),
+          Map.of(),
+          0,
+          0,
+          seq,
+          seq + 1,
+          Long.MAX_VALUE,
+          false,
+          lineage);
     }
     Set<String> never =
         lane.state() == TableState.RETIRED ? names : excluded.getOrDefault(table, Set.of());
@@ -172,16 +218,23 @@ public final class ExcludedColumnCheck {
         lane.state() == TableState.PENDING
             || lane.state() == TableState.FAILED
             || lane.retracting();
+    // A lane announces its gap only when it starts again.
+    LaneProgress.Gap gap =
+        awaitsStart
+            ? new LaneProgress.Gap(Long.MAX_VALUE, Long.MAX_VALUE)
+            : Objects.requireNonNullElse(lane.gap(), new LaneProgress.Gap(0, 0));
     return new SoughtLane(
         table,
         index,
         never,
         former,
         heirs.getOrDefault(table, Map.of()),
-        lane.gap() == null ? 0 : lane.gap().from(),
+        gap.from(),
+        gap.to(),
         lane.seq(),
         lane.firstSeq(),
         lane.earlySeq(),
-        awaitsStart);
+        awaitsStart,
+        lineage);
   }
 }

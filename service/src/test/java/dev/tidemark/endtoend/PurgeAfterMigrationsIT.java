@@ -3,7 +3,6 @@ package dev.tidemark.endtoend;
 import static dev.tidemark.endtoend.PurgeIT.topicsWithTheValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.Programs;
@@ -13,6 +12,8 @@ import dev.tidemark.testing.TestSource.Kind;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Tables come to exclude a column by detours. */
@@ -107,9 +108,9 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
-  @KnownIssue("a topic that has ended is searched only for a column's present name")
-  void soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed() {
-    try (Secrets secrets = new Secrets(1)) {
+  void soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed() throws Exception {
+    try (Secrets secrets = new Secrets(1);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
       Rig rig = secrets.rig;
       secrets.createCards("cards");
       rig.startNodes();
@@ -120,6 +121,75 @@ class PurgeAfterMigrationsIT {
       secrets.awaitLive();
       secrets.exclude(Map.of("wallet", List.of("card_no")));
       rig.restartNodesInTurn();
+      secrets.awaitLive();
+
+      assertThat(rig.run("check").out()).contains("of public.cards may hold");
+      CommandResult refused = rig.run("purge", "--yes");
+      assertThat(refused.code()).isOne();
+      assertThat(refused.err()).contains("rig.public.cards");
+      assertThat(topicsWithTheValue(rig)).doesNotContain("rig.public.wallet");
+      admin.deleteTopics(List.of("rig.public.cards")).all().get();
+      Programs.await("it purges", () -> rig.run("purge", "--yes").code() == 0);
+
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+    }
+  }
+
+  @Test
+  void aDroppedPartitionKeepsItsRowsUntilTheOperatorDeletesThem() throws Exception {
+    try (Secrets secrets = new Secrets(1);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
+      Rig rig = secrets.rig;
+      for (String table : List.of("pay", "plain")) {
+        secrets.sql(
+            """
+            CREATE TABLE %s (day int, pan text, memo text) PARTITION BY LIST (day);
+            CREATE TABLE %1$s_1 PARTITION OF %1$s FOR VALUES IN (1);
+            CREATE TABLE %1$s_2 PARTITION OF %1$s FOR VALUES IN (2);
+            ALTER TABLE %1$s_1 REPLICA IDENTITY FULL; ALTER TABLE %1$s_2 REPLICA IDENTITY FULL;
+            INSERT INTO %1$s VALUES (1, 'withheld', 'visible')
+            """
+                .formatted(table));
+        rig.set("tables.\"public." + table + "_*\".on_drop", "keep");
+      }
+      rig.set("tables.\"public.plain_*\".exclude_columns", List.of("pan"));
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.sql("DROP TABLE pay_1, pay_2, plain_1");
+      rig.watch().await("it is forgotten", () -> secrets.lanes("pay_1").isEmpty());
+      secrets.sql(
+          "ALTER TABLE pay RENAME pan TO card_no; ALTER TABLE plain DROP memo",
+          "CREATE TABLE pay_3 PARTITION OF pay FOR VALUES IN (3)");
+      secrets.awaitLive();
+      rig.set("tables.\"public.pay_*\".exclude_columns", List.of("card_no"));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+
+      assertThat(rig.run("purge", "plain").succeeded().out()).doesNotContain("plain_1");
+      assertThat(rig.run("purge", "pay_1").code()).isOne();
+      assertThat(rig.run("purge", "--yes").err()).contains("rig.public.pay_1");
+      assertThat(topicsWithTheValue(rig)).contains("rig.public.pay_1");
+      var kept = new TopicPartition("rig.public.pay_1", 0);
+      admin.deleteRecords(Map.of(kept, RecordsToDelete.beforeOffset(-1))).all().get();
+
+      rig.run("purge", "--yes").succeeded();
+    }
+  }
+
+  @Test
+  void theValuesAreFoundIfTheMigrationCameWithARestore() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      secrets.createCards("cards");
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.replaceSource();
+      // So that the table gets another id than it had.
+      secrets.sql("CREATE TABLE other (); DROP TABLE other");
+      secrets.createCards("cards");
+      secrets.sql("ALTER TABLE cards RENAME pan TO raw; ALTER TABLE cards ADD pan text");
+      secrets.exclude(Map.of("cards", List.of("raw")));
+      rig.startNodes();
       secrets.awaitLive();
 
       rig.run("purge", "--yes").succeeded();

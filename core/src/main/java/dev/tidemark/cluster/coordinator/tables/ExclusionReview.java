@@ -150,7 +150,7 @@ final class ExclusionReview {
   }
 
   private Withholding review(Known known, TableColumns table) {
-    Withholding named = named(rules.tightened(known, table, ExclusionRules.PRESENT), table);
+    Withholding named = named(known, rules.tightened(known, table, ExclusionRules.PRESENT), table);
     Set<String> listed = rules.listed(named, table.name());
     List<Withheld> columns = new ArrayList<>();
     for (Withheld old : named.columns()) {
@@ -172,7 +172,7 @@ final class ExclusionReview {
    * A table keeps the lists of its former names until the section of its present one is written or
    * edited. A list that was there before the table came was not meant for it.
    */
-  private Withholding named(Withholding record, TableColumns table) {
+  private Withholding named(Known known, Withholding record, TableColumns table) {
     TableName name = table.name();
     boolean sameName = name.equals(record.name());
     List<String> section = sameName && !agreed ? record.section() : rules.section(name);
@@ -190,19 +190,25 @@ final class ExclusionReview {
         List.copyOf(former),
         record.columns(),
         table.names(),
-        heirs(record, table),
+        hasRecords(known, table) ? heirs(record, table) : record.heirs(),
         record.upgrade());
   }
 
-  /** A renamed column keeps its place, and one that is added under its old name comes last. */
+  private boolean hasRecords(Known known, TableColumns table) {
+    return emitted.contains(table.relation())
+        || known.routedNames().getOrDefault(table.relation(), List.of()).stream()
+            .anyMatch(name -> !name.equals(table.name()));
+  }
+
+  /**
+   * A renamed column keeps its place, and one that is added under its old name comes last. An entry
+   * with no heirs still says that the column may have been captured.
+   */
   private Map<String, List<String>> heirs(Withholding record, TableColumns table) {
     Map<String, List<String>> heirs = new TreeMap<>(record.heirs());
-    boolean justUpgraded = record.upgrade() != null && record.order().isEmpty();
-    if (!emitted.contains(table.relation()) || justUpgraded) {
-      return heirs;
-    }
+    Withholding.Upgrade upgrade = record.order().isEmpty() ? record.upgrade() : null;
     List<String> names = table.names();
-    for (int index = 0; index < names.size() - 1; index++) {
+    for (int index = 0; index < names.size(); index++) {
       Member column = table.columns().get(index);
       List<String> withheldAs =
           record.columns().stream()
@@ -211,10 +217,38 @@ final class ExclusionReview {
               .map(Withheld::name)
               .toList();
       if (!withheldAs.isEmpty() && Collections.disjoint(withheldAs, record.order())) {
-        heirs.put(column.name(), List.copyOf(names.subList(index + 1, names.size())));
+        heirs.put(
+            column.name(),
+            names.subList(index + 1, names.size()).stream()
+                .filter(
+                    name -> upgrade == null || mayHaveBeen(column, name, upgrade.emitted(), table))
+                .toList());
       }
     }
     return heirs;
+  }
+
+  /**
+   * Whether an earlier release may have captured the column under this name, which is now behind
+   * it. Then that is a new column's. So is each captured name behind that, and each that used to
+   * precede it and is now behind the column. Each of them has left a column, dropped or not.
+   */
+  private static boolean mayHaveBeen(
+      Member column, String name, List<String> captured, TableColumns table) {
+    List<String> names = table.names();
+    long passed =
+        names.stream()
+            .skip(names.indexOf(column.name()) + 1L)
+            .filter(captured::contains)
+            .filter(other ->
+                names.indexOf(other) >= names.indexOf(name)
+                    || captured.indexOf(other) < captured.indexOf(name))
+            .count();
+    long others =
+        names.stream()
+            .filter(other -> captured.contains(other) && !other.equals(column.name()))
+            .count();
+    return captured.contains(name) && passed <= table.columns().getLast().number() - others;
   }
 
   private static @Nullable Member column(Withheld withheld, TableColumns table) {

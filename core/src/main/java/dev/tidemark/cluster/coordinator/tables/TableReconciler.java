@@ -284,9 +284,11 @@ public final class TableReconciler implements AutoCloseable {
             exclusionsAgreed,
             batch.stream().map(PendingTable::listing).toList(),
             batch.stream()
-                .flatMap(table -> table.lanes().stream())
-                .filter(lane -> lane.seq() > 0)
-                .map(LaneProgress::relation)
+                // By name, as a restore from a dump gives the table another id.
+                .filter(table ->
+                    table.lanes().stream()
+                        .anyMatch(lane -> lane.seq() > 0 && lane.settings() != null))
+                .map(table -> table.listing().relation())
                 .collect(Collectors.toSet()));
     witness.compare();
     Map<TableName, Description> descriptions =

@@ -59,14 +59,14 @@ class ExclusionReviewTest {
   void onlyAColumnThatIsFirstSeenWhenItIsWithheldHasHeirs() {
     define("cards", "holder", "pan", "memo");
     review(CARDS, true);
-    assertThat(world.withholdings().getLast().heirs()).isEmpty();
+    assertThat(world.withholdings().getLast().heirs()).isEqualTo(Map.of("pan", List.of()));
 
     define("cards", "holder", "pan_old", "memo_old", "memo");
     review("'public.cards'.exclude_columns = ['pan_old', 'memo_old']", true);
     review("'public.cards'.exclude_columns = ['pan_old', 'memo_old']", true);
 
     assertThat(world.withholdings().getLast().heirs())
-        .isEqualTo(Map.of("memo_old", List.of("memo")));
+        .isEqualTo(Map.of("pan", List.of(), "memo_old", List.of("memo")));
   }
 
   @Test

@@ -124,11 +124,24 @@ class UpgradedExclusionsTest {
 
   /** Where a gap hides the migration, only the heirs lead purge to the records with a note. */
   @Test
-  @KnownIssue("the first look after an upgrade records no heirs")
   void aCapturedColumnThatIsRenamedAsideAndExcludedIsKnownToPurge() {
     review(listing("'pan', 'old'"), "id pan old note");
 
     assertThat(world.withholdings().getLast().heirs()).containsEntry("old", List.of("note"));
+  }
+
+  @Test
+  void anExcludedColumnThatComesLastHasNoHeirs() {
+    review(CONFIG, "id note pan added");
+
+    assertThat(world.withholdings().getLast().heirs()).isEqualTo(Map.of("pan", List.of()));
+  }
+
+  @Test
+  void norHasOneInWhosePlaceNoCapturedColumnCanHaveStood() {
+    review(CONFIG, "pan id note");
+
+    assertThat(world.withholdings().getLast().heirs()).isEqualTo(Map.of("pan", List.of()));
   }
 
   private LogExclusions log(String now) {
