@@ -12,10 +12,8 @@ Records with one of those names from before the gap are suspect. Where a repair 
 
 **Turned down.** Suspecting every table with a gap and an excluded column needs no record, but would stop `purge` for tables that have always excluded theirs.
 
-**Still open.** The same migration in the stop for an upgrade from 0.4.0 if the table had a list already, and a restore of the source before the `purge`, whose gap replaces the one that hid the rename.
-The second was seen on real processes. Of the first, only the missing record was seen, in a unit test. No fix was tried.
+It still missed the column [after a restore](purge-missed-a-rename-across-a-restore.md) and [after an upgrade](purge-missed-a-rename-in-an-upgrade.md).
 
 **Cost.** One optional field in the record of withheld columns. `purge` and `check` also list a column that was dropped and added again. A table with such a record needs another fresh copy for `purge` after each later gap.
 
 **Test.** Three cases in `LaneSchemasTest`, `ExclusionReviewTest.onlyAColumnThatIsFirstSeenWhenItIsWithheldHasHeirs`, `PurgeAfterMigrationsIT.theValuesAreFoundIfAnotherColumnTookTheirNameInTheSameStop`.
-`UpgradedExclusionsTest.aCapturedColumnThatIsRenamedAsideAndExcludedIsKnownToPurge` and `LaneSchemasTest.alsoAfterARestoreOfTheSource` are marked, and show what is open.

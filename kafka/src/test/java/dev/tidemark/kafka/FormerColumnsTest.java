@@ -89,6 +89,12 @@ class FormerColumnsTest {
     assertThat(suspects(live("id memo pan", true))).contains("pan");
   }
 
+  @Test
+  @KnownIssue("the catalog has no parent for a table that was attached after its capture began")
+  void alsoIfNoRelativeIsKnown() {
+    assertThat(suspects()).contains("pan");
+  }
+
   private static List<String> suspects(LaneSchemas... others) {
     LaneSchemas ended = ended("id memo pan");
     ended.consult(new FormerColumns(Stream.concat(Stream.of(ended), Stream.of(others)).toList()));
