@@ -8,8 +8,12 @@
 
 **Fix.** While a namesake has not started and has emitted nothing, the client takes `first_seq` and `error` from the kept table's last report. The rows count as a retired table's, so their expiry stops no new consumer.
 
-**Still open.** The reports themselves still leave the kept rows out, which the client of 0.4.0 follows. To count them, tombstones and checkpoints would need each lane's `first_seq` and digest. That was not tried.
+For other consumers, a tombstone has the `first_seq` and digest of each lane that leaves rows, and the namesake's lane reports those until it starts.
 
-**Cost.** None.
+**Turned down.** A `first_seq` of 1 for every such lane. `rows` and `digest` would stay wrong, and the first records may have expired or have another format.
 
-**Test.** `SeemingLossTest.aNamesakeThatNeverStartedHidesNoKeptRows`. `KeptRowsTest.aFailedNamesakesReportsCountTheKeptRows` shows what is open.
+**Still open.** A tombstone that 0.4.0 wrote lacks those counts while it is in the catalog. They could be looked up in `schemas`, which was not tried.
+
+**Cost.** The tombstones of kept tables have one more field.
+
+**Test.** `SeemingLossTest.aNamesakeThatNeverStartedHidesNoKeptRows` and `KeptRowsTest.aFailedNamesakesReportsCountTheKeptRows`. `KeptRowsTest.alsoIfAnEarlierReleaseForgotTheirTable` shows what is open.

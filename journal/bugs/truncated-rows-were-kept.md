@@ -18,8 +18,6 @@ The source remembers nothing of it after the drop. The rows stay, and the lane's
 `UnseenTruncateTest.itIsEmptiedAllTheSame` shows it. With a heartbeat in place of its truncate, the journal that is left has the same bytes, and the rows must stay.
 So whatever empties the one table also destroys the other's only copy. Only a trigger on each captured table could have the source remember, as event triggers do not fire on `TRUNCATE`.
 
-**Also open, and not tried.** A lane forgets a truncate that it has seen if Kafka loses its checkpoints before the deletes are done. That needs a new field in the reports, from which the lane is salvaged.
-
 **Cost.** Rows that were written after the truncate are deleted too, if the drop comes before the repair ends. They cannot be told from the older ones without the table. The last report says so.
 
 **Test.** `KeptRowsTest.aDropDoesNotKeepRowsThatAwaitTheirDeletes`, `norDoesANamesakeLeaveThem`, `aRenameAfterALossCountsUnlessItsIdMayBeAnothers`, and `KeptRowsIT`.

@@ -45,6 +45,7 @@ final class KeptRows {
   /** The log says that the table is truncated, whether or not the lane follows it. */
   static void truncated(LaneState lane) {
     lane.standing.disowned |= lane.isWritten() && lane.state() != TableState.RETIRED;
+    lane.unreported |= lane.standing.disowned;
   }
 
   /** A lane that has not followed its table to the drop may lack its last changes. */

@@ -220,6 +220,10 @@ final class LaneLifecycle {
     }
     // After a loss, a table that is new to the shard gets its truncate only once seq has jumped.
     boolean inherited = lane.hasInheritedRows() && (lane.isKnown() || !lane.shard.orphaned);
+    if (!lane.isKnown()) {
+      // So far it has counted the rows of a kept namesake, if any.
+      lane.emitter.emptied();
+    }
     lane.follow(next, !start.late());
     lane.useApproval();
     lane.emitter.schema(lane.lane());

@@ -41,6 +41,7 @@ final class LaneReporter {
         failure == null ? 0 : failure.relation(),
         lane.alteredBy,
         copy != null && copy.isComplete(),
-        known ? lane.lane().freshSeq() : 0);
+        known ? lane.lane().freshSeq() : 0,
+        lane.standing.disowned);
   }
 }

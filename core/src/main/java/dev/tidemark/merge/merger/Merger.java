@@ -141,7 +141,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         release();
       }
       case Entry.Marked marked -> mark(marked.mark());
-      case Entry.Truncate truncate -> apply(truncate.relation(), LaneLifecycle::truncate);
+      case Entry.Truncate truncate -> {
+        apply(truncate.relation(), LaneLifecycle::truncate);
+        // If the checkpoints are lost, only a report tells that these rows must not be kept.
+        eventful |= lanes.of(truncate.relation()).stream().anyMatch(lane -> lane.standing.disowned);
+      }
       case Entry.Altered altered ->
           apply(altered.relation(), lane -> LaneLifecycle.altered(lane, altered));
     }

@@ -99,7 +99,7 @@ public record MergerState(
         false,
         false,
         Math.min(pos, requireNonNullElse(lane.eventsTo(), lane.settings() == null ? 0 : pos)),
-        false,
+        lane.disowned(),
         true,
         lane.paused(),
         LaneState.Damage.LOST,
@@ -118,7 +118,7 @@ public record MergerState(
         false,
         false,
         false,
-        false,
+        lane.disowned(),
         lane.state() == TableState.RETIRED && lane.error() != null,
         0);
   }

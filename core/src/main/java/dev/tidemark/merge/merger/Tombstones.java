@@ -34,7 +34,7 @@ final class Tombstones {
     if (lane.hasCapture()) {
       end(lane, lane.capture(), lane.lane().freshSeq());
     } else if (lane.shard.journalIsCurrent && hasOwnGap(lane, tombstone)) {
-      if (lane.freshSeq() != 0) {
+      if (lane.freshSeq() != 0 && !hasRows) {
         // A consumer may go by the latest last report alone, and must still find the kept rows.
         lane.emitter =
             new LaneEmitter(
@@ -88,6 +88,13 @@ final class Tombstones {
               && !Epochs.shareHistory(tombstone.epoch(), lane.shard.epoch);
       if (tombstone.leavesRows()) {
         lane.abandonOutput();
+      }
+      // Kept rows stand until this table starts, which it may never do.
+      Tombstone.Kept kept = tombstone.keptIn(lane.index).orElse(null);
+      if (kept != null && kept.seq() == seq) {
+        lane.emitter =
+            new LaneEmitter(
+                lane.shard, new LaneEmitter.Saved(seq, earlySeq, kept.firstSeq(), kept.digest()));
       }
     }
   }

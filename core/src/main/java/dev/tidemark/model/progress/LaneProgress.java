@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     the log before the source's catalog shows it.
  * @param checksKeys whether its repair has covered every row, and only awaits a key check
  * @param freshSeq as in its records
+ * @param disowned whether its table was truncated or renamed, and its rows await their deletes
  */
 public record LaneProgress(
     Placement placement,
@@ -57,7 +58,67 @@ public record LaneProgress(
     long refusedRelation,
     long alteredBy,
     boolean checksKeys,
-    long freshSeq) {
+    long freshSeq,
+    boolean disowned) {
+
+  public LaneProgress(
+      Placement placement,
+      int lane,
+      TableState state,
+      long relation,
+      int layout,
+      @Nullable Settings settings,
+      long generation,
+      long seq,
+      long earlySeq,
+      long firstSeq,
+      Digest digest,
+      @Nullable Frozen frozen,
+      long copiedRows,
+      long copiedBytes,
+      long estimatedRows,
+      boolean paused,
+      boolean waiting,
+      @Nullable String error,
+      boolean retry,
+      @Nullable Gap gap,
+      @Nullable Long eventsTo,
+      String map,
+      int scanPercent,
+      long refusedRelation,
+      long alteredBy,
+      boolean checksKeys,
+      long freshSeq) {
+    this(
+        placement,
+        lane,
+        state,
+        relation,
+        layout,
+        settings,
+        generation,
+        seq,
+        earlySeq,
+        firstSeq,
+        digest,
+        frozen,
+        copiedRows,
+        copiedBytes,
+        estimatedRows,
+        paused,
+        waiting,
+        error,
+        retry,
+        gap,
+        eventsTo,
+        map,
+        scanPercent,
+        refusedRelation,
+        alteredBy,
+        checksKeys,
+        freshSeq,
+        false);
+  }
 
   public LaneProgress withSeq(long lastSeq) {
     return with(lastSeq, gap);
@@ -95,7 +156,9 @@ public record LaneProgress(
         refusedRelation,
         alteredBy,
         checksKeys,
-        freshSeq);
+        freshSeq,
+        // Records that no report counts may have deleted those rows, and brought others.
+        disowned && lastSeq <= seq);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */
@@ -117,9 +180,15 @@ public record LaneProgress(
         || (keepsOnDrop() && !requireNonNull(settings).format().hasTruncate() && seq > 0);
   }
 
-  /** The tombstone with this lane counted. What a fresh copy has given up is in no digest. */
+  /**
+   * The tombstone with this lane counted. What a fresh copy has given up is in no digest, and in a
+   * format with no truncate a namesake gives up all earlier rows.
+   */
   public Tombstone raise(Tombstone table) {
-    return table.raised(lane, seq, earlySeq, leavesRows() || freshSeq != 0);
+    Tombstone raised = table.raised(lane, seq, earlySeq, leavesRows() || freshSeq != 0);
+    return digest.equals(Digest.EMPTY) || (settings != null && !settings.format().hasTruncate())
+        ? raised
+        : raised.keeping(new Tombstone.Kept(lane, firstSeq, seq, digest));
   }
 
   public boolean hasFormerKeys() {

@@ -147,6 +147,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksKeys,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshSeq,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
@@ -198,6 +199,7 @@ public final class ProgressJson {
           lane.alteredBy(),
           lane.checksKeys(),
           lane.freshSeq(),
+          lane.disowned(),
           placement.shared(),
           lane.paused(),
           lane.waiting(),
@@ -261,7 +263,8 @@ public final class ProgressJson {
           refusedRelation,
           alteredBy,
           checksKeys,
-          freshSeq);
+          freshSeq,
+          disowned);
     }
   }
 }

@@ -1,7 +1,10 @@
 package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.model.row.Digest;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -13,6 +16,7 @@ import java.util.stream.Stream;
  * @param seqs by lane, the last that was used, as are {@code earlySeqs}
  * @param leavesRows whether consumers may still hold rows of it
  * @param epoch that of its last positions; zero if 0.4.0 wrote it
+ * @param kept how the lanes that leave rows have counted them; empty if 0.4.0 wrote it
  */
 public record Tombstone(
     Placement placement,
@@ -20,7 +24,25 @@ public record Tombstone(
     List<Long> seqs,
     List<Long> earlySeqs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Kept> kept) {
+
+  /** The lane's records from {@code firstSeq} to {@code seq} add up to {@code digest}. */
+  public record Kept(int lane, long firstSeq, long seq, Digest digest) {}
+
+  public Tombstone {
+    kept = kept == null ? List.of() : kept;
+  }
+
+  public Tombstone(
+      Placement placement,
+      List<Long> relations,
+      List<Long> seqs,
+      List<Long> earlySeqs,
+      boolean leavesRows,
+      int epoch) {
+    this(placement, relations, seqs, earlySeqs, leavesRows, epoch, List.of());
+  }
 
   public Tombstone(
       Placement placement,
@@ -47,17 +69,36 @@ public record Tombstone(
             raised(seqs, lane, seq),
             raised(earlySeqs, lane, earlySeq),
             leavesRows || rows,
-            epoch);
+            epoch,
+            kept.stream().filter(own -> own.lane() != lane || own.seq() >= seq).toList());
+  }
+
+  /** As this, with these rows, unless their lane has gone further or is counted already. */
+  public Tombstone keeping(Kept rows) {
+    if (rows.lane() >= seqs.size()
+        || rows.seq() != seqs.get(rows.lane())
+        || keptIn(rows.lane()).isPresent()) {
+      return this;
+    }
+    List<Kept> all =
+        Stream.concat(kept.stream(), Stream.of(rows))
+            .sorted(Comparator.comparingInt(Kept::lane))
+            .toList();
+    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, epoch, all);
+  }
+
+  public Optional<Kept> keptIn(int lane) {
+    return kept.stream().filter(rows -> rows.lane() == lane).findFirst();
   }
 
   public Tombstone withRelations(List<Long> others) {
-    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, epoch);
+    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, epoch, kept);
   }
 
   /** As this, unless the table's last report came in this later epoch. */
   public Tombstone lastSeenIn(int reportEpoch) {
     return new Tombstone(
-        placement, relations, seqs, earlySeqs, leavesRows, Math.max(epoch, reportEpoch));
+        placement, relations, seqs, earlySeqs, leavesRows, Math.max(epoch, reportEpoch), kept);
   }
 
   /**
@@ -82,9 +123,13 @@ public record Tombstone(
             seqs,
             earlySeqs,
             leavesRows,
-            Math.max(epoch, other.epoch));
+            Math.max(epoch, other.epoch),
+            kept);
     for (int lane = 0; lane < other.seqs.size(); lane++) {
       both = both.raised(lane, other.seqs.get(lane), other.earlySeqs.get(lane), other.leavesRows);
+    }
+    for (Kept rows : other.kept) {
+      both = both.keeping(rows);
     }
     return both;
   }

@@ -156,7 +156,6 @@ class KeptRowsTest {
   }
 
   @Test
-  @KnownIssue("the reports of a namesake that has not started leave the kept rows out")
   void aFailedNamesakesReportsCountTheKeptRows() {
     goLiveKeepingRows();
     shard.drop();
@@ -168,6 +167,42 @@ class KeptRowsTest {
     shard.settle();
 
     assertThat(shard.lane().firstSeq()).isOne();
+    assertThat(shard.lane().digest().rows()).isOne();
+
+    shard.takeOver();
+    table.goLive();
+
+    assertThat(table.values()).containsExactly("kept", "truncate");
+    assertThat(shard.lane().digest().rows()).isZero();
+  }
+
+  @Test
+  @KnownIssue("a tombstone of 0.4.0 does not say what the kept rows add up to")
+  void alsoIfAnEarlierReleaseForgotTheirTable() {
+    goLiveKeepingRows();
+    shard.drop();
+    retireKeepingRows();
+    Tombstone dead = new Tombstone(PLACEMENT, List.of(1L), List.of(1L), List.of(0L), true);
+    shard.mark(new Mark.Forget(dead));
+    shard.mark(new Mark.Revive(dead));
+    shard.settle();
+
+    assertThat(shard.lane().firstSeq()).isOne();
+  }
+
+  @Test
+  void aNamesakeWithNoTruncateCountsFromItsStart() {
+    goLiveKeepingRows();
+    shard.drop();
+    retireKeepingRows();
+    Tombstone dead = shard.lane().raise(Tombstone.of(PLACEMENT, List.of(1L)));
+    shard.mark(new Mark.Forget(dead));
+    shard.mark(new Mark.Revive(dead));
+    table.capture = ScriptedTable.capture(PLACEMENT, Format.DEBEZIUM, "c");
+    table.goLive();
+
+    assertThat(shard.lane().firstSeq()).isEqualTo(2).isEqualTo(shard.lane().freshSeq());
+    assertThat(shard.lane().digest().rows()).isZero();
   }
 
   @Test
