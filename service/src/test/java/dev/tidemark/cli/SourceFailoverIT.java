@@ -131,6 +131,7 @@ class SourceFailoverIT {
     List<Object> before = gapsAndGenerations();
 
     copySlotByHand();
+    advanceTheCopy();
     switchOver();
     assertExact();
     assertThat(insertEvents()).isEqualTo(ledger());
@@ -249,6 +250,24 @@ class SourceFailoverIT {
     Programs.copy(
         pair.primary().dataDirectory().resolve(slot), pair.standby().dataDirectory().resolve(slot));
     pair.standby().resume();
+    operator.ok("status", "--wait-live=120");
+  }
+
+  /**
+   * Follows the primary's slot until the copy restarts from a snapshot that it has saved itself.
+   */
+  private void advanceTheCopy() {
+    String slot = " FROM pg_replication_slots WHERE slot_name = '" + SLOT + "'";
+    String copied = pair.standby().query("SELECT restart_lsn" + slot);
+    Programs.await(
+        "the copy has a restart point of its own",
+        () -> {
+          pair.primary().execute("CHECKPOINT");
+          String confirmed = pair.primary().query("SELECT confirmed_flush_lsn" + slot);
+          pair.standby()
+              .execute("SELECT pg_replication_slot_advance('%s', '%s')".formatted(SLOT, confirmed));
+          return !pair.standby().query("SELECT restart_lsn" + slot).equals(copied);
+        });
     operator.ok("status", "--wait-live=120");
   }
 

@@ -16,6 +16,7 @@ import dev.tidemark.source.postgres.setup.OtherHostsSlots;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
+import dev.tidemark.source.postgres.setup.SlotFloor;
 import dev.tidemark.source.postgres.standby.Standbys;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,8 +44,8 @@ final class PostgresAdmin implements SourceAdmin {
   public List<Problem> check() {
     try (Database database = connector.openCommand()) {
       List<Problem> problems = new ArrayList<>(checks(database).problems());
-      if (installation.guard(database).isEmpty()
-          && !database.test("SELECT current_setting('is_superuser')::boolean")) {
+      boolean installed = installation.guard(database).isPresent();
+      if (!installed && !database.test("SELECT current_setting('is_superuser')::boolean")) {
         problems.add(
             new Problem(
                     installation.lack(database),
@@ -52,7 +53,10 @@ final class PostgresAdmin implements SourceAdmin {
                     true)
                 .fixedByScript());
       }
-      if (new ReplicationSlot(database, names).position().isEmpty()
+      boolean awaitsSlot =
+          new ReplicationSlot(database, names).position().isEmpty()
+              || (installed && !new SlotFloor(database, names).isKnown());
+      if (awaitsSlot
           && database.test(
               """
               SELECT prepared < now() - interval '1 minute' FROM pg_prepared_xacts

@@ -13,12 +13,14 @@ import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import dev.tidemark.source.postgres.setup.SlotFloor;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.postgresql.replication.LogSequenceNumber;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,7 +93,8 @@ public final class PostgresTail implements LogTail {
     slot.evict();
     relayed = slot.relayed();
     catalogReach = database.number(names.sql("SELECT @name@.catalog_reach(0)"));
-    start = takeSlot(guard);
+    SlotFloor floor = new SlotFloor(database, names);
+    start = floor.start(takeSlot(guard, floor));
     // Logs again what operators asked for in the log that a new slot has passed over.
     database.execute(names.sql("SELECT @name@.request('{}')"));
     letStandbysCopySlot();
@@ -117,7 +120,8 @@ public final class PostgresTail implements LogTail {
     }
     wire.sendQuery(
         names.sql(
-            "START_REPLICATION SLOT @name@ LOGICAL 0/0 (proto_version '1',"
+            "START_REPLICATION SLOT @name@ LOGICAL %s (proto_version '1',"
+                    .formatted(LogSequenceNumber.valueOf(start).asString())
                 + " publication_names '%s', messages 'true')"
                     .formatted(readsSpares ? names.publications() : names.object())));
     for (int type = wire.next(); type != 'W'; type = wire.next()) {
@@ -252,14 +256,18 @@ public final class PostgresTail implements LogTail {
     decoder.close();
   }
 
-  /** Returns the position to start from. */
-  private long takeSlot(String guard) {
+  /** Returns the slot's position. */
+  private long takeSlot(String guard, SlotFloor floor) {
     boolean guarded = database.test(names.sql("SELECT @name@.accepted_guard() = ?"), guard);
     OptionalLong position = slot.position();
     if (position.isPresent() && guarded) {
-      return position.getAsLong();
-    }
-    if (position.isPresent()) {
+      if (floor.adoptSlot()) {
+        return position.getAsLong();
+      }
+      LOG.warn(
+          "The replication slot has not been used on this timeline, and may be a copy that skips"
+              + " commits; replacing it and repairing every table");
+    } else if (position.isPresent()) {
       LOG.warn(
           "Tidemark's event triggers or publication were tampered with, so the log may hide a"
               + " change; passing over it and repairing every table");

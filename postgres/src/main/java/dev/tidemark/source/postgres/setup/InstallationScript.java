@@ -19,7 +19,7 @@ final class InstallationScript {
   /**
    * Rises whenever nodes need something that earlier scripts did not make. Up to 0.3.0 it was 1.
    */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   private static final List<String> PARTS =
       List.of(

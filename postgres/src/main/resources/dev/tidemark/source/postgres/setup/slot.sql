@@ -67,6 +67,100 @@ BEGIN
   at_least := greatest(exactly, at_least);
 END $$;
 
+-- The position from which the slot can be trusted. SlotFloor.java says why there is one.
+CREATE SEQUENCE IF NOT EXISTS @name@.slot_floor MINVALUE 0;
+-- Whose log it speaks of.
+CREATE SEQUENCE IF NOT EXISTS @name@.slot_floor_home MINVALUE 0;
+-- The timeline on which the slot was last found sound.
+CREATE SEQUENCE IF NOT EXISTS @name@.slot_timeline MINVALUE 0;
+
+CREATE OR REPLACE FUNCTION @name@.timeline() RETURNS bigint
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint $$;
+
+CREATE OR REPLACE FUNCTION @name@.keep_floor(pos bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM setval('@name@.slot_floor', pos + pos % 2);
+  PERFORM setval('@name@.slot_floor_home', @name@.home());
+  PERFORM setval('@name@.slot_timeline', @name@.timeline());
+END $$;
+
+-- The slot of an earlier release goes on from where it is, as a higher floor would be a gap.
+SELECT @name@.keep_floor((confirmed_flush_lsn - '0/0')::bigint) FROM pg_replication_slots
+WHERE slot_name = '@name@' AND database = current_database() AND confirmed_flush_lsn IS NOT NULL
+  AND to_regproc('@name@.on_ddl') IS NOT NULL AND to_regproc('@name@.known_floor') IS NULL;
+
+-- Null if the slot has yet to get one. A slot that was made after the floor was set begins above it,
+-- and no relay confirms a slot that has none.
+CREATE OR REPLACE FUNCTION @name@.known_floor() RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  kept bigint := coalesce((SELECT pos.last_value FROM @name@.slot_floor pos, @name@.slot_floor_home home
+                           WHERE home.last_value = @name@.home()), 0);
+BEGIN
+  RETURN (SELECT kept FROM pg_replication_slots
+          WHERE slot_name = '@name@' AND database = current_database()
+            AND (confirmed_flush_lsn - '0/0' <= kept OR @name@.slot_confirmed() IS NOT NULL));
+END $$;
+
+-- A change of the system catalog that leaves nothing behind, and fires no event trigger.
+CREATE OR REPLACE FUNCTION @name@.touch_catalog() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM lo_unlink(lo_create(0));
+END $$;
+
+-- Makes the log's end the floor, unless another relay was first, or the slot is no longer the one
+-- that the caller saw at this position. Returns as known_floor() does.
+CREATE OR REPLACE FUNCTION @name@.set_floor(slot_pos bigint) RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  reached bigint;
+BEGIN
+  LOCK @name@.tidemark_turn IN EXCLUSIVE MODE;
+  reached := pg_current_wal_insert_lsn() - '0/0';
+  IF @name@.known_floor() IS NULL THEN
+    PERFORM @name@.keep_floor(reached) FROM pg_replication_slots
+    WHERE slot_name = '@name@' AND database = current_database() AND confirmed_flush_lsn - '0/0' = slot_pos;
+  END IF;
+  RETURN @name@.known_floor();
+END $$;
+
+-- Whether this server has saved a decoder's snapshot at this position. False if it may not be asked.
+CREATE OR REPLACE FUNCTION @name@.has_saved_snapshot(pos bigint) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  wanted text := upper(to_hex(pos >> 32) || '-' || to_hex(pos & 4294967295)) || '.snap';
+BEGIN
+  IF has_function_privilege(to_regprocedure('pg_ls_logicalsnapdir()'), 'EXECUTE') THEN
+    RETURN EXISTS (SELECT FROM pg_ls_logicalsnapdir() WHERE name = wanted);
+  ELSIF has_function_privilege('pg_ls_dir(text)', 'EXECUTE') THEN
+    RETURN EXISTS (SELECT FROM pg_ls_dir('pg_logical/snapshots') name WHERE name = wanted);
+  END IF;
+  RETURN false;
+END $$;
+
+-- False if the slot has come through a promotion, and nothing shows that it is sound on this server.
+CREATE OR REPLACE FUNCTION @name@.adopt_slot() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  slot record;
+BEGIN
+  IF (SELECT last_value FROM @name@.slot_timeline) = @name@.timeline() THEN
+    RETURN true;
+  END IF;
+  SELECT * INTO slot FROM pg_replication_slots WHERE slot_name = '@name@' AND database = current_database();
+  IF @name@.has_saved_snapshot((slot.restart_lsn - '0/0')::bigint) THEN
+    PERFORM @name@.keep_floor(coalesce(@name@.known_floor(), (slot.confirmed_flush_lsn - '0/0')::bigint));
+  ELSIF to_jsonb(slot) ->> 'synced' = 'true' THEN
+    PERFORM setval('@name@.slot_timeline', @name@.timeline());
+  ELSE
+    RETURN false;
+  END IF;
+  RETURN true;
+END $$;
+
 -- How far the pipeline's catalog in Kafka has come. Unlike a position, this holds in a dump too.
 CREATE SEQUENCE IF NOT EXISTS @name@.catalog_seen MINVALUE 0;
 
@@ -98,8 +192,9 @@ BEGIN
     RETURN;
   END IF;
   LOCK @name@.tidemark_turn IN EXCLUSIVE MODE;
-  passed := greatest(passed, (SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
-                              WHERE slot_name = '@name@' AND database = current_database()));
+  passed := greatest(passed, @name@.known_floor(),
+                     (SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
+                      WHERE slot_name = '@name@' AND database = current_database()));
   confirmed := (@name@.relayed()).at_least;
   DELETE FROM @name@.tidemark_scratch_requests WHERE scope <> here OR pos <= confirmed;
   IF EXISTS (SELECT FROM @name@.tidemark_scratch_requests WHERE pos <= passed) THEN
