@@ -2,6 +2,7 @@ package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Selection;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
@@ -69,6 +70,16 @@ public final class LogExclusions extends Exclusions {
   public boolean isWanted(long relation, TableName name) {
     stale = true;
     return memory.isRouted(relation, name);
+  }
+
+  /** The names that a list excludes or once did, unlike those withheld for a grant or a doubt. */
+  public Set<String> everListed(long relation, TableName name) {
+    Withholding record = rules.recordOf(known(), relation, name);
+    Set<String> names = rules.listed(record, name);
+    record.columns().stream()
+        .filter(one -> one.listedAs() != null && !Withholding.UNSURE.equals(one.listedAs()))
+        .forEach(one -> names.add(one.name()));
+    return names;
   }
 
   /** A tail delivers through this, which tells of the coordinator's marks. */
@@ -143,7 +154,17 @@ public final class LogExclusions extends Exclusions {
 
     @Override
     public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
-      next.change(relation, layout, before, after);
+      change(relation, layout, before, after, Selection.NONE);
+    }
+
+    @Override
+    public void change(
+        long relation,
+        int layout,
+        @Nullable Slice before,
+        @Nullable Slice after,
+        Selection selection) {
+      next.change(relation, layout, before, after, selection);
     }
 
     @Override

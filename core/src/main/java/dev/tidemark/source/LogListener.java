@@ -1,6 +1,7 @@
 package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Selection;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
@@ -16,6 +17,16 @@ public interface LogListener {
 
   /** One row changed. An insert has no {@code before} and a delete has no {@code after}. */
   void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after);
+
+  /** As above, from a source that says which columns it has left out. */
+  default void change(
+      long relation,
+      int layout,
+      @Nullable Slice before,
+      @Nullable Slice after,
+      Selection selection) {
+    change(relation, layout, before, after);
+  }
 
   void truncate(long relation);
 

@@ -3,7 +3,6 @@ package dev.tidemark.endtoend;
 import static dev.tidemark.endtoend.Secrets.filesThatHold;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.CommandResult;
 import java.util.List;
@@ -192,7 +191,6 @@ class MovingExclusionsIT {
   }
 
   @Test
-  @KnownIssue("the relay leaves the column out before any mark gives the lane that shape")
   void aColumnThatIsNewlyExcludedCostsNoEvent() {
     secrets.exclude(Map.of());
     start();

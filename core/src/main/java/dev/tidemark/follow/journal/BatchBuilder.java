@@ -3,7 +3,10 @@ package dev.tidemark.follow.journal;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Description;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +25,14 @@ import org.jspecify.annotations.Nullable;
  * altered  = 4 | number | relation | images changed | sized description
  * mark     = 5 | number | sized mark
  * commit   = 6
+ * selected = 7 | number | relation | layout: 4 | sized before | sized after | count | field*
+ * field    = sized name | type id: 4 | modifier: 4 | standing: 1
  * </pre>
  *
- * <p>Version 3 had no opened and no journaled position. Version 2 also had no previous transaction,
- * and version 1 no timeline and no fork position.
+ * <p>A selected row with no fields has those of its relation's last one in the same batch.
+ *
+ * <p>Version 3 had no selected rows, and no opened and no journaled position. Version 2 also had no
+ * previous transaction, and version 1 no timeline and no fork position.
  */
 public final class BatchBuilder {
   static final int VERSION = 4;
@@ -36,9 +43,11 @@ public final class BatchBuilder {
   static final int ALTERED = 4;
   static final int MARK = 5;
   static final int COMMIT = 6;
+  static final int SELECTED_ROW = 7;
 
   private static final int KEPT_BUFFER_BYTES = 256 << 10;
 
+  private final Map<Long, Selection> selections = new HashMap<>();
   private ByteWriter entries = new ByteWriter(1024);
   private @Nullable LastTransaction previous;
   private Entry.@Nullable Begin latest;
@@ -57,11 +66,24 @@ public final class BatchBuilder {
 
   public void row(
       long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
-    start(ROW, number);
+    row(number, relation, layout, before, after, Selection.NONE);
+  }
+
+  public void row(
+      long number,
+      long relation,
+      int layout,
+      @Nullable Slice before,
+      @Nullable Slice after,
+      Selection selection) {
+    start(selection.isEmpty() ? ROW : SELECTED_ROW, number);
     entries.writeVarLong(relation);
     entries.writeInt(layout);
     entries.writeSized(before);
     entries.writeSized(after);
+    if (!selection.isEmpty()) {
+      write(selection.equals(selections.put(relation, selection)) ? Selection.NONE : selection);
+    }
   }
 
   public void truncate(long number, long relation) {
@@ -109,7 +131,19 @@ public final class BatchBuilder {
       entries = new ByteWriter(1024);
     }
     entries.setLength(0);
+    selections.clear();
     return batch;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private void write(Selection selection) {
+    entries.writeVarLong(selection.fields().size());
+    for (Selection.Field field : selection.fields()) {
+      entries.writeSized(Slice.utf8(field.name()));
+      entries.writeInt(field.typeId());
+      entries.writeInt(field.modifier());
+      entries.writeByte(field.standing().ordinal());
+    }
   }
 
   private void start(int tag, long number) {

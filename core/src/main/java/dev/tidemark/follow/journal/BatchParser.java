@@ -5,9 +5,12 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Description;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Reads what {@link BatchBuilder} wrote. Images are views of the given bytes. */
@@ -47,25 +50,50 @@ public final class BatchParser {
     LastTransaction previous =
         version > 2 ? new LastTransaction(in.readVarLong(), in.readVarLong()) : null;
     List<Entry> entries = new ArrayList<>();
+    Map<Long, Selection> selections = new HashMap<>();
     while (in.hasMore()) {
-      entries.add(entry(in));
+      entries.add(entry(in, selections));
     }
     return new Batch(lineage, floor, from, to, stamp, previous, entries);
   }
 
-  private static Entry entry(ByteReader in) {
+  private static Entry entry(ByteReader in, Map<Long, Selection> selections) {
     return switch (in.readByte()) {
       case BatchBuilder.BEGIN ->
           new Entry.Begin(in.readVarLong(), in.readVarLong(), in.readVarLong());
       case BatchBuilder.ROW ->
           new Entry.Row(
               in.readVarLong(), in.readVarLong(), in.readInt(), in.readSized(), in.readSized());
+      case BatchBuilder.SELECTED_ROW -> selectedRow(in, selections);
       case BatchBuilder.TRUNCATE -> new Entry.Truncate(in.readVarLong(), in.readVarLong());
       case BatchBuilder.ALTERED -> altered(in);
       case BatchBuilder.MARK -> new Entry.Marked(in.readVarLong(), Mark.decode(sized(in)));
       case BatchBuilder.COMMIT -> COMMIT;
       default -> throw new DamagedDataException("a journal batch has an unknown entry");
     };
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private static Entry selectedRow(ByteReader in, Map<Long, Selection> selections) {
+    long number = in.readVarLong();
+    long relation = in.readVarLong();
+    int layout = in.readInt();
+    Slice before = in.readSized();
+    Slice after = in.readSized();
+    List<Selection.Field> fields = new ArrayList<>();
+    for (long left = in.readVarLong(); left > 0; left--) {
+      fields.add(
+          new Selection.Field(
+              sized(in).text(),
+              in.readInt(),
+              in.readInt(),
+              Selection.Standing.values()[in.readByte()]));
+    }
+    if (!fields.isEmpty()) {
+      selections.put(relation, new Selection(fields));
+    }
+    return new Entry.Row(
+        number, relation, layout, before, after, selections.getOrDefault(relation, Selection.NONE));
   }
 
   private static Entry altered(ByteReader in) {

@@ -3,6 +3,7 @@ package dev.tidemark.follow.relay;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.relay.NewTableFilter.Created;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Selection;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -47,7 +48,17 @@ final class NewTables implements LogListener {
 
   @Override
   public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
-    caughtUp().change(relation, layout, before, after);
+    change(relation, layout, before, after, Selection.NONE);
+  }
+
+  @Override
+  public void change(
+      long relation,
+      int layout,
+      @Nullable Slice before,
+      @Nullable Slice after,
+      Selection selection) {
+    caughtUp().change(relation, layout, before, after, selection);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.List;
@@ -45,13 +46,23 @@ final class Router implements LogListener {
 
   @Override
   public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+    change(relation, layout, before, after, Selection.NONE);
+  }
+
+  @Override
+  public void change(
+      long relation,
+      int layout,
+      @Nullable Slice before,
+      @Nullable Slice after,
+      Selection selection) {
     number++;
     boolean fits =
         (before == null ? 0L : before.length()) + (after == null ? 0 : after.length())
             <= maxChangeBytes;
     for (int shard : routes.of(relation)) {
       if (fits) {
-        batcher.builder(shard, number).row(number, relation, layout, before, after);
+        batcher.builder(shard, number).row(number, relation, layout, before, after, selection);
       } else {
         // A merger takes a change in a layout that it does not know for a gap, and repairs the
         // table.

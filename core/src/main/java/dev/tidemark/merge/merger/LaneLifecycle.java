@@ -112,7 +112,8 @@ final class LaneLifecycle {
     }
   }
 
-  static void altered(LaneState lane, Entry.Altered altered) {
+  static void altered(LaneState lane, Entry.Altered logged) {
+    Entry.Altered altered = EditedExclusions.fit(lane, logged);
     boolean hasName = altered.now().isOf(lane.placement.table());
     switch (altered.now()) {
       case Description.Usable(Shape shape) when hasName && !reveals(lane, shape) ->
@@ -207,7 +208,7 @@ final class LaneLifecycle {
               || !sameRows
               || changesRecords(lane, next);
       if (outdated
-          && sameRows
+          && (sameRows || (hadRows && !lane.canTruncate()))
           && lane.shard.journalIsCurrent
           && lane.follows(start.relation())
           && lane.next() == null) {

@@ -23,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class LaneMerger {
   private LaneMerger() {}
 
-  static void row(LaneState lane, Entry.Row row) {
+  static void row(LaneState lane, Entry.Row logged) {
+    Entry.Row row = EditedExclusions.fit(lane, logged);
     LaneState.Next next = lane.next();
-    Capture capture = next == null ? lane.capture() : next.lane().capture();
+    Capture capture = eventCapture(lane);
     if (row.layout() != capture.shape().layout()) {
-      // The table changed shape and no mark said so, or nodes disagree on its excluded columns.
+      // The table changed shape and no mark said so, or its lanes may disagree on its columns.
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       if (lane.state() != TableState.PENDING) {
@@ -49,6 +50,12 @@ final class LaneMerger {
     } else {
       halves(lane, row);
     }
+  }
+
+  /** The one in whose shape changes are emitted now. */
+  static Capture eventCapture(LaneState lane) {
+    LaneState.Next next = lane.next();
+    return next == null ? lane.capture() : next.lane().capture();
   }
 
   /** Puts back into the windows a change that was merged before the lane's state was saved. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
-import dev.tidemark.source.postgres.catalog.Layout;
+import dev.tidemark.model.table.Layout;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.read.CopyText;

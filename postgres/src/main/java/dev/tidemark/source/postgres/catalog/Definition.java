@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres.catalog;
 
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Layout;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;

@@ -1,12 +1,14 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.table.Layout;
+import dev.tidemark.model.table.Selection;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogExclusions;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.GeneratedColumns;
-import dev.tidemark.source.postgres.catalog.Layout;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +27,7 @@ record Relation(
     List<Field> fields,
     int layout,
     boolean[] captured,
+    Selection selection,
     Optional<Problem> obstacle,
     long revision) {
   record Field(String name, int typeId, int modifier) {
@@ -69,6 +72,30 @@ record Relation(
                   "the table will be read again",
                   false));
     }
-    return new Relation(name, fields, layout.value(), captured, obstacle, logged.revision());
+    Selection selection =
+        select(fields, withheld, generatedColumns.widen(logged.everListed(relation, name)));
+    return new Relation(
+        name, fields, layout.value(), captured, selection, obstacle, logged.revision());
+  }
+
+  private static Selection select(List<Field> fields, Set<String> withheld, Set<String> listed) {
+    if (listed.isEmpty()) {
+      return Selection.NONE;
+    }
+    List<Selection.Field> selected = new ArrayList<>();
+    for (Field field : fields) {
+      Selection.Standing standing = Selection.Standing.CAPTURED;
+      if (listed.contains(field.name())) {
+        standing =
+            withheld.contains(field.name())
+                ? Selection.Standing.EXCLUDED
+                : Selection.Standing.RETURNED;
+      } else if (withheld.contains(field.name())) {
+        // Nobody has asked for rows without this column, so they must not pass for events.
+        return Selection.NONE;
+      }
+      selected.add(new Selection.Field(field.name(), field.typeId(), field.modifier(), standing));
+    }
+    return new Selection(List.copyOf(selected));
   }
 }

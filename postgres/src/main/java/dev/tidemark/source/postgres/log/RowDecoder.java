@@ -90,7 +90,7 @@ final class RowDecoder {
       SourceAdmin.Problem why = CaptureProblems.changeTooLarge(relation.name(), CHANGE_BYTES);
       transaction.addRefusal(id, relation.name(), CaptureProblems.reason(why));
     } else {
-      transaction.addChange(id, relation.layout(), oldRow, newRow);
+      transaction.addChange(id, relation.layout(), oldRow, newRow, relation.selection());
     }
     if (before.array().length + after.array().length > 16 * USUAL_BYTES) {
       before = new ByteWriter(USUAL_BYTES);

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Selection;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,7 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int MARK = 2;
   private static final int ALTERATION = 3;
   private static final int REFUSAL = 4;
+  private static final int SELECTION = 5;
 
   private final SourceOptions options;
   private final Relations relations;
@@ -41,6 +44,16 @@ final class TransactionBuffer implements AutoCloseable {
 
   /** The tables whose changes in this transaction may hold a column that has no grant. */
   private final Map<Long, Description.Refused> ungranted = new HashMap<>();
+
+  /**
+   * The transaction's distinct selections. An event names one by its index, in place of a layout.
+   */
+  private final List<Selection> selections = new ArrayList<>();
+
+  private final Map<Selection, Integer> selectionIndexes = new HashMap<>();
+
+  /** That of the last change which was added, or during a delivery of the last one replayed. */
+  private Selection selection = Selection.NONE;
 
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
@@ -54,7 +67,16 @@ final class TransactionBuffer implements AutoCloseable {
     spill = new SpilledEvents(options.spillDirectory());
   }
 
-  void addChange(int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+  void addChange(
+      int relation, int layout, @Nullable Slice before, @Nullable Slice after, Selection selected) {
+    if (!selected.equals(selection)) {
+      selection = selected;
+      int index = selectionIndexes.computeIfAbsent(selected, _ -> selections.size());
+      if (index == selections.size()) {
+        selections.add(selected);
+      }
+      add(SELECTION, 0, index, null, null);
+    }
     add(CHANGE, relation, layout, before, after);
   }
 
@@ -98,10 +120,14 @@ final class TransactionBuffer implements AutoCloseable {
         });
     dropped.clear();
     begun = false;
+    selection = Selection.NONE;
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);
     events.setLength(0);
     ungranted.clear();
+    selection = Selection.NONE;
+    selections.clear();
+    selectionIndexes.clear();
     if (begun) {
       listener.commit();
     }
@@ -147,12 +173,13 @@ final class TransactionBuffer implements AutoCloseable {
         case CHANGE -> {
           Description.Refused refused = ungranted.isEmpty() ? null : ungranted.get(relation);
           if (refused == null) {
-            listener.change(relation, layout, first, second);
+            listener.change(relation, layout, first, second, selection);
           } else {
             // It takes the change's place, as every relay must count the same entries.
             listener.altered(relation, refused, true);
           }
         }
+        case SELECTION -> selection = selections.get(layout);
         case TRUNCATE -> listener.truncate(relation);
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {

@@ -1,4 +1,4 @@
-package dev.tidemark.source.postgres.catalog;
+package dev.tidemark.model.table;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;

@@ -1,0 +1,283 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchBuilder;
+import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Layout;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Selection;
+import dev.tidemark.model.table.Selection.Standing;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A relay leaves out other columns than the lane does. Each value is its column's name. */
+class EditedExclusionsTest implements Output {
+  private static final long RELATION = 7;
+  private static final List<String> COLUMNS = List.of("pan", "id", "cvv");
+
+  private final List<String> events = new ArrayList<>();
+  @TempDir private Path spills;
+  private Placement table = Samples.placement("p", "t", 0);
+  private Format format = Format.JSON;
+  private boolean stops;
+  private boolean keyed = true;
+  private MergerState state = MergerState.EMPTY;
+  private LaneProgress lane;
+  private long pos = 100;
+
+  @ParameterizedTest
+  @CsvSource({"JSON,false", "JSON,true", "DEBEZIUM,false", "DEBEZIUM,true"})
+  void oneColumnLeavesWhileAnotherReturns(Format chosen, boolean stop) {
+    format = chosen;
+    stops = stop;
+    goLiveWithout("cvv");
+
+    commit(insertWithout("cvv"), insertWithout("pan"), insertWithout());
+
+    assertThat(events)
+        .containsExactlyInAnyOrder(
+            "[pan, id] = [pan, id]", "early [id] = [id]", "early [id] = [id]");
+    assertThat(lane.state()).isEqualTo(stop ? TableState.FAILED : TableState.PENDING);
+    assertThat(lane.eventsTo()).isNull();
+  }
+
+  @Test
+  void onlyAStartBringsAColumnIn() {
+    goLiveWithout("pan");
+
+    commit(insertWithout());
+    startWithout();
+    commit(insertWithout());
+
+    assertThat(events)
+        .containsExactly("early [id, cvv] = [id, cvv]", "early [pan, id, cvv] = [pan, id, cvv]");
+    assertThat(lane.gap()).isNull();
+  }
+
+  @Test
+  void eventsGoOnWhileTheOldRowsAreDeleted() {
+    format = Format.DEBEZIUM;
+    goLiveWithout("pan", "cvv");
+
+    startWithout("cvv");
+    commit(insertWithout("cvv"), insertWithout());
+
+    assertThat(events)
+        .containsExactly("early [pan, id] = [pan, id]", "early [pan, id] = [pan, id]");
+    assertThat(lane.retracting()).isTrue();
+    assertThat(lane.eventsTo()).isNull();
+  }
+
+  @Test
+  void aColumnThatWasAddedUnannouncedIsStillAGap() {
+    goLiveWithout();
+
+    commit(insert(List.of("pan", "id", "cvv", "added"), List.of("pan")));
+
+    assertThat(events).isEmpty();
+    assertThat(lane.eventsTo()).isEqualTo(pos - 1);
+  }
+
+  @Test
+  void severalLanesGoOnByTheirKey() {
+    assertThatSeveralLanesGoOn();
+  }
+
+  private void assertThatSeveralLanesGoOn() {
+    table = Samples.placement("p", "t", 0, 1);
+    goLiveWithout();
+
+    commit(insertWithout("pan"));
+
+    assertThat(lane.eventsTo()).isNull();
+  }
+
+  @Test
+  @KnownIssue("lanes that got a change with different columns would not agree whose it is")
+  void soTheyDoWithNoKey() {
+    keyed = false;
+    assertThatSeveralLanesGoOn();
+  }
+
+  @Test
+  void ddlBeforeTheStartThatBringsAColumnInCostsNoEvent() {
+    goLiveWithout("pan");
+    List<String> wider = List.of("pan", "id", "cvv", "added");
+
+    commit(new Entry.Altered(1, RELATION, new Description.Usable(shape(wider, List.of())), false));
+    commit(insert(wider, List.of()));
+
+    assertThat(events).containsExactly("early [id, cvv, added] = [id, cvv, added]");
+    assertThat(lane.eventsTo()).isNull();
+  }
+
+  @Test
+  @KnownIssue("the lane knows a returned column only by its name")
+  void norDoesARenameOfThatColumn() {
+    goLiveWithout("pan");
+    List<String> renamed = List.of("number", "id", "cvv");
+
+    commit(
+        new Entry.Altered(1, RELATION, new Description.Usable(shape(renamed, List.of())), false));
+
+    assertThat(lane.eventsTo()).isNull();
+  }
+
+  @Test
+  void eachBatchHasItsSelectionsOnce() {
+    List<Entry.Row> rows =
+        List.of(insertWithout("pan"), insertWithout("pan"), insertWithout(), insertWithout("pan"));
+    BatchBuilder builder = new BatchBuilder();
+    for (int batch = 0; batch < 2; batch++) {
+      rows.forEach(
+          row -> builder.row(1, RELATION, row.layout(), null, row.after(), row.selection()));
+      byte[] bytes =
+          builder.finish(new Batch.Lineage(1, 1, 0, 0, 0), 0, Cursor.after(1), Cursor.after(2), 0);
+      assertThat(BatchParser.parse(Slice.of(bytes)).entries()).isEqualTo(rows);
+    }
+    String saved =
+        """
+        040101000000000000000001ffffffffffffffff7f02ffffffffffffffff7f00010007010732292dd1000803
+        696404637676030470616e00000019ffffffff0103696400000019ffffffff000463767600000019ffffffff
+        0207010732292dd100080369640463767600070107de472221000c0470616e03696404637676030470616e00
+        000019ffffffff0203696400000019ffffffff000463767600000019ffffffff0207010732292dd100080369
+        6404637676030470616e00000019ffffffff0103696400000019ffffffff000463767600000019ffffffff02
+        91693e36
+        """;
+    byte[] bytes = HexFormat.of().parseHex(saved.replace("\n", ""));
+    assertThat(BatchParser.parse(Slice.of(bytes)).entries()).isEqualTo(rows);
+  }
+
+  private Shape shape(List<String> all, List<String> omitted) {
+    List<String> names = all.stream().filter(name -> !omitted.contains(name)).toList();
+    Layout layout = new Layout();
+    names.forEach(name -> layout.add(name, 25, -1));
+    return new Shape(
+        table.table(),
+        RELATION,
+        layout.value(),
+        names.stream().map(name -> Samples.column(name, "text")).toList(),
+        keyed ? List.of(names.indexOf("id")) : List.of(),
+        List.of(),
+        omitted);
+  }
+
+  private Entry.Row insertWithout(String... omitted) {
+    return insert(COLUMNS, List.of(omitted));
+  }
+
+  private Entry.Row insert(List<String> all, List<String> omitted) {
+    List<Selection.Field> fields = new ArrayList<>();
+    for (String name : all) {
+      Standing standing =
+          List.of("pan", "cvv").contains(name) ? Standing.RETURNED : Standing.CAPTURED;
+      fields.add(
+          new Selection.Field(name, 25, -1, omitted.contains(name) ? Standing.EXCLUDED : standing));
+    }
+    Shape shape = shape(all, omitted);
+    return new Entry.Row(
+        1, RELATION, shape.layout(), null, Image.of(names(shape)), new Selection(fields));
+  }
+
+  private static List<String> names(Shape shape) {
+    return shape.columns().stream().map(Column::name).toList();
+  }
+
+  private void startWithout(String... omitted) {
+    Settings settings = new Settings(format, stops, false, false, false);
+    Capture capture = new Capture(shape(COLUMNS, List.of(omitted)), table, settings, List.of());
+    mark(new Mark.Start(capture, 0, pos, false, 0, 0));
+  }
+
+  private void goLiveWithout(String... omitted) {
+    startWithout(omitted);
+    long generation = pos;
+    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
+    mark(new Mark.Low(table, generation, 1, Range.ALL));
+    Token token = new Token(pos + 1, List.of());
+    List<Staged> rows = table.shards().stream().map(_ -> Staged.NOTHING).toList();
+    mark(new Mark.High(table, generation, 1, token, Chunk.of(Range.ALL), rows, false, true));
+  }
+
+  private void mark(Mark mark) {
+    commit(new Entry.Marked(1, mark));
+  }
+
+  /** Each transaction has a new merger, which goes on from the saved state. */
+  private void commit(Entry... entries) {
+    try (Merger merger =
+        new Merger(
+            0,
+            state,
+            _ -> Optional.empty(),
+            new MemoryWindowStore(),
+            this,
+            1 << 20,
+            spills,
+            () -> 0)) {
+      merger.setJournalIsCurrent(true);
+      pos++;
+      merger.accept(new Entry.Begin(pos, pos, 7));
+      List.of(entries).forEach(merger::accept);
+      merger.accept(new Entry.Commit());
+      lane = merger.report(pos, true).lanes().getFirst();
+      state = merger.save();
+    }
+  }
+
+  private void note(String prefix, Lane of, Change change) {
+    if (change.after() != null) {
+      List<String> names = names(of.capture().shape());
+      events.add(prefix + names + " = " + Image.values(change.after(), names.size()));
+    }
+  }
+
+  @Override
+  public void change(Lane of, Change change, RecordFlags ending) {
+    note("", of, change);
+  }
+
+  @Override
+  public void early(Lane of, Change change) {
+    note("early ", of, change);
+  }
+
+  @Override
+  public void rows(Lane of, long seq, long at, Segment rows, boolean repair, RecordFlags end) {}
+
+  @Override
+  public void schema(Lane of, long seq, long at) {}
+}
