@@ -1,9 +1,11 @@
 package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.local.Ports;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
@@ -19,6 +21,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** {@code destroy} leaves nothing of the pipeline's, and takes nothing of another program's. */
 class DestroyLeftoversIT {
+  private static final String CREATE_SLOT =
+      "SELECT pg_create_logical_replication_slot('tidemark_orders', 'pgoutput')";
+  private static final String FIND_SLOT =
+      "SELECT 1 FROM pg_replication_slots WHERE slot_type = 'logical'";
+  private static final String SLOT_ON_A_HOST = "replication slot tidemark_orders on";
+
   @Test
   void topicsAreJudgedByAllTheirRecordsAndFoundWithoutTheCatalog() throws Exception {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("shards", 1).build();
@@ -68,6 +76,89 @@ class DestroyLeftoversIT {
       assertThat(operator.ok("destroy", "--yes")).contains("replication slot tidemark_orders on");
       assertThat(former.query("SELECT 1 FROM pg_replication_slots WHERE slot_type = 'logical'"))
           .isNull();
+    }
+  }
+
+  @Test
+  void noOtherFailureHidesAHostsSlot(@TempDir Path directory) throws Exception {
+    try (ServerPair pair = new ServerPair();
+        Operator operator = new Operator(directory)) {
+      configure(operator, pair);
+      PostgresServer former = pair.primary();
+      former.execute(CREATE_SLOT);
+      former.stop();
+      assertThat(operator.fails(1, "destroy", "--yes"))
+          .contains("no host of source.url is a usable primary", SLOT_ON_A_HOST);
+
+      pair.promote();
+      createSlotInAnotherDatabase(pair.primary());
+      assertThat(operator.fails(1, "destroy", "--yes")).contains("database other", SLOT_ON_A_HOST);
+    }
+  }
+
+  @Test
+  void aSlotInAnotherDatabaseOfAnotherHostIsNamedAndKept(@TempDir Path directory) throws Exception {
+    try (ServerPair pair = new ServerPair();
+        Operator operator = new Operator(directory)) {
+      configure(operator, pair);
+      PostgresServer former = pair.primary();
+      createSlotInAnotherDatabase(former);
+      former.stop();
+      pair.promote();
+      former.follow(pair.primary(), ServerPair.STANDBY_SLOT);
+
+      assertThat(operator.fails(1, "destroy", "--yes")).contains(SLOT_ON_A_HOST, "database other");
+      assertThat(operator.ok("destroy")).contains(SLOT_ON_A_HOST);
+      assertThat(former.query(FIND_SLOT)).isNotNull();
+    }
+  }
+
+  @Test
+  void aStandbysCopyOfTheSlotIsNamedUntilItIsGone(@TempDir Path directory) throws Exception {
+    try (ServerPair pair = new ServerPair();
+        Operator operator = new Operator(directory)) {
+      assumeTrue(pair.primary().majorVersion() >= 17);
+      configure(operator, pair);
+      PostgresServer standby = pair.standby();
+      pair.primary().execute(CREATE_SLOT.replace(")", ", failover => true)"));
+      ServerPair.set(standby, "sync_replication_slots", "on");
+      Programs.await(
+          "the standby has a lasting copy",
+          () -> {
+            pair.primary()
+                .execute(
+                    "SELECT pg_log_standby_snapshot()",
+                    "SELECT pg_replication_slot_advance('tidemark_orders', pg_current_wal_lsn())");
+            return standby.query(FIND_SLOT + " AND NOT temporary") != null;
+          });
+      String connection = standby.query("SHOW primary_conninfo");
+      ServerPair.set(standby, "primary_conninfo", "");
+      standby.restart();
+
+      assertThat(operator.fails(1, "destroy", "--yes")).contains(SLOT_ON_A_HOST);
+      assertThat(operator.ok("destroy")).contains(SLOT_ON_A_HOST);
+      assertThat(pair.primary().query(FIND_SLOT)).isNull();
+
+      ServerPair.set(standby, "primary_conninfo", connection.replace("'", "''"));
+      standby.restart();
+      Programs.await(
+          "the standby follows", () -> standby.query("SELECT 1 FROM pg_stat_wal_receiver") != null);
+      operator.ok("destroy", "--yes");
+      assertThat(standby.query(FIND_SLOT)).isNull();
+    }
+  }
+
+  private static void configure(Operator operator, ServerPair pair) throws Exception {
+    operator.configure(
+        "name = 'orders'\nsource.url = '%s'\nkafka.embedded = true\nkafka.bootstrap = '%s'"
+            .formatted(pair.url(), Ports.freeAddress()));
+  }
+
+  private static void createSlotInAnotherDatabase(PostgresServer server) throws Exception {
+    server.execute("CREATE DATABASE other");
+    try (var connection = server.connect("other");
+        var statement = connection.createStatement()) {
+      statement.execute(CREATE_SLOT);
     }
   }
 }

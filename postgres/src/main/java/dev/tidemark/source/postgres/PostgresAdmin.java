@@ -114,19 +114,36 @@ final class PostgresAdmin implements SourceAdmin {
 
   @Override
   public boolean hasNodes() {
-    try (Database database = connector.openCommand()) {
+    try (Database database = openToDestroy()) {
       return new Backends(database, names, options.maxConnections()).hasNodes();
     }
   }
 
   @Override
   public List<String> destroy(boolean remove) {
-    try (Database database = connector.openCommand()) {
+    try (Database database = openToDestroy()) {
       var others = new OtherHostsSlots(names, database.identity(), remove);
       connector.primary().othersThan(database).forEach(others::visit);
-      List<String> found = new ArrayList<>(installation.destroy(database, remove));
+      List<String> found = new ArrayList<>();
+      try {
+        found.addAll(installation.destroy(database, remove));
+      } catch (SourceException e) {
+        throw others.addTo(e);
+      }
       found.addAll(others.found());
       return found;
+    }
+  }
+
+  private Database openToDestroy() {
+    try {
+      return connector.openCommand();
+    } catch (SourceException e) {
+      var hosts = new OtherHostsSlots(names, null, false);
+      if (connector.primary().servers().size() > 1) {
+        connector.primary().servers().forEach(hosts::visit);
+      }
+      throw hosts.addTo(e);
     }
   }
 

@@ -62,6 +62,10 @@ public final class PrimaryFinder {
     return ask(ordinary.url(), application, true).database();
   }
 
+  public List<PostgresUrl> servers() {
+    return servers;
+  }
+
   /** The hosts besides the one of this connection. */
   public List<PostgresUrl> othersThan(Database primary) {
     return servers.stream()

@@ -5,21 +5,36 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists or drops the pipeline's slot on the hosts besides the primary. A former primary keeps its
- * own, and so its log. A copy that PostgreSQL made goes by itself, with the primary's slot.
+ * own, and so its log. A copy that PostgreSQL made cannot be dropped. It goes after the primary's
+ * slot, but only if its standby still follows that primary.
  */
 public final class OtherHostsSlots {
+  /** A standby compares its copies with the primary's slots at least every 30 s. */
+  private static final Duration COPY_PATIENCE = Duration.ofSeconds(35);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private record Slot(String database, boolean inThisDatabase, boolean copy) {}
+
   private final Names names;
-  private final String identity;
+  private final @Nullable String identity;
   private final boolean remove;
   private final List<String> found = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
+  private final List<PostgresUrl> awaited = new ArrayList<>();
 
-  public OtherHostsSlots(Names names, String identity, boolean remove) {
+  /** With no {@code identity}, no host is known to have the source, so slots are only named. */
+  public OtherHostsSlots(Names names, @Nullable String identity, boolean remove) {
     this.names = names;
     this.identity = identity;
     this.remove = remove;
@@ -27,38 +42,93 @@ public final class OtherHostsSlots {
 
   /** A failure is put off until {@link #found}, so that it holds up no other host. */
   public void visit(PostgresUrl server) {
-    String slot = "replication slot %s on %s".formatted(names.object(), server.address());
-    try (Database database = Database.openAny(server, names.application(Source.COMMAND))) {
-      if (database.identity().equals(identity) && hasOwnSlot(database)) {
-        if (remove) {
-          new ReplicationSlot(database, names).drop();
-        }
-        found.add(slot);
-      }
-    } catch (SourceException e) {
-      if (remove) {
-        failures.add("there may still be a %s: %s".formatted(slot, e.getMessage()));
-      } else {
-        found.add("any %s, which cannot be asked".formatted(slot));
-      }
-    }
+    ask(server, database -> slot(database).ifPresent(slot -> settle(server, database, slot)));
   }
 
-  /** Throws if a slot that was to be dropped may remain. */
+  /** Call once the primary is clean. Throws if a slot that was to be dropped may remain. */
   public List<String> found() {
-    if (!failures.isEmpty()) {
+    awaitCopies();
+    if (remove && !failures.isEmpty()) {
       throw new SourceException("the primary is clean, but " + String.join("; ", failures));
     }
     return found;
   }
 
-  private boolean hasOwnSlot(Database database) {
-    return database.test(
-        """
-        SELECT NOT coalesce((to_jsonb(s) ->> 'synced')::boolean AND pg_is_in_recovery()
-          AND current_setting('sync_replication_slots', true)::boolean, false)
-        FROM pg_replication_slots s WHERE slot_name = ? AND database = current_database()
-        """,
-        names.object());
+  /** The primary's failure, with the slots that remain on the other hosts. */
+  public SourceException addTo(SourceException failure) {
+    awaitCopies();
+    return failures.isEmpty()
+        ? failure
+        : new SourceException(String.join("; ", failures) + "; " + failure.getMessage(), failure);
+  }
+
+  private void settle(PostgresUrl server, Database database, Slot slot) {
+    if (identity == null) {
+      failures.add("there is still a " + name(server));
+    } else if (!slot.inThisDatabase() || !database.identity().equals(identity)) {
+      found.add(name(server) + ", which stays, as it belongs to another database");
+      failures.add(
+          ("the %s belongs to the database %s there, which is not the primary's; if it is this"
+                  + " pipeline's, drop it with pg_drop_replication_slot")
+              .formatted(name(server), slot.database()));
+    } else {
+      if (!remove) {
+        failures.add("there is still a " + name(server));
+      } else {
+        if (!slot.copy()) {
+          new ReplicationSlot(database, names).drop();
+        }
+        // A copy may take the place of a former primary's own slot.
+        awaited.add(server);
+      }
+      found.add(name(server));
+    }
+  }
+
+  private void awaitCopies() {
+    long deadlineNanos = System.nanoTime() + COPY_PATIENCE.toNanos();
+    for (PostgresUrl server : awaited) {
+      ask(
+          server,
+          database -> {
+            while (slot(database).isPresent()) {
+              if (System.nanoTime() - deadlineNanos > 0) {
+                failures.add(
+                    ("the %s is a standby's copy, which goes only once that standby follows the"
+                            + " primary with sync_replication_slots on")
+                        .formatted(name(server)));
+                return;
+              }
+              LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+          });
+    }
+  }
+
+  private void ask(PostgresUrl server, Consumer<Database> question) {
+    try (Database database = Database.openAny(server, names.application(Source.COMMAND))) {
+      question.accept(database);
+    } catch (SourceException e) {
+      failures.add("there may still be a %s: %s".formatted(name(server), e.getMessage()));
+      found.add("any %s, which cannot be asked".formatted(name(server)));
+    }
+  }
+
+  private String name(PostgresUrl server) {
+    return "replication slot %s on %s".formatted(names.object(), server.address());
+  }
+
+  private Optional<Slot> slot(Database database) {
+    return database
+        .query(
+            names.sql(
+                """
+                SELECT database, database = current_database(),
+                  coalesce((to_jsonb(s) ->> 'synced')::boolean AND pg_is_in_recovery(), false)
+                FROM pg_replication_slots s WHERE slot_name = '@name@' AND database IS NOT NULL
+                """),
+            row -> new Slot(row.getString(1), row.getBoolean(2), row.getBoolean(3)))
+        .stream()
+        .findFirst();
   }
 }
