@@ -13,6 +13,8 @@ and the relay refuses that transaction's changes of the table, unless those colu
 A transaction that writes to a table and drops a column between a `REVOKE` and a `GRANT` gives that table a gap.
 
 **Still open.** Above `READ COMMITTED` that snapshot is the transaction's first, so it misses a table that was published after it.
+A newer snapshot would not help, as it shows the drop too. `announce_lost_grants` could leave out its test for publication at those levels, but would then log
+the names and columns of every dropped table that the role may not read, and still miss a table that was made after the snapshot. That was not tried.
 
 **Tried and undone.** A `REVOKE` also described its tables at once, and a later `GRANT` in that transaction described them again. That held the rows back,
 but it made a [common migration hold writers up](regranting-held-writers-up.md).
