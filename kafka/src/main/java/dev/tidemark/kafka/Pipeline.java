@@ -146,9 +146,8 @@ public final class Pipeline implements AutoCloseable {
   public Map<TableName, Shape> lastShapes() {
     Map<TableName, Shape> latest = new HashMap<>();
     for (int shard = 0; shard < shards(); shard++) {
-      reads.committed(
+      reads.stable(
           names.partition(Topic.SCHEMAS, shard),
-          0,
           record -> {
             if (ForeignRecords.isOwn(record)) {
               SchemaJson.shape(Slice.of(record.value()))

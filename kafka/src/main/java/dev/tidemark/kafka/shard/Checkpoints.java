@@ -12,6 +12,9 @@ import dev.tidemark.merge.shard.ShardLog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -54,21 +57,23 @@ public final class Checkpoints {
     batch.add(OFFSETS, Slice.of(offsets.encode()));
   }
 
-  /** Waits until any open transaction of the shard has ended, or has timed out. */
+  /** Passes over an open transaction, as the journal still has the marks that it acted on. */
   public static Optional<SavedRoutes> routes(CommittedReads reads, TopicPartition partition) {
-    return read(reads, partition).flatMap(found -> SavedRoutes.of(found.saved()));
+    return latest(visitor -> reads.stable(partition, visitor))
+        .flatMap(found -> SavedRoutes.of(found.saved()));
   }
 
   /** Call only after fencing, as an open transaction would be waited for. */
   static Optional<Found> read(CommittedReads reads, TopicPartition partition) {
+    return latest(visitor -> reads.committed(partition, 0, visitor));
+  }
+
+  private static Optional<Found> latest(Consumer<Predicate<ConsumerRecord<byte[], byte[]>>> read) {
     Map<Slice, Slice> latest = new HashMap<>();
-    reads.committed(
-        partition,
-        0,
-        record -> {
-          latest.put(Slice.of(record.key()), Slice.of(record.value()));
-          return true;
-        });
+    read.accept(record -> {
+      latest.put(Slice.of(record.key()), Slice.of(record.value()));
+      return true;
+    });
     Slice sealedState = latest.get(STATE);
     Slice sealedPlace = latest.get(PLACE);
     if (sealedPlace == null || sealedState == null) {

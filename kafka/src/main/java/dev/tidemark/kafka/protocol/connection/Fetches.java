@@ -68,6 +68,10 @@ public final class Fetches {
     return offset(partition, OffsetLookup.START);
   }
 
+  public long stable(TopicPartition partition) {
+    return offset(partition, OffsetLookup.STABLE);
+  }
+
   /**
    * Gives each record with a value that was there before the call, and is not trimmed meanwhile.
    */

@@ -62,6 +62,15 @@ public final class CommittedReads {
     read(partition, fromOffset, Long.MAX_VALUE, false, visitor);
   }
 
+  /**
+   * As {@link #committed} from the oldest record, but ends at an open transaction. What a takeover
+   * depends on must read so: a dead merger's transaction lasts until then, or until its time limit.
+   */
+  public void stable(TopicPartition partition, Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
+    long end = topics.fromLeader(partition, fetches -> fetches.stable(partition));
+    read(partition, 0, end, false, visitor);
+  }
+
   /** As {@link #committed}, with aborted records too. No transaction below {@code end} is open. */
   public void settled(
       TopicPartition partition,
