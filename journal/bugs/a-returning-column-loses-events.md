@@ -2,7 +2,7 @@
 
 **Fixed** on PostgreSQL, but for [some cases](edited-exclusions-still-cost-events.md). Found by an outside tester of exclusions.
 
-**Seen.** A column was taken off the list, and the nodes were restarted, together or in turn. A `debezium` table and one with `on_schema_change = "stop"` each got a gap.
+**Seen.** The tester took a column off the list, and its table got a gap. The cases below come from the code and from two unit tests that failed without the fix. `EditedExclusionsIT` was not seen to fail for this cause.
 
 **Cause.** The relay lets the column in at the table's next start mark, or when it restarts. But a lane does not always take the new shape there:
 - In `debezium` it first deletes the old rows, and it stopped following for all that time.
