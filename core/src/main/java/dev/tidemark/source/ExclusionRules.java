@@ -32,6 +32,8 @@ public record ExclusionRules(
   /** As a position in the log: no column is withheld for an earlier time's sake. */
   public static final long PRESENT = Long.MAX_VALUE;
 
+  private static final long BEFORE_THE_LOG = 1;
+
   /** What lasts longer is stronger, and then what a config has asked for. */
   private static final Comparator<Withheld> STRENGTH =
       Comparator.comparingLong((Withheld one) -> one.inForce() ? Long.MAX_VALUE : one.untilPos())
@@ -154,6 +156,7 @@ public record ExclusionRules(
     Set<String> listed = listed(record, table.name());
     List<Withheld> columns = new ArrayList<>(record.columns());
     for (Member column : table.columns()) {
+      revive(columns, column, listed, pos);
       strongest(columns, one -> isOf(one, column) && one.holdsAbove(pos))
           .ifPresent(cause -> add(columns, like(cause, column)));
       if (listed.contains(column.name())) {
@@ -176,6 +179,40 @@ public record ExclusionRules(
     return record.with(
         otherName ? both(record.formerNames(), List.of(table.name())) : record.formerNames(),
         List.copyOf(columns));
+  }
+
+  /**
+   * Withholds a column that is there after its drop. It is only a suspect if its name is new, as
+   * the number may have been given out again, or if it has left the list, as its drop forced that.
+   */
+  private static void revive(List<Withheld> columns, Member column, Set<String> listed, long pos) {
+    Predicate<Withheld> undone =
+        one ->
+            one.dropped()
+                && column.number() != 0
+                && one.number() == column.number()
+                && !one.holdsAbove(pos);
+    Withheld last = strongest(columns, undone).orElse(null);
+    if (last == null) {
+      return;
+    }
+    columns.replaceAll(one -> undone.test(one) ? one.endedAt(one.untilPos(), false) : one);
+    boolean knownName =
+        columns.stream().anyMatch(one -> isOf(one, column) && one.name().equals(column.name()));
+    Optional<String> cause =
+        Stream.of(last.listedAs(), last.origin())
+            .filter(name -> knownName && name != null && listed.contains(name))
+            .findFirst();
+    add(
+        columns,
+        new Withheld(
+            column.number(),
+            column.name(),
+            cause.orElse(Withholding.UNSURE),
+            0,
+            cause.isPresent() && last.generated(),
+            null,
+            true));
   }
 
   public static boolean isOf(Withheld withheld, Member column) {
@@ -207,6 +244,13 @@ public record ExclusionRules(
     }
     if (namesake.relation() == 0) {
       found.addAll(UnseenRenames.suspects(namesake, found, table));
+      for (Withheld old : namesake.columns()) {
+        if (old.dropped() && !namesake.order().contains(old.name())) {
+          table.columns().stream()
+              .filter(column -> column.name().equals(old.name()))
+              .forEach(column -> add(found, like(old, column).endedAt(BEFORE_THE_LOG, true)));
+        }
+      }
     }
     Upgrade upgrade = namesake.upgrade();
     return found.isEmpty() && namesake.relation() != 0
@@ -234,7 +278,8 @@ public record ExclusionRules(
         cause.listedAs(),
         cause.untilPos(),
         generated,
-        cause.origin());
+        cause.origin(),
+        false);
   }
 
   /** Keeps one entry for each name of each column. */

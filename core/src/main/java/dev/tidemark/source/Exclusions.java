@@ -81,6 +81,11 @@ public sealed class Exclusions permits LogExclusions {
     return names;
   }
 
+  /** Whether an excluded column was dropped from it, and so may be back after a failover. */
+  public boolean hasDropped(long relation, TableName name) {
+    return rules.recordOf(known(), relation, name).columns().stream().anyMatch(Withheld::dropped);
+  }
+
   /** A table that lacks one of these is refused, as the column may have been renamed. */
   public Set<String> required(long relation, TableName name) {
     return rules.required(rules.recordOf(known(), relation, name), name);

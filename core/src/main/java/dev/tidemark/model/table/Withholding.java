@@ -72,6 +72,8 @@ public record Withholding(
    * @param generated whether {@code listedAs} names an input, and so was never this column's name
    * @param origin what {@code listedAs} was before the column was listed under a new name of its
    *     own. Null if it never was, or has been let in since.
+   * @param dropped whether it ended only because its column was gone, which a failover or a restore
+   *     can undo. While in force, whether that has happened.
    */
   public record Withheld(
       int number,
@@ -79,9 +81,10 @@ public record Withholding(
       @Nullable String listedAs,
       long untilPos,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean generated,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String origin) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String origin,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropped) {
     public Withheld(int number, String name, @Nullable String listedAs, long untilPos) {
-      this(number, name, listedAs, untilPos, false, null);
+      this(number, name, listedAs, untilPos, false, null, false);
     }
 
     public boolean holdsAbove(long pos) {
@@ -104,18 +107,18 @@ public record Withholding(
       return !generated && UNSURE.equals(listedAs);
     }
 
-    public Withheld endedAt(long pos) {
-      return new Withheld(number, name, listedAs, pos, generated, origin);
+    public Withheld endedAt(long pos, boolean byDrop) {
+      return new Withheld(number, name, listedAs, pos, generated, origin, byDrop);
     }
 
     /** As withheld for its own name's sake. */
     public Withheld listed() {
       String first = origin == null && (isAlias() || isSuspect()) ? listedAs : origin;
-      return new Withheld(number, name, name, 0, false, generated ? null : first);
+      return new Withheld(number, name, name, 0, false, generated ? null : first, false);
     }
 
     public Withheld withOrigin(@Nullable String other) {
-      return new Withheld(number, name, listedAs, untilPos, generated, other);
+      return new Withheld(number, name, listedAs, untilPos, generated, other, dropped);
     }
   }
 
@@ -129,7 +132,13 @@ public record Withholding(
       if (one.origin() != null && !(one.inForce() && one.name().equals(one.listedAs()))) {
         traces.add(
             new Withheld(
-                one.number(), one.name(), one.origin(), one.untilPos(), one.generated(), null));
+                one.number(),
+                one.name(),
+                one.origin(),
+                one.untilPos(),
+                one.generated(),
+                null,
+                one.dropped()));
       }
     }
     return traces;

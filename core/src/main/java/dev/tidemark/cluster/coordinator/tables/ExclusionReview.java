@@ -161,7 +161,10 @@ final class ExclusionReview {
         columns.add(withheld);
       } else {
         boolean letIn = column(withheld, table) != null;
-        columns.add((letIn ? withheld.withOrigin(null) : withheld).endedAt(pos()));
+        boolean dropped =
+            withheld.listedAs() != null
+                && table.columns().stream().noneMatch(one -> ExclusionRules.isOf(withheld, one));
+        columns.add((letIn ? withheld.withOrigin(null) : withheld).endedAt(pos(), dropped));
       }
     }
     // A column may have lost one cause and kept another, as one generated from two others can.
@@ -216,7 +219,10 @@ final class ExclusionReview {
               .filter(one -> ExclusionRules.isOf(one, column))
               .map(Withheld::name)
               .toList();
-      if (!withheldAs.isEmpty() && Collections.disjoint(withheldAs, record.order())) {
+      boolean cameBack =
+          record.columns().stream()
+              .anyMatch(one -> one.dropped() && ExclusionRules.isOf(one, column));
+      if (!cameBack && !withheldAs.isEmpty() && Collections.disjoint(withheldAs, record.order())) {
         heirs.put(
             column.name(),
             names.subList(index + 1, names.size()).stream()

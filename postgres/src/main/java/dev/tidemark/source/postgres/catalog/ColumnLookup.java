@@ -58,7 +58,9 @@ public record ColumnLookup(Database database, Names names) {
                 names.object())
             .stream()
             .filter(one ->
-                one.partial() || options.hidesColumns(one.table().relation(), one.table().name()))
+                one.partial()
+                    || options.hidesColumns(one.table().relation(), one.table().name())
+                    || options.exclusions().hasDropped(one.table().relation(), one.table().name()))
             .map(one -> one.table().relation())
             .toList());
   }
