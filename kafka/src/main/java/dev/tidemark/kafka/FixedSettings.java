@@ -59,6 +59,7 @@ public final class FixedSettings {
                     .formatted(table.lanes())));
       }
     }
+    FormatSwitch.conflict(config, pipeline, tables).ifPresent(problems::add);
     TopicNaming topics = config.topics();
     List<Placement> moved =
         tables.stream()
