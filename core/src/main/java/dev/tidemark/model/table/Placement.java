@@ -41,6 +41,16 @@ public record Placement(
         : hasRootOf(other);
   }
 
+  /**
+   * Whether an attach could make them {@linkplain #isSiblingOf siblings} of one table. Nothing says
+   * which root a table with no parents will get.
+   */
+  public boolean mayShareASiblingWith(Placement other) {
+    return topic.equals(other.topic)
+        && (hasRootOf(other)
+            || !(isInTopicForAll() || (parents.isEmpty() && other.parents.isEmpty())));
+  }
+
   /** Whether both were placed as partitions of one table. */
   public boolean hasRootOf(Placement other) {
     return !parents.isEmpty()
@@ -54,7 +64,7 @@ public record Placement(
   }
 
   /** A pipeline's name has no dot. */
-  private boolean isInTopicForAll() {
+  public boolean isInTopicForAll() {
     return topic.endsWith(".tables") && topic.indexOf('.') == topic.lastIndexOf('.');
   }
 

@@ -85,6 +85,38 @@ class SiblingPlacementTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void aTableInASchemasTopicCanBeAttachedToAnyRootThere() {
+    for (int shard = 0; shard < 4; shard++) {
+      Placement other = inSchemasTopic("other_1", shard, new TableName("public", "other"));
+
+      assertThat(place("debezium", "n.{schema}", List.of(ROOT), other))
+          .map(Placement::shards)
+          .containsOnly(other.shards());
+      assertThat(place("debezium", "n.{schema}", List.of(), other))
+          .map(Placement::shards)
+          .containsOnly(other.shards());
+    }
+  }
+
+  @Test
+  @KnownIssue("tables that precede a topic's first partition are spread, and stay so once attached")
+  void soCanTablesThatCameBeforeItsFirstPartition() {
+    List<Placement> all =
+        place(
+            "debezium",
+            "n.{schema}",
+            List.of(ROOT),
+            place("debezium", "n.{schema}", List.of()).toArray(Placement[]::new));
+
+    assertThat(all.stream().map(Placement::shards).distinct()).hasSize(1);
+  }
+
+  private static Placement inSchemasTopic(String table, int shard, TableName... parents) {
+    return new Placement(
+        new TableName("public", table), "n.public", true, List.of(shard), List.of(parents));
+  }
+
   private static Placement earlier(String table, Integer... shards) {
     return new Placement(
         new TableName("public", table), TOPIC, true, List.of(shards), List.of(ROOT));
