@@ -23,7 +23,7 @@ public record Capture(
   /**
    * The debezium format gives equal numbers one Kafka key. So they need one lane, and a repair must
    * delete the one before it adds the other. A table that an earlier release began keeps its
-   * hashes.
+   * hashes. Decimal strings keep their zeros, and must not change lanes with their column's type.
    */
   public RowHasher hasher() {
     return new RowHasher(
@@ -31,6 +31,7 @@ public record Capture(
         column ->
             settings.format() == Format.DEBEZIUM
                 && !settings.hasFormerKeys()
+                && !settings.decimalStrings()
                 && shape.columns().get(column).type().equals("numeric"));
   }
 

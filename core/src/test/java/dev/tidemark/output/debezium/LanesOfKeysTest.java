@@ -28,6 +28,21 @@ class LanesOfKeysTest {
     assertOneHashForEachKey(FORMER);
   }
 
+  @Test
+  void aDecimalStringKeepsItsLaneWhenItsColumnLosesItsScale() {
+    assertThat(hashAsString("numeric")).isEqualTo(hashAsString("numeric(10,2)"));
+  }
+
+  private static long hashAsString(String type) {
+    return Samples.capture(
+            Samples.placement("p", "t", 0),
+            new Settings(Format.DEBEZIUM, false, false, false, true).withPipeline("p"),
+            List.of(Samples.column("k", type)),
+            List.of(0))
+        .hasher()
+        .hash(Samples.image("1.50"));
+  }
+
   private static void assertOneHashForEachKey(Settings settings) {
     Capture capture =
         Samples.capture(
