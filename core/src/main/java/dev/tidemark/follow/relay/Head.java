@@ -45,7 +45,13 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
    * @param provedPos as {@code Catalog.Binding#provedPos}
    * @param firstRun whether the epoch has had no other run, so that there was nothing to compare
    */
-  Batch.Lineage lineage(int epoch, LogTail tail, boolean forked, long provedPos, boolean firstRun) {
+  Batch.Lineage lineage(
+      int epoch,
+      LogTail tail,
+      boolean forked,
+      long provedPos,
+      boolean firstRun,
+      long journaledPos) {
     boolean sameRun = boot == tail.boot();
     long comparedNow = forked || pos == 0 ? 0 : pos > tail.start() ? pos : tail.confirmedBefore();
     long doubtPos = !sameRun && provedPos < pos && comparedNow < pos ? provedPos : 0;
@@ -58,6 +64,6 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
         tail.timeline().id(),
         LongStream.of(doubtPos, forkPos(tail)).filter(from -> from != 0).min().orElse(0),
         tail.end(),
-        tail.confirmedAtLeast());
+        journaledPos);
   }
 }

@@ -86,10 +86,21 @@ final class RestoreDetector {
     return IntStream.range(0, heads.size())
         .mapToObj(shard ->
             (Epochs.shareHistory(binding.epoch(), epoch()) ? heads.get(shard) : Head.NONE)
-                .lineage(binding.epoch(), tail, !undone.isEmpty(), provedPos, firstRun)
+                .lineage(
+                    binding.epoch(),
+                    tail,
+                    !undone.isEmpty(),
+                    provedPos,
+                    firstRun,
+                    journaledPos(shard, tail))
                 .journaled(
                     hasForgotten(shard, binding, tail) ? Batch.Lineage.FORGOTTEN_HISTORY : 0))
         .toList();
+  }
+
+  /** A position of an earlier history does not say how far this shard must have come. */
+  private long journaledPos(int shard, LogTail tail) {
+    return isOfEarlierHistory(tail, shardEpochs.get(shard)) ? 0 : tail.confirmedAtLeast();
   }
 
   /** Whether the source knows a history that came after the shard's, and the catalog was lost. */
@@ -154,8 +165,18 @@ final class RestoreDetector {
     }
     return binding.boot() == tail.boot()
         || isProved(head, tail)
-        || head.isAncestorOf(tail)
-        || (!head.equals(Head.NONE) && tail.confirmedBefore() != 0);
+        || (!isOfEarlierHistory(tail, binding.epoch())
+            && (head.isAncestorOf(tail)
+                || (!head.equals(Head.NONE) && tail.confirmedBefore() != 0)));
+  }
+
+  /**
+   * Such a backup has a slot and a timeline too. The source is told of a history before any table
+   * starts in it, though not by releases before 0.5.0.
+   */
+  private static boolean isOfEarlierHistory(LogTail tail, int epoch) {
+    int noted = Catalog.epochOf(tail.catalogReach());
+    return noted != 0 && Epochs.hasLaterHistory(epoch, noted);
   }
 
   /**

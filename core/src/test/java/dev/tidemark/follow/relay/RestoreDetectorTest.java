@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a relay may vouch for after the source has restarted. Each case once gave a wrong row. */
 class RestoreDetectorTest implements Catalog, JournalWriter {
@@ -42,8 +44,20 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
       long end,
       long boot,
       long confirmedBefore,
-      Timeline timeline)
+      Timeline timeline,
+      long catalogReach)
       implements LogTail {
+    Tail(
+        long start,
+        long txid,
+        String identity,
+        long end,
+        long boot,
+        long confirmedBefore,
+        Timeline timeline) {
+      this(start, txid, identity, end, boot, confirmedBefore, timeline, 0);
+    }
+
     Tail(long start, long txid) {
       this(start, txid, "identity", 300, 2, 0, Timeline.NONE);
     }
@@ -192,6 +206,37 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
           .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos)
           .containsExactly(1, 180L);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false,3", "1,true,3", "2,false,2", "2,true,2", "0,false,2"})
+  void nothingVouchesForABackupOfAnEarlierHistory(long noted, boolean promoted, int epoch) {
+    binding = new Binding("address", "identity", 2);
+    last = new Batch.Lineage(2, 1, 0, 0, 0, 1, 0);
+    Timeline timeline = promoted ? new Timeline(2, Map.of(1, 220L)) : new Timeline(1, Map.of());
+    Tail tail =
+        new Tail(
+            250,
+            HEAD_TXID,
+            "identity",
+            300,
+            2,
+            promoted ? 0 : 250,
+            timeline,
+            noted << Integer.SIZE);
+
+    assertThat(relay(tail).epoch()).isEqualTo(epoch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "2,250"})
+  void norDoesItsSlotTellOfALostJournal(long noted, long journaledPos) {
+    binding = new Binding("address", "identity", 2);
+    last = new Batch.Lineage(2, 1, 0, 0, 0);
+    Tail tail =
+        new Tail(250, HEAD_TXID, "identity", 300, 2, 250, Timeline.NONE, noted << Integer.SIZE);
+
+    assertThat(relay(tail).journaledPos()).isEqualTo(journaledPos);
   }
 
   /** It may be a backup that ran past the head before it was promoted. */
