@@ -55,6 +55,9 @@ final class KeptRows {
             && lane.state() != TableState.RETIRED
             && lane.state() != TableState.LIVE
             && !lane.following.isVacant();
+    // The lane is about to forget the drop, and its deletes may take more than one attempt.
+    lane.standing.disowned |=
+        isLeftOutInOrder(lane, retire) && lane.following.stoppedAtADrop() && !areWanted(lane);
   }
 
   /**
@@ -63,7 +66,13 @@ final class KeptRows {
    */
   static boolean outlast(LaneState lane, Mark.Retire retire) {
     if (!retire.dropped()) {
-      return !(isKeptDrop(retire) && lane.standing.disowned);
+      return !(lane.standing.disowned && (isKeptDrop(retire) || isLeftOutInOrder(lane, retire)));
+    }
+    if (retire.keptUnlessRenamed()
+        && lane.standing.restored
+        && lane.isKnown()
+        && !lane.canTruncate()) {
+      return true;
     }
     boolean certain = lane.standing.disowned && lane.refusedMillis != 0;
     return lane.owesTruncate && areWanted(lane) && !certain;
@@ -111,6 +120,19 @@ final class KeptRows {
   /** After a loss such a lane counts from its last report, so each commit of it must have one. */
   static boolean needAReport(LaneState lane) {
     return areWanted(lane) && lane.canTruncate();
+  }
+
+  /**
+   * Whether the config now leaves out a lane that can still make the deletes that it owes. Releases
+   * before 0.5.0 made none.
+   */
+  private static boolean isLeftOutInOrder(LaneState lane, Mark.Retire retire) {
+    return !retire.dropped()
+        && retire.listedAfter() == null
+        && lane.shard.journalIsCurrent
+        && lane.state() != TableState.RETIRED
+        && !lane.awaitsOperator()
+        && !lane.standing.restored;
   }
 
   private static boolean isKeptDrop(Mark.Retire retire) {

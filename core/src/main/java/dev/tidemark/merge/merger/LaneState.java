@@ -236,6 +236,7 @@ final class LaneState {
     watch = null;
     unstarted = false;
     standing.incomplete = false;
+    standing.restored = false;
   }
 
   /** As {@link #follow}, for a table that has yet to be started. */
@@ -290,6 +291,7 @@ final class LaneState {
     unfollowAbove(cause == Damage.LOST && pos > 0 ? Math.max(pos, shard.committedPos) : pos);
     watch = null;
     freeze();
+    standing.restored |= cause == Damage.RESTORED && !standing.disowned;
     damage = cause.compareTo(damage) > 0 ? cause : damage;
   }
 

@@ -119,6 +119,7 @@ public record MergerState(
         false,
         false,
         lane.disowned(),
+        false,
         lane.state() == TableState.RETIRED && lane.error() != null,
         0);
   }

@@ -14,9 +14,13 @@ final class RowStanding {
   /** Whether the table was dropped and kept while they were not known to equal it. */
   boolean incomplete;
 
+  /** Whether the source was restored while they owed no deletes, so their id may be another's. */
+  boolean restored;
+
   RowStanding(SavedLane saved) {
     disowned = saved.disowned();
     incomplete = saved.incomplete();
+    restored = saved.restored();
   }
 
   /** The lane has made a move to this state. */

@@ -41,6 +41,7 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean strayed,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropped,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restored,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean incomplete,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy) {
 
@@ -69,6 +70,7 @@ record SavedLane(
         0,
         false,
         null,
+        false,
         false,
         false,
         false,
@@ -108,6 +110,7 @@ record SavedLane(
         lane.following.hasStrayed(),
         lane.following.stoppedAtADrop(),
         lane.standing.disowned,
+        lane.standing.restored,
         lane.standing.incomplete,
         lane.alteredBy);
   }

@@ -150,14 +150,25 @@ public sealed interface Mark {
    * stands.
    *
    * @param listedAfter a token from before the list that lacked the table; null if it was listed
+   * @param keptUnlessRenamed whether it is {@code dropped} only because some table has its id
    */
   record Retire(
       Placement placement,
       long basis,
       boolean written,
       boolean dropped,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keptUnlessRenamed)
       implements ForTable {
+    public Retire(
+        Placement placement,
+        long basis,
+        boolean written,
+        boolean dropped,
+        @Nullable Token listedAfter) {
+      this(placement, basis, written, dropped, listedAfter, false);
+    }
+
     public Retire(Placement placement, long basis, boolean written, boolean dropped) {
       this(placement, basis, written, dropped, null);
     }

@@ -91,6 +91,78 @@ class KeptRowsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesADebeziumTable(boolean otherIsAltered) {
+    goLiveKeepingRows(Format.DEBEZIUM);
+    table.restore();
+    table.heartbeat();
+    if (otherIsAltered) {
+      rename();
+    }
+    shard.settle();
+    shard.takeOver();
+    retireAsRenamed();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().digest().rows()).isOne();
+  }
+
+  @Test
+  void anIdCountsAgainOnceTheTableHasStartedInTheNewHistory() {
+    goLiveKeepingRows(Format.DEBEZIUM);
+    table.restore();
+    table.heartbeat();
+    table.beginRead();
+    retireAsRenamed();
+
+    assertThat(shard.lane().retracting()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"drop", "rename", "truncate", "truncate and unpublish"})
+  void aTableThatIsLeftOutStillGetsTheDeletesThatItOwes(String cause) {
+    goLiveInDebezium();
+    switch (cause) {
+      case "drop" -> shard.drop();
+      case "rename" -> rename();
+      default -> shard.truncate();
+    }
+    if (cause.endsWith("unpublish")) {
+      shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "it is not published", true));
+    }
+    retireKeepingRows();
+    assertThat(shard.lane().retracting()).isTrue();
+
+    shard.cursor = Cursor.after(shard.cursor.pos() + 10);
+    retireKeepingRows();
+    assertThat(shard.lane().retracting()).as("after a gap has cut them short").isTrue();
+  }
+
+  @Test
+  void itOwesNoneForAKeptDrop() {
+    goLiveKeepingRows();
+    shard.drop();
+    retireKeepingRows();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norForARenameThatFollowsItsRetirementOrARestore(boolean restored) {
+    goLiveInDebezium();
+    if (restored) {
+      table.restore();
+    } else {
+      retireKeepingRows();
+    }
+    rename();
+    retireKeepingRows();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"journal", "replay", "checkpoints"})
   void aDropThatKafkaLosesKeepsTheRows(String loss) {
     goLiveKeepingRows();
@@ -130,6 +202,45 @@ class KeptRowsTest {
     retireKeepingRows();
 
     assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
+  @KnownIssue("a restore empties a table that was left out or given keep in the same stop")
+  void aTableThatIsLeftOutInTheStopForARestoreKeepsItsRows() {
+    table.goLive();
+    shard.insert("kept");
+    shard.settle();
+    table.restore();
+    table.heartbeat();
+    retireKeepingRows();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
+  @KnownIssue("a table is emptied if Kafka loses its retirement")
+  void soDoesOneWhoseRetirementKafkaLoses() {
+    table.goLive();
+    shard.insert("kept");
+    shard.settle();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
+    table.loseABatch();
+    retireKeepingRows();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  /** After a restore of Kafka, consumers hold the rows that it has lost. */
+  @Test
+  @KnownIssue("a kept table gets a truncate if Kafka loses all of its rows and its drop")
+  void aKeptTableWhoseRowsKafkaLosesGetsNoTruncate() {
+    Settings keep = table.capture.settings().withKeepOnDrop(true);
+    table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
+    table.goLive();
+    shard.insert("lost");
+    loseTheDrop();
+
+    assertThat(table.values()).doesNotContain("truncate");
   }
 
   @Test
@@ -504,6 +615,20 @@ class KeptRowsTest {
   private void retireAsDropped() {
     Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
     shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false, listedAfter));
+    shard.settle();
+  }
+
+  /** As it does for a kept one, if another name has its id. */
+  private void retireAsRenamed() {
+    Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true, listedAfter, true));
+    shard.settle();
+  }
+
+  private void goLiveInDebezium() {
+    table.capture = capture(PLACEMENT, Format.DEBEZIUM, "c");
+    table.goLive();
+    shard.insert("row");
     shard.settle();
   }
 

@@ -208,13 +208,15 @@ public final class TableReconciler implements AutoCloseable {
         boolean dropped = config.includes(name);
         if (RequiredAction.mustRetire(lanes)
             || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED))) {
+          boolean emptied = dropped && !keepsRows(lanes);
           Mark mark =
               new Mark.Retire(
                   placement,
                   PendingTable.basis(lanes),
                   PendingTable.written(lanes),
-                  dropped && !keepsRows(lanes),
-                  dropped ? listedAfter : null);
+                  emptied,
+                  dropped ? listedAfter : null,
+                  emptied && lanes.stream().anyMatch(this::keepsOnDrop));
           decisions.add(new Decision(placement, mark, LIST_MILLIS));
           if (!dropped) {
             released.add(name);
@@ -251,8 +253,12 @@ public final class TableReconciler implements AutoCloseable {
   /** A table that was only renamed emits its rows again under the new name, so it keeps none. */
   private boolean keepsRows(List<LaneProgress> lanes) {
     return lanes.stream()
-        .filter(lane -> config.keepsOnDrop(lane.placement()).orElse(lane.keepsOnDrop()))
+        .filter(this::keepsOnDrop)
         .anyMatch(lane -> !existing.contains(lane.relation()));
+  }
+
+  private boolean keepsOnDrop(LaneProgress lane) {
+    return config.keepsOnDrop(lane.placement()).orElse(lane.keepsOnDrop());
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */
