@@ -26,6 +26,11 @@ public interface NewTableFilter {
   /** Those that may, by relation. Their routes are in the catalog when this returns. */
   Map<Long, Admitted> admit(List<Created> tables);
 
+  /** These tables, less those whose relations have lost their routes to a tombstone. */
+  default List<Created> withoutForgotten(List<Created> tables) {
+    return tables;
+  }
+
   /** Whether this table's rows are to stay if it is dropped; empty to go by its last start. */
   default Optional<Boolean> keepsOnDrop(Placement table) {
     return Optional.empty();

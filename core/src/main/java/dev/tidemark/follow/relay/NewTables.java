@@ -27,8 +27,12 @@ final class NewTables implements LogListener {
   private final LogListener next;
   private final NewTableFilter admission;
   private final List<Created> waiting = new ArrayList<>();
+  private final long journaledPos;
+  private boolean repeats;
 
-  NewTables(LogListener next, NewTableFilter admission) {
+  /** Every shard's journal has come as far as {@code journaledPos} in this very log. */
+  NewTables(LogListener next, NewTableFilter admission, long journaledPos) {
+    this.journaledPos = journaledPos;
     this.next = next;
     this.admission = admission;
   }
@@ -43,6 +47,7 @@ final class NewTables implements LogListener {
 
   @Override
   public void begin(long pos, long txid, long commitMicros) {
+    repeats = pos < journaledPos;
     next.begin(pos, txid, commitMicros);
   }
 
@@ -89,7 +94,11 @@ final class NewTables implements LogListener {
   }
 
   private void admit() {
-    Map<Long, NewTableFilter.Admitted> admitted = admission.admit(List.copyOf(waiting));
+    // Mergers drop a repeat, so a forgotten table would have a route and no lane, which is a gap.
+    // In new log a tombstone proves nothing, as a restored source gives out its ids again.
+    List<Created> tables = List.copyOf(waiting);
+    Map<Long, NewTableFilter.Admitted> admitted =
+        admission.admit(repeats ? admission.withoutForgotten(tables) : tables);
     for (Created table : waiting) {
       NewTableFilter.Admitted found = admitted.get(table.shape().relation());
       if (found == null) {

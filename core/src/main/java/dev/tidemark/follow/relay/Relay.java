@@ -1,5 +1,6 @@
 package dev.tidemark.follow.relay;
 
+import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.source.LogListener;
@@ -82,7 +83,8 @@ public final class Relay implements AutoCloseable {
       start = history.start(binding, tail);
       history.repeatRequests(binding, tail, start);
       epoch = history.accept(binding, tail).epoch();
-      batcher = new Batcher(outbox, history.lineages(binding, tail), start, splitBytes);
+      List<Batch.Lineage> lineages = history.lineages(binding, tail);
+      batcher = new Batcher(outbox, lineages, start, splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
       // A batch may be nearly full when a change is added.
@@ -90,7 +92,8 @@ public final class Relay implements AutoCloseable {
       router =
           new NewTables(
               new Router(batcher, journal.shards(), routes, admission::keepsOnDrop, maxChangeBytes),
-              admission);
+              admission,
+              lineages.stream().mapToLong(Relay::sharedPos).min().orElseThrow());
     } catch (RuntimeException e) {
       if (opened != null) {
         opened.close();
@@ -101,6 +104,11 @@ public final class Relay implements AutoCloseable {
     flushedPos = start;
     roundPos = start;
     durablePos = start;
+  }
+
+  /** How far a shard's journal has come in the log that the source has now. */
+  private static long sharedPos(Batch.Lineage shard) {
+    return shard.forkPos() == 0 ? shard.headPos() : Math.min(shard.headPos(), shard.forkPos());
   }
 
   /** The epoch in which it writes. It must start over if the catalog has another. */

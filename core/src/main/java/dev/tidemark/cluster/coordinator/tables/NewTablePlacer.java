@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -47,6 +48,29 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
               new Capture(table, placement, settings, List.of()), tombstones.get(table.name())));
     }
     return captures;
+  }
+
+  @Override
+  public List<Created> withoutForgotten(List<Created> tables) {
+    Set<Long> routed = catalog.routes().stream().map(Route::relation).collect(Collectors.toSet());
+    List<Shape> unrouted =
+        tables.stream()
+            .map(Created::shape)
+            .filter(one -> !routed.contains(one.relation()) && config.includes(one.name()))
+            .toList();
+    Map<TableName, Tombstone> recent = catalog.tombstones();
+    Map<TableName, Tombstone> buried =
+        unrouted.stream().map(Shape::name).allMatch(recent::containsKey)
+            ? recent
+            : catalog.allTombstones();
+    return tables.stream()
+        .filter(table -> !(unrouted.contains(table.shape()) && isAmong(table.shape(), buried)))
+        .toList();
+  }
+
+  private static boolean isAmong(Shape table, Map<TableName, Tombstone> buried) {
+    Tombstone namesake = buried.get(table.name());
+    return namesake != null && namesake.relations().contains(table.relation());
   }
 
   @Override

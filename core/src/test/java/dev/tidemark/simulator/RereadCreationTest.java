@@ -1,0 +1,147 @@
+package dev.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.relay.NewTableFilter;
+import dev.tidemark.follow.relay.Relay;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.SourceException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A table that has a route and no lane is retired with a gap, so a repeat must add no route. */
+class RereadCreationTest {
+  private static final Config CONFIG =
+      Config.parse("name = 'n'\nkafka.bootstrap = 'k:1'\n[source]\nurl = 'store://s:1'\n");
+  private static final Shape TABLE =
+      new Shape(new TableName("public", "t"), 7, 1, List.of(), List.of(), List.of());
+
+  private final World world = new World(0);
+  private final Database database = new Database(world);
+  private final Broker broker = new Broker(world, new Oracle(world, database, true), 2);
+
+  @TempDir Path spills;
+
+  /** While the relay's clock stands still it ends no round, and so confirms nothing. */
+  private long relayMillis;
+
+  private int readings;
+  private Runnable beforeReading = () -> {};
+
+  @BeforeEach
+  void begin() {
+    world.stormy = false;
+    Host host = new Host("node");
+    world.spawn(host, () -> relay(host));
+    relayOneRound();
+  }
+
+  @AfterEach
+  void end() {
+    world.end();
+  }
+
+  @Test
+  void aForgottenTableGetsNoRouteWhenItsCreationIsReadAgain() {
+    create();
+    forget();
+
+    database.crash();
+    relayOneRound();
+
+    assertThat(readings).isGreaterThan(1);
+    assertThat(broker.routes).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("a relay knows only how far the journal had come when it began")
+  void norFromARelayThatWasFrozenJustBeforeIt() {
+    beforeReading =
+        () -> {
+          placer(new Host("successor"))
+              .admit(List.of(new NewTableFilter.Created(TABLE, List.of(), 0, false)));
+          forget();
+        };
+    create();
+
+    assertThat(broker.routes).isEmpty();
+  }
+
+  @Test
+  void aRestoredSourceMayGiveItsNameAndIdToANewTable() {
+    Database.Backup backup = database.backUp();
+    create();
+    forget();
+
+    database.restore(backup, false);
+    relayOneRound();
+    create();
+
+    assertThat(broker.routes).map(Route::relation).containsExactly(TABLE.relation());
+  }
+
+  private void create() {
+    commit(log -> {
+      readings++;
+      beforeReading.run();
+      log.created(TABLE, List.of(), 0, false);
+    });
+    relayOneRound();
+  }
+
+  private void forget() {
+    Route route = List.copyOf(broker.routes).getFirst();
+    broker.routes.remove(route);
+    broker.tombstones.put(TABLE.name(), Tombstone.of(route.placement(), List.of(route.relation())));
+  }
+
+  private void relayOneRound() {
+    commit(log -> log.mark(Slice.of(new Mark.PauseAll(false).encode())));
+    world.runUntil(() -> false, Math.max(0, database.downUntil - world.now()) + 2000);
+    relayMillis += 1000;
+    world.runUntil(() -> false, 2000);
+  }
+
+  private void commit(Consumer<LogListener> entry) {
+    long txid = database.begin();
+    database.log(txid, List.of(entry));
+    database.running.remove(txid);
+  }
+
+  private NewTablePlacer placer(Host host) {
+    return new NewTablePlacer(CONFIG, new SimulatedPipeline(broker, host), broker.shards.size());
+  }
+
+  private void relay(Host host) {
+    while (true) {
+      try (Relay relay =
+          new Relay(
+              new SimulatedSource(database, host),
+              host.name,
+              new SimulatedJournalWriter(broker, host),
+              new SimulatedPipeline(broker, host),
+              placer(host),
+              spills)) {
+        while (true) {
+          relay.step(relayMillis);
+        }
+      } catch (SourceException | Broker.Unreachable e) {
+        world.sleep(20);
+      }
+    }
+  }
+}
