@@ -377,7 +377,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       LaneRestarter.createdAfterALoss(lane, created);
       return;
     }
-    apply(lane, same -> LaneLifecycle.mark(same, mark));
+    apply(lane, same -> LaneLifecycle.mark(same, KeyOrder.review(same, mark)));
     if (shard.orphaned && !wasKnown && lane.isKnown()) {
       lane.interrupt(0, LaneState.Damage.LOST);
       damaged = true;
