@@ -11,3 +11,5 @@
 **Cost.** The remaining records are decoded a second time. Without compaction their values still cannot be compared with the source, as the sum lacks its beginning.
 
 **Test.** `VerifyExpiredIT` and `RemainingRecordsTest`.
+
+**A regression.** The first version failed a healthy `arrow` table, whose record held rows from both sides of a `truncate`: it took the earlier ones for repeats. An outside tester of the fix found it. They are now passed over (`RemainingRecordsTest.aRecordOfManyRowsMayBeginBeforeTheLatestCopy`).

@@ -98,6 +98,10 @@ final class RemainingRecords {
   }
 
   private void count(OutputRow row) {
+    // A record of many rows may begin before the table was emptied.
+    if (row.seq() < firstSeq && seq < firstSeq) {
+      return;
+    }
     if (row.seq() <= seq) {
       repeated(row.seq());
     } else if (row.op() == Op.TRUNCATE) {

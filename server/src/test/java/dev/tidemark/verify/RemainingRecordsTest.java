@@ -47,6 +47,17 @@ class RemainingRecordsTest {
   }
 
   @Test
+  void aRecordOfManyRowsMayBeginBeforeTheLatestCopy() {
+    Recorder out = new Recorder(capture(Format.ARROW));
+    out.splitter.change(insert(7), RecordFlags.MORE);
+    out.splitter.change(insert(8), RecordFlags.LAST);
+    assertThat(out.records).hasSize(1);
+    Stored both = new Stored(0, TABLE, 8, 1, out.records.getFirst().value());
+
+    assertThat(flaws(Format.ARROW, 8, 8, List.of(both))).isEmpty();
+  }
+
+  @Test
   void aChangeOfKeyMayHaveExpiredInPart() {
     Change move = new Change(8, 1, image("7", "", "t"), image("8", "", "t"), 5, 5, null);
     List<Stored> records = stored(Format.DEBEZIUM, List.of(insert(7), move, insert(9)));
