@@ -102,7 +102,22 @@ final class Cursor {
 
   /** Whether records before this one are missing, which no truncate makes up for. */
   boolean lacksRecordsBefore(LaneRecord laneRecord) {
-    return laneRecord.seq() > Math.max(seq + 1, laneReport.firstSeq());
+    return laneRecord.seq() > seq + 1
+        && (laneRecord.seq() > laneReport.firstSeq() || (wantsEvents && !beginsCopy(laneRecord)));
+  }
+
+  /** Whether the lane has had no record between the last that was delivered and this one. */
+  boolean continuesWith(LaneRecord next, boolean early) {
+    long skipped = next.seq() - delivered(early) - 1;
+    return skipped <= 0 || (!early && skipped == FRESH_COPY_SKIP && beginsCopy(next));
+  }
+
+  private boolean beginsCopy(LaneRecord laneRecord) {
+    if (!schemas.isReadable(laneReport.id(), laneRecord.seq())) {
+      return false;
+    }
+    Change first = laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq())).get(0);
+    return first.op() == Change.Op.TRUNCATE && first.origin() == Change.Origin.REPAIR;
   }
 
   void doubt(long offset) {

@@ -28,6 +28,12 @@ final class Feed {
 
   private final Scout scout = new Scout();
 
+  /** Lanes that may have had a record among those passed over, below each one's offset. */
+  private final Map<Cursor, Long> passedOver = new HashMap<>();
+
+  /** Where a bookmark or a trim has moved the reading since the last reports, or zero. */
+  private long movedTo;
+
   private long queuedBytes;
   private long fetchedTo;
   private long trimmedTo;
@@ -46,12 +52,22 @@ final class Feed {
     this.early = early;
     this.selection = selection;
     fetchedTo = offset;
+    movedTo = offset;
   }
 
   void join(Cursor cursor) {
     if (cursors.put(cursor.laneReport.id(), cursor) == null) {
       cursor.doubt(trimmedTo);
+      if (movedTo > 0) {
+        passedOver.put(cursor, movedTo);
+      }
     }
+  }
+
+  /** All lanes have joined, with reports that count whatever was passed over. */
+  void settle() {
+    movedTo = 0;
+    passedOver.keySet().removeIf(cursor -> !cursor.owes(early));
   }
 
   /** Takes records until it holds more than the limit, and returns the offset to fetch next. */
@@ -108,6 +124,8 @@ final class Feed {
     fetchedTo = startOffset;
     beyondEnd = false;
     scout.clear();
+    movedTo = startOffset;
+    cursors.values().forEach(cursor -> passedOver.put(cursor, startOffset));
     if (!early) {
       trimmedTo = startOffset;
       cursors.values().forEach(cursor -> cursor.doubt(startOffset));
@@ -175,6 +193,29 @@ final class Feed {
     } else {
       cursor.take(laneRecord, toSeq, changes);
     }
+    if (laneRecord.offset() >= passedOver.getOrDefault(cursor, 0L)) {
+      passedOver.remove(cursor);
+    }
+  }
+
+  /**
+   * Whether all that is still owed lies beyond the position. A record that is gone could have lain
+   * anywhere. One that is yet to be fetched lies beyond the head.
+   */
+  boolean isWholeAt(long pos, Map<Cursor, LaneRecord> next) {
+    return cursors.values().stream()
+        .filter(lane -> lane.owes(early))
+        .allMatch(lane -> {
+          LaneRecord first = next.get(lane);
+          return first == null
+              ? !isFetched() && !passedOver.containsKey(lane)
+              : lane.continuesWith(first, early) && !lane.isDue(first, early, pos);
+        });
+  }
+
+  /** Whether a lane is owed records, and has none at hand. */
+  boolean lacksALane() {
+    return nextParcels().size() < owedLanes();
   }
 
   /** The next record at hand of each lane that is owed some. */

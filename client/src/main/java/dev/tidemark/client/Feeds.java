@@ -104,6 +104,7 @@ final class Feeds {
     for (Feed feed : feeds.values()) {
       feed.target = target.place();
       feed.unnamedEpoch = target.unnamedEpoch();
+      feed.settle();
       feed.head();
     }
     return feeds.values().stream().filter(Feed::owes).toList();

@@ -37,6 +37,7 @@ final class Round {
 
   private final Set<Feed> searched = new HashSet<>();
   private boolean awaitsEarly;
+  private boolean over;
 
   private record Head(Feed feed, LaneRecord laneRecord) {
     /**
@@ -56,7 +57,7 @@ final class Round {
     starved = new ArrayList<>(owing);
   }
 
-  /** Adds about a batch of changes. Returns the cut if they are the last. */
+  /** Adds about a batch of changes. Returns the cut if they are the last, and none may be lost. */
   Optional<Cut> advance(List<Change> changes) {
     starved.removeIf(this::place);
     awaitsEarly = false;
@@ -79,8 +80,27 @@ final class Round {
       bytes += Math.max(opened, head.laneRecord.bytes());
     }
     return starved.isEmpty() && due.isEmpty()
-        ? lookAhead().map(next -> cut(next, changes))
+        ? lookAhead().flatMap(next -> end(next, changes))
         : Optional.empty();
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  /**
+   * A hole that may begin below the target leaves the round without a cut. It is for the round that
+   * reaches the hole's end to tell whether it is a loss, a gap or neither.
+   */
+  private Optional<Cut> end(Map<Feed, Map<Cursor, LaneRecord>> ahead, List<Change> changes) {
+    Map<Cursor, LaneRecord> next = new HashMap<>();
+    ahead.forEach((feed, records) -> next.putAll(feed.early ? Map.of() : records));
+    Cut cut = cut(next, changes);
+    over = true;
+    boolean whole =
+        ahead.entrySet().stream()
+            .allMatch(one -> one.getKey().isWholeAt(cut.pos(), one.getValue()));
+    return whole ? Optional.of(cut) : Optional.empty();
   }
 
   /** The head of the partition that has a record which must come before this early one. */
@@ -118,14 +138,14 @@ final class Round {
   /**
    * Each lane's first record beyond the target. Empty while a fetch may bring one that is missing.
    */
-  private Optional<Map<Cursor, LaneRecord>> lookAhead() {
-    Map<Cursor, LaneRecord> all = new HashMap<>();
-    for (Feed feed : selection.wantsEvents() ? List.<Feed>of() : owing) {
+  private Optional<Map<Feed, Map<Cursor, LaneRecord>>> lookAhead() {
+    Map<Feed, Map<Cursor, LaneRecord>> all = new HashMap<>();
+    for (Feed feed : owing) {
       Map<Cursor, LaneRecord> next = feed.nextParcels();
       if (next.size() < feed.owedLanes() && !feed.isFetched() && !feeds.isFull(feed)) {
         return Optional.empty();
       }
-      all.putAll(next);
+      all.put(feed, next);
     }
     return Optional.of(all);
   }
@@ -142,7 +162,8 @@ final class Round {
   /** Whether it waits for a partition that seems to end short of the records that were reported. */
   boolean suspectsLoss() {
     return !endsConfirmed
-        && starved.stream().anyMatch(feed -> feed.head() == null && feed.isFetched());
+        && starved.stream()
+            .anyMatch(feed -> feed.isFetched() && (feed.head() == null || feed.lacksALane()));
   }
 
   /** Takes the ends that are beyond doubt. */
@@ -169,13 +190,29 @@ final class Round {
     if (head == null) {
       return !feed.owes() || (feed.isFetched() && endsConfirmed && !beginsSearch(feed));
     }
-    if (feed.isDue(head, target.place().pos())) {
-      if (feeds.of(head.lane()).lacksRecordsBefore(head) && beginsSearch(feed)) {
-        return false;
-      }
-      due.add(new Head(feed, head));
+    if (!feed.isDue(head, target.place().pos())) {
+      return feed.early || hidesNothing(feed);
     }
+    if (feeds.of(head.lane()).lacksRecordsBefore(head) && beginsSearch(feed)) {
+      return false;
+    }
+    due.add(new Head(feed, head));
     return true;
+  }
+
+  /**
+   * The head lies beyond the target, but a stale offset may have passed over records that do not.
+   * They must be found before other partitions deliver later ones.
+   */
+  private boolean hidesNothing(Feed feed) {
+    Map<Cursor, LaneRecord> next = feed.nextParcels();
+    if (next.entrySet().stream().anyMatch(one -> one.getKey().lacksRecordsBefore(one.getValue()))) {
+      return !beginsSearch(feed);
+    }
+    if (next.size() == feed.owedLanes()) {
+      return true;
+    }
+    return feed.isFetched() ? endsConfirmed && !beginsSearch(feed) : feeds.isFull(feed);
   }
 
   private boolean beginsSearch(Feed feed) {

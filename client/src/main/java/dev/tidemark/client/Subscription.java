@@ -232,7 +232,7 @@ public final class Subscription implements AutoCloseable {
       return Optional.empty();
     }
     Optional<Cut> cut = round.advance(changes);
-    if (cut.isPresent()) {
+    if (round.isOver()) {
       round = null;
       announced = true;
     }

@@ -87,7 +87,7 @@ class SubscriptionTest {
 
   /** The lane's report lies beyond the cut, so it does not say which of its records are due. */
   @Test
-  void aTopicThatWasMadeAgainGivesNoExactCut() {
+  void aTopicThatWasMadeAgainGivesNoCut() {
     for (int seed = 0; seed < 20; seed++) {
       Run run = new Run(seed, false).play(false);
       FakePipeline pipeline = run.pipeline;
@@ -102,10 +102,12 @@ class SubscriptionTest {
         pipeline.merge(0, 1, true);
       }
       Cut before = run.cut;
-      while (run.cut.equals(before)) {
-        run.poll();
-      }
-      assertThat(run.cut.tables().get("s.busy").exact()).isFalse();
+      run.drain();
+      assertThat(run.cut).isEqualTo(before);
+
+      pipeline.mergeAll();
+      assertThatThrownBy(run::drain).isInstanceOf(MissingRecordsException.class);
+      assertThat(run.cut).isEqualTo(before);
     }
   }
 
@@ -259,6 +261,12 @@ class SubscriptionTest {
         wanted.resumeFrom(Bookmark.fromBytes(subscription.bookmark().toBytes()));
       }
       subscription = (wantsEvents ? wanted.events() : wanted).open(pipeline.topics.connect());
+    }
+
+    private void drain() {
+      for (int poll = 0; poll < 1_000; poll++) {
+        poll();
+      }
     }
 
     private void poll() {
