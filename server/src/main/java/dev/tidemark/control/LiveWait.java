@@ -191,10 +191,11 @@ public final class LiveWait implements AutoCloseable {
       List<Session.Listing> tables, long pos, Collection<Placement> placed, ProgressView progress) {
     Set<TableName> listed = tables.stream().map(Session.Listing::name).collect(Collectors.toSet());
     return placed.stream()
-        .filter(table -> config.includes(table.table()) && !listed.contains(table.table()))
+        .filter(table -> !listed.contains(table.table()))
         .map(table ->
             progress.lanes(table).stream()
                 .filter(lane -> isUnfinished(lane) && !isNewerThan(lane, pos))
+                .filter(lane -> config.includes(table.table()) || mayOweDeletes(lane))
                 .toList())
         .filter(lanes -> !lanes.isEmpty())
         .map(this::unfinished)
@@ -214,6 +215,13 @@ public final class LiveWait implements AutoCloseable {
     return lane.retracting()
         || lane.state() == TableState.FAILED
         || (lane.seq() > 0 && lane.state() != TableState.RETIRED);
+  }
+
+  /** For a table that is left out. One that was dropped is pending until its deletes begin. */
+  private static boolean mayOweDeletes(LaneProgress lane) {
+    return lane.state() == TableState.FAILED
+        ? lane.retry() && lane.disowned()
+        : lane.retracting() || lane.disowned() || lane.state() == TableState.PENDING;
   }
 
   /** A new table fails until the source accepts it, and has emitted nothing by then. */

@@ -44,6 +44,30 @@ class IncompleteOutputIT {
   }
 
   @Test
+  void alsoIfItHasSinceBeenLeftOut() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("output.format", "debezium").build()) {
+      PostgresServer server = copyATable(rig);
+      rig.run("pause").succeeded();
+      rig.killNodes();
+      server.execute("DROP TABLE scans");
+      rig.set("source.exclude", List.of("public.scans"));
+      rig.startNodes();
+      rig.watch()
+          .await(
+              "its deletes are due",
+              () ->
+                  rig.watch().shards().stream()
+                      .flatMap(shard -> shard.lanes().stream())
+                      .anyMatch(LaneProgress::retracting));
+
+      assertThat(rig.run("status", "--wait-live=5").code()).isOne();
+      rig.run("resume").succeeded();
+      rig.run("status", "--wait-live=120").succeeded();
+      assertThat(rig.run("tail", "public.scans").succeeded().out()).contains("\"op\":\"d\"");
+    }
+  }
+
+  @Test
   void soItDoesForThoseThatAFreshCopyOwes() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("output.format", "debezium").build()) {
       PostgresServer server = copyATable(rig, "id int PRIMARY KEY");
