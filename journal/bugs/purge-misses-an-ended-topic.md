@@ -16,7 +16,7 @@ A rename and an exclusion in one stop look like a drop, so the coordinator now r
 
 **Still open.** Two cases leave the schemas of a table that has always excluded the column. Both were seen only in unit tests, and no fix was built.
 - Another column takes the old name in the same stop, and no partition from before it is left.
-- The dropped partition was attached after its capture began, so the catalog knows no relative.
+- The dropped partition was attached after its capture began, so the catalog knows no relative. Nor does it if the parent was renamed and has only newer partitions left, as an outside tester of the fix showed. That would take the parent's relation in each placement, which was not tried.
 
 A fix needs each lane's last record to say what it withheld, which is a change of format.
 

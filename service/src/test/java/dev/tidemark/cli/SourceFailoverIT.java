@@ -139,6 +139,7 @@ class SourceFailoverIT {
 
     startWriting();
     copySlotByHand();
+    advanceTheCopy();
     operator.cluster().nodes().forEach(node -> node.kill());
     pair.primary().execute("INSERT INTO ledger VALUES (-1)");
     Programs.await(
