@@ -8,6 +8,7 @@ import dev.tidemark.cluster.coordinator.RollCaller;
 import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.StandbyGuard;
 import dev.tidemark.cluster.coordinator.Strain;
+import dev.tidemark.cluster.coordinator.tables.ReleaseRepeater;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -101,6 +102,8 @@ final class CoordinatorRoles {
     Session session = gate.connect(self);
     try {
       prepare(session);
+      ReleaseRepeater releases =
+          new ReleaseRepeater(session, config, pipeline.catalog(), pipeline.progress());
       KafkaTableTopics topics = new KafkaTableTopics(pipeline);
       TableReconciler keeper =
           new TableReconciler(
@@ -110,6 +113,7 @@ final class CoordinatorRoles {
           nowMillis -> {
             coordinatorState.setTablesStepMillis(nowMillis);
             try {
+              releases.step();
               keeper.setExclusionsAgreed(coordinatorState.exclusionsAgreed());
               keeper.step(nowMillis, this::awaitWriters);
             } finally {
