@@ -12,4 +12,4 @@
 
 **Test.** `CopiedSlotIT`. Its fresh copy failed without the fix on PostgreSQL 18. `SourceFailoverIT` expected no gap from a copy that was never advanced. It now advances the copy first, and asserts the same.
 
-**Not reproduced.** PostgreSQL's source suggests two cases in which `synced` is trusted too far. A slot that was first synced just before the promotion skips nothing, but may have no saved snapshot yet, and so could miss DDL as a new slot does. And the flag stays on a promoted server, so a copy of that slot's file has it too.
+**Afterwards.** This fix trusted `synced` [too far](synced-slot-missed-ddl.md).

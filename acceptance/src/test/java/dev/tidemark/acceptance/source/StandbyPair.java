@@ -68,7 +68,11 @@ public final class StandbyPair implements Server {
         "a copy of the slot",
         () ->
             standby.query(
-                    "SELECT 1 FROM pg_replication_slots WHERE synced AND NOT temporary AND invalidation_reason IS NULL")
+                    """
+                    SELECT 1 FROM pg_replication_slots
+                    JOIN pg_ls_logicalsnapdir() ON name = replace(restart_lsn::text, '/', '-') || '.snap'
+                    WHERE synced AND NOT temporary AND invalidation_reason IS NULL
+                    """)
                 != null);
     database.witnessOn(new OfPostgres(standby).url());
     database.stamps();

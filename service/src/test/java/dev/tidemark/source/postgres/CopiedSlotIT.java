@@ -1,7 +1,9 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.Session;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A standby is promoted with a slot that was copied by its file and advanced, as Patroni does. */
+/** A standby is promoted with a slot that it synced, or that was copied as Patroni does. */
 class CopiedSlotIT {
   @AutoClose private final PostgresServer primary = PostgresServer.start("autovacuum = off");
   @AutoClose private PostgresServer standby;
@@ -74,6 +76,102 @@ class CopiedSlotIT {
     try (LogRecorder log = new LogRecorder(promoted.tail("relay"));
         Session session = promoted.connect("node")) {
       assertThat(log.events(session)).hasExactlyElementsOfTypes(Changed.class);
+    }
+  }
+
+  @Test
+  void aSyncedSlotThatWouldMissDdlIsReplaced() {
+    syncAmidDdl();
+
+    assertFollowsNewTable(switchOver());
+  }
+
+  @Test
+  @KnownIssue("a synced slot is trusted if its saved snapshot cannot be looked for")
+  void soItIsIfTheAdministratorMayNotListSnapshots() {
+    forbidListing();
+    syncAmidDdl();
+
+    assertFollowsNewTable(switchOver());
+  }
+
+  @Test
+  void checkDoesNotVouchForSuchASlot() {
+    syncAmidDdl();
+
+    assertThat(check()).contains("a failover would lose events");
+  }
+
+  @Test
+  void anEstablishedSyncedSlotLosesNothingThoughSnapshotsMayNotBeListed() {
+    forbidListing();
+    startSyncing();
+    String copied = database.query("SELECT pg_current_wal_insert_lsn()");
+    confirmUntilStandbyHas("NOT temporary AND restart_lsn > '" + copied + "'");
+    assertThat(check()).contains("a failover may lose events", "pg_monitor");
+    database.execute("INSERT INTO t VALUES (1)");
+
+    Source promoted = switchOver();
+
+    try (LogRecorder log = new LogRecorder(promoted.tail("relay"));
+        Session session = promoted.connect("node")) {
+      assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+    }
+  }
+
+  private void forbidListing() {
+    database.execute(
+        "CREATE ROLE plain", names.sql("ALTER FUNCTION @name@.has_saved_snapshot OWNER TO plain"));
+  }
+
+  private void startSyncing() {
+    assumeTrue(primary.majorVersion() >= 17);
+    primary.execute(
+        "ALTER SYSTEM SET synchronized_standby_slots = 'standby'", "SELECT pg_reload_conf()");
+    database.awaitReplay(standby);
+    standby.execute("ALTER SYSTEM SET sync_replication_slots = on", "SELECT pg_reload_conf()");
+    TestDatabase.await(() -> standby.query(ofSlot("catalog_xmin")) != null);
+  }
+
+  /** The table u is published while the standby's decoder is building its first snapshot. */
+  private void syncAmidDdl() {
+    database.execute("CREATE TABLE u (id int)", "ALTER TABLE u REPLICA IDENTITY FULL");
+    Client first = database.client().execute("BEGIN", "SELECT pg_current_xact_id()");
+    moveRestartPoint();
+    startSyncing();
+    Client second = database.client().execute("BEGIN", "INSERT INTO t VALUES (0)");
+    database.capture("u");
+    first.execute("COMMIT");
+    confirmAll();
+    // This lets the primary's catalog_xmin reach the copy's.
+    database.execute(names.sql("SELECT @name@.touch_catalog()"));
+    // This one stays open, and keeps the copy's restart_lsn where it is.
+    database.client().execute("BEGIN", "INSERT INTO t VALUES (0)");
+    second.execute("COMMIT");
+    confirmUntilStandbyHas("NOT temporary");
+  }
+
+  private void confirmUntilStandbyHas(String condition) {
+    TestDatabase.await(() -> {
+      confirmAll();
+      return "t".equals(standby.query(ofSlot(condition)));
+    });
+  }
+
+  private String check() {
+    String hosts = ":%d,127.0.0.1:%d/".formatted(primary.port(), standby.port());
+    String url = primary.url(database.name).replace(":" + primary.port() + "/", hosts);
+    return database.source(url, database.name).admin().check().toString();
+  }
+
+  private void assertFollowsNewTable(Source promoted) {
+    try (LogRecorder log = new LogRecorder(promoted.tail("relay"));
+        Session session = promoted.connect("node");
+        Client writer = new Client(standby.connect(database.name))) {
+      writer.execute("INSERT INTO u VALUES (1)");
+      assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
     }
   }
 

@@ -73,6 +73,28 @@ class NewSlotIT {
   }
 
   @Test
+  void aFirstSlotThatAwaitsItsFloorIsNotTakenForACopy() {
+    Client first = begin();
+    var relay = inBackground(database::log);
+    awaitBlockedBy(first);
+    Client second = begin();
+    first.execute("COMMIT");
+    awaitBlockedBy(second);
+    Client third = begin();
+    second.execute("COMMIT");
+    database.await("true" + WAITING_RELAY);
+    database.execute("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication");
+    TestDatabase.await(relay::isDone);
+    third.execute("COMMIT");
+    String position = "SELECT confirmed_flush_lsn FROM pg_replication_slots";
+    String made = database.query(position);
+
+    database.log();
+
+    assertThat(database.query(position)).isEqualTo(made);
+  }
+
+  @Test
   void afterACrashTheSameChangesComeAgain() {
     long start = publishDuring(database::log).tail().start();
     database.execute("INSERT INTO t VALUES (1)");

@@ -277,6 +277,8 @@ public final class PostgresTail implements LogTail {
     // the new guard is accepted, so that no crash can leave that log under the new guard.
     slot.drop();
     database.find(names.sql("SELECT @name@.accept_guard(?)"), guard);
+    // A successor must not take the new slot for a copy, even before it has a floor.
+    var _ = floor.adoptSlot();
     return slot.create();
   }
 

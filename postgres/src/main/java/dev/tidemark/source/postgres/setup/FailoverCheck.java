@@ -149,13 +149,40 @@ public record FailoverCheck(
                 : "set sync_replication_slots = on and hot_standby_feedback = on there");
       }
       return awaitedSlots.contains(standby.text("SHOW primary_slot_name"))
-          ? new FailoverReadiness(
-              LOSSLESS, "every standby in source.url has a copy of the slot", "none is needed")
+          ? judgeCopy(standby, address)
           : notAwaited(address);
     } catch (SourceException e) {
       return new FailoverReadiness(
           UNKNOWN, String.valueOf(e.getMessage()), "start it, or take it out of source.url");
     }
+  }
+
+  /** After a promotion, {@link SlotFloor#adoptSlot} refuses a copy that has no saved snapshot. */
+  private FailoverReadiness judgeCopy(Database standby, String address) {
+    if (!standby.test(names.sql("SELECT to_regproc('@name@.has_saved_snapshot') IS NOT NULL"))) {
+      return new FailoverReadiness(
+          UNKNOWN,
+          address + " lacks this release's set-up",
+          "run the set-up script on the primary");
+    }
+    Optional<String> saved =
+        standby.find(
+            names.sql(
+                "SELECT @name@.has_saved_snapshot((restart_lsn - '0/0')::bigint)::text " + SLOT),
+            names.object());
+    if (saved.isEmpty()) {
+      return new FailoverReadiness(
+          UNKNOWN,
+          "Tidemark may not look whether the slot's copy on %s is ready".formatted(address),
+          "grant pg_monitor to the administrator who ran the set-up script");
+    }
+    return Boolean.parseBoolean(saved.get())
+        ? new FailoverReadiness(
+            LOSSLESS, "every standby in source.url has a copy of the slot", "none is needed")
+        : new FailoverReadiness(
+            LOSES_EVENTS,
+            "the slot's copy on %s is too new to be used".formatted(address),
+            "let the nodes run for a minute, and let long transactions end");
   }
 
   private FailoverReadiness tooOld() {

@@ -127,9 +127,9 @@ BEGIN
   RETURN @name@.known_floor();
 END $$;
 
--- Whether this server has saved a decoder's snapshot at this position. False if it may not be asked.
+-- Whether this server has saved a decoder's snapshot at this position. Null if it may not be asked.
 CREATE OR REPLACE FUNCTION @name@.has_saved_snapshot(pos bigint) RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   wanted text := upper(to_hex(pos >> 32) || '-' || to_hex(pos & 4294967295)) || '.snap';
 BEGIN
@@ -138,22 +138,27 @@ BEGIN
   ELSIF has_function_privilege('pg_ls_dir(text)', 'EXECUTE') THEN
     RETURN EXISTS (SELECT FROM pg_ls_dir('pg_logical/snapshots') name WHERE name = wanted);
   END IF;
-  RETURN false;
+  RETURN NULL;
 END $$;
 
 -- False if the slot has come through a promotion, and nothing shows that it is sound on this server.
+-- If there is no slot, the next one counts as made here.
 CREATE OR REPLACE FUNCTION @name@.adopt_slot() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   slot record;
+  saved boolean;
 BEGIN
   IF (SELECT last_value FROM @name@.slot_timeline) = @name@.timeline() THEN
     RETURN true;
   END IF;
   SELECT * INTO slot FROM pg_replication_slots WHERE slot_name = '@name@' AND database = current_database();
-  IF @name@.has_saved_snapshot((slot.restart_lsn - '0/0')::bigint) THEN
+  saved := @name@.has_saved_snapshot((slot.restart_lsn - '0/0')::bigint);
+  IF saved THEN
     PERFORM @name@.keep_floor(coalesce(@name@.known_floor(), (slot.confirmed_flush_lsn - '0/0')::bigint));
-  ELSIF to_jsonb(slot) ->> 'synced' = 'true' THEN
+  -- A synced slot skips no commit, but can miss DDL until it has a saved snapshot. If that is
+  -- unknown, to replace it would make a gap of every failover.
+  ELSIF slot.slot_name IS NULL OR (saved IS NULL AND to_jsonb(slot) ->> 'synced' = 'true') THEN
     PERFORM setval('@name@.slot_timeline', @name@.timeline());
   ELSE
     RETURN false;
