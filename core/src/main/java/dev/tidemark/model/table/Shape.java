@@ -68,8 +68,10 @@ public record Shape(
 
   /** Whether it may have a column that the table had, but withheld, under {@code older}. */
   public boolean reveals(Shape older) {
+    // A column that this DDL has made is no withheld one under another name.
+    int inherited = priorColumns == null ? columns.size() : priorColumns;
     return columns.stream().map(Column::name).anyMatch(older.omitted::contains)
-        || (columns.size() > older.columns.size() && omitted.size() < older.omitted.size());
+        || (inherited > older.columns.size() && omitted.size() < older.omitted.size());
   }
 
   /**

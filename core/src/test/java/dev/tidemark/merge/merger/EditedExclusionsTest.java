@@ -156,6 +156,32 @@ class EditedExclusionsTest implements Output {
     assertThat(lane.eventsTo()).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"JSON,false", "JSON,true", "DEBEZIUM,false", "DEBEZIUM,true"})
+  void aNewColumnIsNotTakenForAnExcludedOneThatItsCommandDrops(Format chosen, boolean stop) {
+    format = chosen;
+    stops = stop;
+    goLiveWithout("pan");
+    List<String> replaced = List.of("id", "cvv", "token");
+
+    alter(shape(replaced, List.of()).withPriorColumns(2));
+    commit(insert(replaced, List.of()));
+
+    assertThat(events).containsExactly("early [id, cvv, token] = [id, cvv, token]");
+    assertThat(lane.eventsTo()).isNull();
+  }
+
+  @Test
+  void aRenameDoesNotBringAColumnIn() {
+    goLiveWithout("cvv");
+    List<String> renamed = List.of("pan", "id", "token");
+
+    alter(shape(renamed, List.of()).withPriorColumns(3));
+    commit(insert(renamed, List.of()));
+
+    assertThat(events).noneMatch(event -> event.contains("token"));
+  }
+
   @Test
   void eachBatchHasItsSelectionsOnce() {
     List<Entry.Row> rows =
@@ -230,6 +256,10 @@ class EditedExclusionsTest implements Output {
     Token token = new Token(pos + 1, List.of());
     List<Staged> rows = table.shards().stream().map(_ -> Staged.NOTHING).toList();
     mark(new Mark.High(table, generation, 1, token, Chunk.of(Range.ALL), rows, false, true));
+  }
+
+  private void alter(Shape shape) {
+    commit(new Entry.Altered(1, RELATION, new Description.Usable(shape), true));
   }
 
   private void mark(Mark mark) {
