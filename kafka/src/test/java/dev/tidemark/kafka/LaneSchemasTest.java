@@ -2,6 +2,7 @@ package dev.tidemark.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
@@ -84,6 +85,22 @@ class LaneSchemasTest {
     assertThat(copied.exposed()).contains(new LaneSchemas.Exposed(50, "json"));
     assertThat(lane(Set.of(), heirs, 0, first, repair).exposed()).isEmpty();
     assertThat(lane(Set.of(), heirs, 60, schema(1, "id"), repair).exposed()).isEmpty();
+  }
+
+  /** While the table was stopped, phone took the place of mobile on the list, and gave it back. */
+  @Test
+  @KnownIssue("the schemas do not tell a passing exclusion from a rename and a new column")
+  void aColumnThatWasOnlyExcludedForAWhileDoesNotCount() {
+    var table = new Placement(new TableName("public", "t"), "topic", false, List.of(0));
+    var lineage = new SoughtLane.Lineage(table.table(), false, true);
+    var lane =
+        new LaneSchemas(
+            new SoughtLane(
+                table, 0, Set.of("mobile"), Set.of(), Map.of(), 0, 0, 90, 1, 9, false, lineage));
+    Stream.of(schema(1, "id", "phone"), withoutPhoneInEarly(60), schema(70, "id", "phone"))
+        .forEach(lane::add);
+
+    assertThat(lane.exposed()).isEmpty();
   }
 
   /** The repair's schema is at 30, and its deletes hold the old rows. */
