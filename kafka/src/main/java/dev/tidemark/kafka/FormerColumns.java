@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Finds the names that an excluded column may have in a topic which its table had left before the
@@ -18,18 +19,26 @@ import java.util.TreeSet;
 final class FormerColumns {
   private final List<LaneSchemas> witnesses;
 
+  /** Chosen also among lanes with former names, whose schemas may be those of two tables. */
+  private final List<LaneSchemas> widerWitnesses;
+
   FormerColumns(Collection<LaneSchemas> family) {
+    witnesses = witnesses(family, lane -> lane.former().isEmpty());
+    widerWitnesses = witnesses(family, lane -> !lane.excluded().isEmpty());
+  }
+
+  private static List<LaneSchemas> witnesses(
+      Collection<LaneSchemas> family, Predicate<SoughtLane> eligible) {
     List<LaneSchemas> described =
         family.stream()
-            .filter(one -> !one.shapes().isEmpty() && one.lane().former().isEmpty())
+            .filter(one -> !one.shapes().isEmpty() && eligible.test(one.lane()))
             .toList();
     List<LaneSchemas> present =
         described.stream().filter(one -> !one.lane().lineage().ended()).toList();
-    witnesses =
-        present.isEmpty()
-            ? described.stream().max(Comparator.comparingLong(LaneSchemas::reshapedPos)).stream()
-                .toList()
-            : present;
+    return present.isEmpty()
+        ? described.stream().max(Comparator.comparingLong(LaneSchemas::reshapedPos)).stream()
+            .toList()
+        : present;
   }
 
   /**
@@ -37,6 +46,18 @@ final class FormerColumns {
    * now.
    */
   Set<String> among(List<String> columns, long pos) {
+    return suspectedBy(witnesses, columns, pos);
+  }
+
+  /** The same for the columns with which a lane ended. The wider witnesses can only add some. */
+  Set<String> amongLast(List<String> columns, long pos) {
+    Set<String> names = among(columns, pos);
+    names.addAll(suspectedBy(widerWitnesses, columns, pos));
+    return names;
+  }
+
+  private static Set<String> suspectedBy(
+      List<LaneSchemas> witnesses, List<String> columns, long pos) {
     // A lane that never had them cannot tell a drop from a rename, so it is the last resort.
     List<LaneSchemas> informed =
         witnesses.stream().filter(one -> one.shapes().contains(columns)).toList();

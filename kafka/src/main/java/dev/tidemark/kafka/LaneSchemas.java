@@ -96,7 +96,7 @@ final class LaneSchemas {
   /** Learns what became of its columns after their table had left it. Follows the last add. */
   void consult(FormerColumns family) {
     if (lane.lineage().ended() && !schemas.isEmpty()) {
-      suspects.addAll(family.among(List.copyOf(schemas.getLast().columns()), reshapedPos()));
+      suspects.addAll(family.amongLast(List.copyOf(schemas.getLast().columns()), reshapedPos()));
     } else if (!lane.former().isEmpty()) {
       List<List<String>> shapes = shapes();
       for (int index = 0; index < shapes.size() - 1; index++) {

@@ -70,6 +70,21 @@ class FormerColumnsTest {
     assertThat(ended.suspects()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pan", "card_old"})
+  void aLaneThatWithholdsAnUnlistedNameTellsToo(String name) {
+    assertThat(suspects(lane("id memo pan, id memo", Set.of("card"), Set.of(name), false, false)))
+        .containsExactly("pan");
+  }
+
+  @Test
+  void butItLiftsNoSuspicion() {
+    LaneSchemas doubtful = lane("id memo pan", Set.of("card"), Set.of("card_old"), false, true);
+
+    assertThat(suspects(doubtful)).isEmpty();
+    assertThat(suspects(doubtful, live("id memo", true))).containsExactly("pan");
+  }
+
   @Test
   void ifAllHaveEndedTheOneWithTheLatestColumnsTells() {
     assertThat(suspects(ended("id memo pan, id memo card, id memo"))).containsExactly("pan");

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Shape;
@@ -289,6 +290,30 @@ class ExclusionReviewTest {
 
     assertThat(review(CARDS, true)).isInstanceOf(Description.Usable.class);
     assertThat(withheld()).containsExactly("pan");
+  }
+
+  @Test
+  @KnownIssue("a name that an excluded column had in one table is withheld in all that list it")
+  void aNewColumnIsCapturedThoughAnotherTablesExcludedOneHadItsName() {
+    String sections =
+        "'public.cards'.exclude_columns = ['pan', 'raw']\n'public.other'.exclude_columns = ['raw']";
+    define("cards", "holder", "pan", "memo");
+    review(CARDS, true);
+
+    // A relay learns the other table's present columns, and then its earlier ones from the log.
+    TableName other = new TableName("public", "other");
+    Withholding record = new Withholding(RELATION + 1, 1, other, null, List.of(), List.of());
+    for (String column : List.of("raw", "memo")) {
+      var columns = List.of(new TableColumns.Member(1, column, Set.of(), false));
+      var table = new TableColumns(RELATION + 1, other, columns);
+      record = config(sections).exclusionRules().tightened(record, table, 1);
+    }
+    world.withholdings.put(RELATION + 1, record);
+
+    define("cards", "holder", "pan", "raw", "memo");
+    review(sections, true);
+
+    assertThat(withheld()).containsExactlyInAnyOrder("pan", "raw");
   }
 
   private void restoreAs(String... columns) {
