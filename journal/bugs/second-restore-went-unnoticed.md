@@ -10,6 +10,8 @@
 
 **What the first attempt missed.** The epoch rose, but the `debezium` table still failed, as the slot's position was compared with the journal of another history. It no longer is.
 
+**What the second missed.** An outside tester of the fix stopped the nodes for the restore. The coordinator could then note the present epoch in the backup before the relay looked. It now tells only a run that a relay has accepted of a later history (`CatalogWitnessTest`).
+
 **Cost.** A source that restarts before it has been told of a new epoch, and cannot send the journal's head again, begins yet another. No table has started by then.
 A backup from before 0.5.0 has no reach, and is judged as before.
 

@@ -46,8 +46,11 @@ public interface Session extends AutoCloseable {
     return List.of();
   }
 
-  /** Stops logging these tables' changes for Tidemark, where the source can. */
-  void release(List<TableName> tables);
+  /**
+   * Stops logging these tables' changes for Tidemark, where the source can. Returns false if one
+   * was locked, and so is still logged.
+   */
+  boolean release(List<TableName> tables);
 
   /**
    * The present fingerprints of those of these relations that exist. A source whose log cannot miss

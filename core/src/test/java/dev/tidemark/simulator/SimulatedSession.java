@@ -80,12 +80,12 @@ final class SimulatedSession implements Session, Protection {
 
   /** As in PostgreSQL, taking a table out of the log is itself logged. */
   @Override
-  public void release(List<TableName> tables) {
-    connection.call(() -> {
+  public boolean release(List<TableName> tables) {
+    return connection.call(() -> {
       for (TableName name : tables) {
         database.find(name).filter(relation -> relation.published).ifPresent(this::unpublish);
       }
-      return null;
+      return true;
     });
   }
 

@@ -113,7 +113,7 @@ final class CoordinatorRoles {
           nowMillis -> {
             coordinatorState.setTablesStepMillis(nowMillis);
             try {
-              releases.step();
+              releases.step(nowMillis);
               keeper.setExclusionsAgreed(coordinatorState.exclusionsAgreed());
               keeper.step(nowMillis, this::awaitWriters);
             } finally {

@@ -47,8 +47,8 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
-  public void release(List<TableName> tables) {
-    session.release(tables);
+  public boolean release(List<TableName> tables) {
+    return session.release(tables);
   }
 
   @Override

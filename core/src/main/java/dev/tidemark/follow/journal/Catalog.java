@@ -72,6 +72,11 @@ public interface Catalog {
     return (int) (reach >> Integer.SIZE);
   }
 
+  /** Whether this reach is known, and from a history before that of the epoch. */
+  static boolean isOfEarlierHistory(long reach, int epoch) {
+    return epochOf(reach) != 0 && Epochs.hasLaterHistory(epoch, epochOf(reach));
+  }
+
   /** Its high half is the epoch, and its low half rises with each record of withheld columns. */
   default long reach() {
     return 0;

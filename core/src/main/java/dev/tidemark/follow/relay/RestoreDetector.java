@@ -175,8 +175,7 @@ final class RestoreDetector {
    * starts in it, though not by releases before 0.5.0.
    */
   private static boolean isOfEarlierHistory(LogTail tail, int epoch) {
-    int noted = Catalog.epochOf(tail.catalogReach());
-    return noted != 0 && Epochs.hasLaterHistory(epoch, noted);
+    return Catalog.isOfEarlierHistory(tail.catalogReach(), epoch);
   }
 
   /**

@@ -109,7 +109,9 @@ final class StoreSession implements Session {
   }
 
   @Override
-  public void release(List<TableName> tables) {}
+  public boolean release(List<TableName> tables) {
+    return true;
+  }
 
   @Override
   public long mark(List<byte[]> marks) {

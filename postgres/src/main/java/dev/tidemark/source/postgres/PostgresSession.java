@@ -159,8 +159,8 @@ final class PostgresSession implements Session {
   }
 
   @Override
-  public void release(List<TableName> tables) {
-    new Publication(database, installation, options).release(tables);
+  public boolean release(List<TableName> tables) {
+    return new Publication(database, installation, options).release(tables);
   }
 
   @Override

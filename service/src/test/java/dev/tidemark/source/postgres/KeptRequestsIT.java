@@ -156,6 +156,21 @@ class KeptRequestsIT {
   }
 
   @Test
+  void aReleaseThatMeetsALockSaysSo() {
+    database.execute("CREATE TABLE t (n int)");
+    database.capture("t");
+    List<TableName> tables = List.of(new TableName("public", "t"));
+    try (TestDatabase.Client other = database.client()) {
+      other.execute("BEGIN", "LOCK t IN SHARE UPDATE EXCLUSIVE MODE");
+      assertThat(database.session().release(tables)).isFalse();
+      other.execute("COMMIT");
+    }
+
+    assertThat(database.session().release(tables)).isTrue();
+    assertThat(database.query(names.sql("SELECT @name@.published('t'::regclass)"))).isNull();
+  }
+
+  @Test
   @KnownIssue("a waiting request is lost if the source crashes and the slot is lost too")
   void oneOutlastsACrashAndTheSlot() {
     try (PostgresServer server = PostgresServer.start();

@@ -24,8 +24,14 @@ final class CatalogWitness {
       catalog.expect(noted);
     }
     long reach = catalog.reach();
-    if (reach > noted) {
+    if (reach > noted && !awaitsRelay(reach)) {
       noted = session.noteCatalogReach(reach);
     }
+  }
+
+  /** The relay knows a backup of an earlier history by its note, so that must stand until then. */
+  private boolean awaitsRelay(long reach) {
+    return Catalog.isOfEarlierHistory(noted, Catalog.epochOf(reach))
+        && catalog.binding().filter(bound -> bound.boot() != session.boot()).isPresent();
   }
 }

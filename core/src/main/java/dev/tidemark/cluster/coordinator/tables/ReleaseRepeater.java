@@ -13,13 +13,16 @@ import java.util.Set;
 
 /**
  * Takes the retired tables that the config leaves out from the source's log, once in each session.
- * They were released before they were retired, but a failover or a restore may have undone that,
- * and either ends the session.
+ * Their release before they were retired may have met a lock. Or a failover or a restore may have
+ * undone it, and either ends the session.
  */
 public final class ReleaseRepeater {
+  private static final long RETRY_MILLIS = 5000;
+
   private final Session session;
   private final ProgressView progress;
   private final Set<Placement> awaited = new LinkedHashSet<>();
+  private long dueMillis = Long.MIN_VALUE;
 
   public ReleaseRepeater(Session session, Config config, Catalog catalog, ProgressView progress) {
     this.session = session;
@@ -30,11 +33,15 @@ public final class ReleaseRepeater {
         .forEach(awaited::add);
   }
 
-  public void step() {
+  public void step(long nowMillis) {
     List<Placement> retired = awaited.stream().filter(this::isRetired).toList();
-    if (!retired.isEmpty()) {
-      session.release(retired.stream().map(Placement::table).toList());
+    if (retired.isEmpty() || nowMillis < dueMillis) {
+      return;
+    }
+    if (session.release(retired.stream().map(Placement::table).toList())) {
       retired.forEach(awaited::remove);
+    } else {
+      dueMillis = nowMillis + RETRY_MILLIS;
     }
   }
 

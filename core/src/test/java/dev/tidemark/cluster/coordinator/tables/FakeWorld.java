@@ -54,6 +54,10 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Map<Long, Withholding> withholdings = new TreeMap<>();
   int layout = 1;
   boolean upgraded;
+  boolean locked;
+  long boot;
+  long reach;
+  long notedReach;
   String boundIdentity = "identity";
 
   /** Runs once. */
@@ -203,8 +207,11 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   }
 
   @Override
-  public void release(List<TableName> names) {
-    released.addAll(names);
+  public boolean release(List<TableName> names) {
+    if (!locked) {
+      released.addAll(names);
+    }
+    return !locked;
   }
 
   @Override
@@ -308,6 +315,22 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public Optional<Binding> binding() {
     return Optional.of(new Binding("source", boundIdentity, epoch));
+  }
+
+  @Override
+  public long boot() {
+    return boot;
+  }
+
+  @Override
+  public long reach() {
+    return reach;
+  }
+
+  @Override
+  public long noteCatalogReach(long reached) {
+    notedReach = Math.max(notedReach, reached);
+    return notedReach;
   }
 
   @Override

@@ -12,6 +12,7 @@ class UndoneReleaseTest {
 
   private final FakeWorld world = new FakeWorld();
   private long nowMillis;
+  private long unlockedMillis;
 
   @Test
   void eachSessionReleasesARetiredTableOnce() {
@@ -31,6 +32,16 @@ class UndoneReleaseTest {
     assertThat(world.released).isEmpty();
   }
 
+  @Test
+  void aLockedTableIsReleasedOnceItIsFree() {
+    TableName vault = world.create("vault", 1);
+    runSession("");
+    unlockedMillis = nowMillis + 4000;
+    runSession(EXCLUDE);
+
+    assertThat(world.released).containsExactly(vault);
+  }
+
   private void runSession(String source) {
     Config config =
         Config.parse(
@@ -38,7 +49,8 @@ class UndoneReleaseTest {
     TableReconciler reconciler = new TableReconciler(world, config, 4, world, world, world);
     ReleaseRepeater repeater = new ReleaseRepeater(world, config, world, world);
     for (int second = 0; second < 10; second++) {
-      repeater.step();
+      world.locked = nowMillis < unlockedMillis;
+      repeater.step(nowMillis);
       reconciler.step(nowMillis += 1000);
       world.merge();
     }

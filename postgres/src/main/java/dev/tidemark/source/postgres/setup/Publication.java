@@ -69,8 +69,9 @@ public record Publication(Database database, Installation installation, SourceOp
         array(relations(tables)));
   }
 
-  public void release(List<TableName> tables) {
-    publish(find(tables), false);
+  /** Returns false if a table stayed locked. */
+  public boolean release(List<TableName> tables) {
+    return publish(find(tables), false);
   }
 
   private Description describe(ResultSet row) throws SQLException {
@@ -114,7 +115,7 @@ public record Publication(Database database, Installation installation, SourceOp
         tables.stream().map(TableName::table).toArray(String[]::new));
   }
 
-  private void publish(List<Found> tables, boolean wanted) {
+  private boolean publish(List<Found> tables, boolean wanted) {
     // Those that are published already nearly always stay as they are, which stalls nobody.
     List<Long> settled = relations(tables.stream().filter(one -> wanted && one.published).toList());
     List<Long> relations =
@@ -128,9 +129,11 @@ public record Publication(Database database, Installation installation, SourceOp
     // In a random order, so that tables which stay locked cannot starve the others.
     Collections.shuffle(locked);
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    boolean done = true;
     while (!locked.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-      attempt(List.of(locked.removeLast()), wanted, true);
+      done &= attempt(List.of(locked.removeLast()), wanted, true).isEmpty();
     }
+    return done && locked.isEmpty();
   }
 
   /** Returns the tables that were locked. */
