@@ -84,6 +84,7 @@ final class ShardChooser {
             .filter(other -> other.topic().equals(placement.topic()))
             .filter(
                 other -> pinned || placement.mayShareASiblingWith(other) || sameRoot.test(other))
+            .filter(other -> config.table(other.table()).format() == Format.DEBEZIUM)
             .min(
                 Comparator.comparing((Placement sibling) -> !sameRoot.test(sibling))
                     .thenComparing(sibling -> sibling.lanes() != chosen.size())

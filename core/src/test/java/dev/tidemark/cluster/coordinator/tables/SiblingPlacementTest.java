@@ -112,6 +112,38 @@ class SiblingPlacementTest {
     assertThat(all.stream().map(Placement::shards).distinct()).hasSize(1);
   }
 
+  @Test
+  void aPartitionInAnotherFormatIsNotJoined() {
+    Placement json = inSchemasTopic("audit_1", 0, new TableName("public", "audit"));
+    Placement debezium = inSchemasTopic("events_1", 1, ROOT);
+
+    assertThat(place("debezium", "n.{schema}", List.of(), json, debezium))
+        .filteredOn(table -> !table.equals(json))
+        .map(Placement::shards)
+        .containsOnly(debezium.shards());
+  }
+
+  @Test
+  @KnownIssue("a new partition can join a dropped sibling that another format had placed apart")
+  void aNewPartitionJoinsTheSiblingThatIsLeft() {
+    Placement dropped = earlier("day0", 0);
+    Placement left = earlier("day1", 1);
+
+    assertThat(place("debezium", "n.{root}", List.of(ROOT), dropped, left))
+        .filteredOn(table -> !table.equals(dropped))
+        .map(Placement::shards)
+        .containsOnly(left.shards());
+  }
+
+  @Test
+  @KnownIssue("partitions stay spread after a switch to debezium that was not refused")
+  void partitionsThatWereSwitchedToDebeziumShareTheirShards() {
+    Placement[] spread = place("json", "n.{root}").toArray(Placement[]::new);
+    List<Placement> all = place("debezium", "n.{root}", List.of(ROOT), spread);
+
+    assertThat(all.stream().map(Placement::shards).distinct()).hasSize(1);
+  }
+
   private static Placement inSchemasTopic(String table, int shard, TableName... parents) {
     return new Placement(
         new TableName("public", table), "n.public", true, List.of(shard), List.of(parents));
@@ -135,6 +167,7 @@ class SiblingPlacementTest {
             kafka.bootstrap = 'k:1'
             source.url = 'store://s:1'
             output.format = '%s'
+            tables.'public.audit_*'.format = 'json'
             %s.topic = '%s'
             """
                 .formatted(format, topic.equals(PINNED) ? "tables.'public.*'" : "output", topic));
