@@ -110,6 +110,16 @@ class FormerColumnsTest {
     assertThat(suspects()).contains("pan");
   }
 
+  /** Within a gap, pan became card and another column took its name. */
+  @Test
+  @KnownIssue("a table that has left the reports is searched without its gap and its heirs")
+  void alsoIfAGapHidTheRenameAndTheTableHasBeenForgotten() {
+    LaneSchemas forgotten = ended("id memo pan, id memo pan");
+    forgotten.consult(new FormerColumns(List.of(forgotten)));
+
+    assertThat(forgotten.exposed().isPresent() || forgotten.suspects().contains("pan")).isTrue();
+  }
+
   private static List<String> suspects(LaneSchemas... others) {
     LaneSchemas ended = ended("id memo pan");
     ended.consult(new FormerColumns(Stream.concat(Stream.of(ended), Stream.of(others)).toList()));

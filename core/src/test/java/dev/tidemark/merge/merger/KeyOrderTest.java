@@ -101,14 +101,38 @@ class KeyOrderTest implements Output {
     assertThat(lane().state()).isEqualTo(TableState.FAILED);
   }
 
+  /** A sibling that had rows has failed, and asks for the first order. */
+  @Test
+  @KnownIssue("an empty partition takes the new order, and refuses the old one once it has rows")
+  void aPartitionThatWasEmptyCanGoBackWithItsSiblings() {
+    mark(new Mark.Start(keyedBy(0, 1), 0, 0, false, 0, 0));
+    readNothing(false);
+    rekey(1, 0);
+    readNothing(true);
+    mark(new Mark.Start(keyedBy(1, 0), 0, pos, false, 0, 0));
+    readNothing(false);
+    fill();
+    rekey(0, 1);
+
+    assertThat(lane().error()).isNull();
+  }
+
   private void goLive() {
     mark(new Mark.Start(keyedBy(0, 1), 0, 0, false, 0, 0));
+    readNothing(false);
+    fill();
+  }
+
+  private void readNothing(boolean repair) {
     long generation = pos;
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
     mark(new Mark.Low(table, generation, 1, Range.ALL));
     Token token = new Token(pos + 1, List.of());
     List<Staged> rows = Collections.nCopies(table.lanes(), Staged.NOTHING);
-    mark(new Mark.High(table, generation, 1, token, Chunk.of(Range.ALL), rows, false, true));
+    mark(new Mark.High(table, generation, 1, token, Chunk.of(Range.ALL), rows, repair, true));
+  }
+
+  private void fill() {
     for (int id = 0; id < 20; id++) {
       commit(new Entry.Row(1, 7, 9, null, Samples.image("1", String.valueOf(id))));
     }

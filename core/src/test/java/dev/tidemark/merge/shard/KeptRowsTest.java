@@ -108,6 +108,21 @@ class KeptRowsTest {
   }
 
   @Test
+  @KnownIssue("only the checkpoints say that a kept debezium table's id may be another's")
+  void aDebeziumTableKeepsThemThoughTheCheckpointsAreLostAfterTheRestore() {
+    goLiveKeepingRows(Format.DEBEZIUM);
+    table.restore();
+    table.heartbeat();
+    shard.settle();
+    shard.loseCheckpoints();
+    shard.takeOver();
+    table.heartbeat();
+    retireAsRenamed();
+
+    assertThat(shard.lane().retracting()).isFalse();
+  }
+
+  @Test
   void anIdCountsAgainOnceTheTableHasStartedInTheNewHistory() {
     goLiveKeepingRows(Format.DEBEZIUM);
     table.restore();
@@ -136,6 +151,19 @@ class KeptRowsTest {
     shard.cursor = Cursor.after(shard.cursor.pos() + 10);
     retireKeepingRows();
     assertThat(shard.lane().retracting()).as("after a gap has cut them short").isTrue();
+  }
+
+  @Test
+  @KnownIssue("a table that is left out is retired though its deletes have failed")
+  void itIsNotRetiredInSilenceIfThoseDeletesFail() {
+    goLiveInDebezium();
+    shard.drop();
+    retireKeepingRows();
+    shard.mark(new Mark.OutputLost(PLACEMENT, shard.lane().generation()));
+    shard.settle();
+    retireKeepingRows();
+
+    assertThat(shard.lane().error()).isNotNull();
   }
 
   @Test

@@ -33,10 +33,20 @@ class LanesOfKeysTest {
     assertThat(hashAsString("numeric")).isEqualTo(hashAsString("numeric(10,2)"));
   }
 
+  @Test
+  @KnownIssue("decimal_strings changes the hash of a number with trailing zeros")
+  void aNumberKeepsItsLaneWhenItBecomesAString() {
+    assertThat(hashAsString("numeric")).isEqualTo(hash("numeric", false));
+  }
+
   private static long hashAsString(String type) {
+    return hash(type, true);
+  }
+
+  private static long hash(String type, boolean decimalStrings) {
     return Samples.capture(
             Samples.placement("p", "t", 0),
-            new Settings(Format.DEBEZIUM, false, false, false, true).withPipeline("p"),
+            new Settings(Format.DEBEZIUM, false, false, false, decimalStrings).withPipeline("p"),
             List.of(Samples.column("k", type)),
             List.of(0))
         .hasher()
