@@ -6,7 +6,7 @@
 
 **Causes,** as read in the code.
 - The partitions got their key after the switch. `FormatSwitch` passes keyless ones, and nothing looks again.
-- One partition was left at the switch. `ShardChooser.place` had a new one join a dropped sibling, which was on another shard. This showed in one run of two.
+- One partition was left at the switch. `ShardChooser.place` had a new one join a dropped sibling, which was on another shard. This did not show in every run.
 - The topic had a `debezium` partition that 0.4.0 began, of another root. `FormatSwitch` takes that for a switch under way, and passes the whole topic.
 
 **No fix was tried,** as they were found too late to test one.
