@@ -172,6 +172,22 @@ class EditedExclusionsTest implements Output {
   }
 
   @Test
+  @KnownIssue("a new column with the name of a dropped, excluded one is taken for it")
+  void norIsOneThatTakesItsName() {
+    goLiveWithout("pan");
+    Shape replaced = shape(List.of("id", "cvv", "pan"), List.of());
+
+    alter(replaced.withPriorColumns(2));
+    // No list has ever excluded one of these columns.
+    commit(
+        new Entry.Row(
+            1, RELATION, replaced.layout(), null, Image.of(names(replaced)), Selection.NONE));
+
+    assertThat(events).hasSize(1);
+    assertThat(lane.eventsTo()).isNull();
+  }
+
+  @Test
   void aRenameDoesNotBringAColumnIn() {
     goLiveWithout("cvv");
     List<String> renamed = List.of("pan", "id", "token");

@@ -119,6 +119,31 @@ class CopiedSlotIT {
     }
   }
 
+  @Test
+  @KnownIssue("beside overlapping writes, catalog_xmin stands still until the catalog changes")
+  void theSlotCatchesUpWithANewCopyBesideOverlappingWrites() {
+    Client open = overlap(database.client().execute("BEGIN", "INSERT INTO t VALUES (0)"));
+    startSyncing();
+    long wanted = Long.parseLong(standby.query(ofSlot("catalog_xmin")));
+
+    overlap(open);
+
+    assertThat(Long.parseLong(primary.query(ofSlot("catalog_xmin"))))
+        .isGreaterThanOrEqualTo(wanted);
+  }
+
+  /** Each transaction writes before the last one commits. Returns the one that is still open. */
+  private Client overlap(Client first) {
+    Client open = first;
+    for (int round = 0; round < 5; round++) {
+      Client next = database.client().execute("BEGIN", "INSERT INTO t VALUES (0)");
+      open.execute("COMMIT");
+      open = next;
+      confirmAll();
+    }
+    return open;
+  }
+
   private void forbidListing() {
     database.execute(
         "CREATE ROLE plain", names.sql("ALTER FUNCTION @name@.has_saved_snapshot OWNER TO plain"));
