@@ -60,12 +60,14 @@ final class Relation {
         IntStream.range(0, columns)
             .mapToObj(index ->
                 new Column(
+                    index + 1,
                     "c" + index + "_" + renames,
                     "bigint",
                     Column.Kind.INTEGER,
                     Column.Order.NUMBER,
                     !(keyed && index == 1),
-                    List.of()))
+                    List.of(),
+                    null))
             .toList();
     List<List<Integer>> indexes = indexed ? List.of(List.of(0)) : List.of();
     return new Shape(name, id, layout(), all, keyed ? List.of(1) : List.of(), indexes);

@@ -9,11 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One captured column.
  *
+ * @param id the source's own number for it. It survives a rename, is never used again in its
+ *     relation, and means nothing in another relation or epoch. Zero in what 0.5.0 and earlier
+ *     stored, and in a shape that was read back from {@code schemas}.
  * @param type the source's name for the type, such as {@code numeric(12,2)}
  * @param labels an enum's labels in the source's order; empty for other types
  * @param delimiter what separates the items of an array, unless that is a comma
  */
 public record Column(
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int id,
     String name,
     String type,
     Kind kind,
@@ -28,13 +32,18 @@ public record Column(
     labels = labels.isEmpty() ? List.of() : labels.stream().map(String::intern).toList();
   }
 
+  /** With no id. */
   public Column(
       String name, String type, Kind kind, Order order, boolean nullable, List<String> labels) {
-    this(name, type, kind, order, nullable, labels, null);
+    this(0, name, type, kind, order, nullable, labels, null);
+  }
+
+  public Column withId(int number) {
+    return new Column(number, name, type, kind, order, nullable, labels, delimiter);
   }
 
   Column withLabels(List<String> others) {
-    return new Column(name, type, kind, order, nullable, others, delimiter);
+    return new Column(id, name, type, kind, order, nullable, others, delimiter);
   }
 
   /** Whether it has all the labels of {@code older}, in their order. */

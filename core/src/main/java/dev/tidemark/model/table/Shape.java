@@ -55,6 +55,11 @@ public record Shape(
     this(name, relation, layout, columns, key, indexes, List.of());
   }
 
+  /** The place of the column with this id, or -1. */
+  public int placeOf(int id) {
+    return columns.stream().map(Column::id).toList().indexOf(id);
+  }
+
   public Shape withPriorColumns(@Nullable Integer count) {
     return new Shape(name, relation, layout, columns, key, indexes, omitted, count);
   }

@@ -17,6 +17,7 @@ import dev.tidemark.store.protocol.TableSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One of the store's tables without its excluded columns. */
@@ -59,16 +60,15 @@ final class Projection {
     return new TableName(table.spec().schema(), table.spec().name());
   }
 
-  /** The store cannot rename a column, so its name can stand for its number. */
   static TableColumns columns(TableDefinition table) {
+    List<Integer> ids = table.columnIds();
+    List<ColumnSpec> columns = table.spec().columns();
     return new TableColumns(
         table.relation(),
         name(table),
-        table.spec().columns().stream()
-            .map(ColumnSpec::name)
-            .map(name ->
-                new TableColumns.Member(
-                    Hashing.xxh3_64().hashCharsToInt(name) | 1, name, Set.of(), false))
+        IntStream.range(0, ids.size())
+            .mapToObj(place ->
+                new TableColumns.Member(ids.get(place), columns.get(place).name(), Set.of(), false))
             .toList());
   }
 
@@ -104,7 +104,11 @@ final class Projection {
 
   private Shape shape(TableName name, TableDefinition table, Set<String> withheld) {
     TableSpec spec = table.spec();
-    List<Column> columns = kept.stream().map(spec.columns()::get).map(Projection::column).toList();
+    List<Integer> ids = table.columnIds();
+    List<Column> columns =
+        kept.stream()
+            .map(place -> column(spec.columns().get(place)).withId(ids.get(place)))
+            .toList();
     HashStream64 hash = Hashing.xxh3_64().hashStream();
     columns.forEach(column -> hash.putString(column.name()).putString(column.type()));
     List<Integer> key = kept.containsAll(spec.key()) ? leading(spec.key()) : List.of();

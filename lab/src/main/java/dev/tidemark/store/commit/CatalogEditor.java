@@ -13,6 +13,7 @@ import dev.tidemark.store.rows.Table;
 import dev.tidemark.store.rows.Tables;
 import dev.tidemark.store.rows.Values;
 import dev.tidemark.store.rows.View;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,13 +49,16 @@ final class CatalogEditor {
     switch (operation) {
       case Operation.Create(TableSpec spec) -> {
         long id = engine.transactions().newId();
-        Table table = table(id, id, id, Specs.checkedNew(spec));
+        Table table = table(new TableDefinition(id, id, id, Specs.checkedNew(spec), List.of()));
         takeName(table);
         log(table, Cause.CREATED, null);
       }
       case Operation.Truncate(long relation) -> {
         Table old = own(relation);
-        log(moved(old, Specs.emptied(old.spec())), Cause.TRUNCATED, null);
+        log(
+            moved(old, Specs.emptied(old.spec()), old.definition().dropped()),
+            Cause.TRUNCATED,
+            null);
       }
       case Operation.Drop(long relation) -> {
         Table old = own(relation);
@@ -71,7 +75,10 @@ final class CatalogEditor {
       case Operation.AddColumn add -> addColumn(own(add.relation()), add);
       case Operation.DropColumn(long relation, int column) -> {
         Table old = own(relation);
-        rewrite(old, Specs.withoutColumn(old.spec(), column), null);
+        TableSpec spec = Specs.withoutColumn(old.spec(), column);
+        List<Integer> dropped = new ArrayList<>(old.definition().dropped());
+        dropped.add(old.definition().columnIds().get(column));
+        rewrite(old, spec, dropped, null);
       }
     }
   }
@@ -79,7 +86,8 @@ final class CatalogEditor {
   private void addColumn(Table old, Operation.AddColumn add) throws InterruptedException {
     TableSpec spec = Specs.withColumn(old.spec(), add.column());
     if (add.fill() != null) {
-      rewrite(old, spec, Values.checked(add.column().type(), add.fill()));
+      rewrite(
+          old, spec, old.definition().dropped(), Values.checked(add.column().type(), add.fill()));
     } else if (add.column().nullable()) {
       log(altered(old, spec), Cause.ALTERED, null);
     } else {
@@ -88,13 +96,13 @@ final class CatalogEditor {
   }
 
   /** The new rows are not in the log, so they must be on disk before the commit is. */
-  private void rewrite(Table old, TableSpec spec, @Nullable Slice fill)
+  private void rewrite(Table old, TableSpec spec, List<Integer> dropped, @Nullable Slice fill)
       throws InterruptedException {
     if (entries.bytes() > 0 || spec.generated() != null) {
       throw StoreException.invalid(
           "a rewrite must come first in its transaction, and generated rows cannot be rewritten");
     }
-    Table table = moved(old, spec);
+    Table table = moved(old, spec, dropped);
     try (View view = engine.transactions().view()) {
       Rewrite.run(engine.rows(), view, old, table, fill);
     } catch (StoreException e) {
@@ -112,17 +120,17 @@ final class CatalogEditor {
 
   private Table altered(Table old, TableSpec spec) {
     long version = engine.transactions().newId();
-    return table(old.definition().relation(), version, old.definition().storage(), spec);
+    TableDefinition was = old.definition();
+    return table(new TableDefinition(was.relation(), version, was.storage(), spec, was.dropped()));
   }
 
-  private Table moved(Table old, TableSpec spec) {
+  private Table moved(Table old, TableSpec spec, List<Integer> dropped) {
     long version = engine.transactions().newId();
-    return table(old.definition().relation(), version, version, spec);
+    return table(new TableDefinition(old.definition().relation(), version, version, spec, dropped));
   }
 
-  private static Table table(long relation, long version, long storage, TableSpec spec) {
-    return new Table(
-        new TableDefinition(relation, version, storage, spec), Statistics.starting(spec, 0));
+  private static Table table(TableDefinition definition) {
+    return new Table(definition, Statistics.starting(definition.spec(), 0));
   }
 
   private void takeName(Table table) {

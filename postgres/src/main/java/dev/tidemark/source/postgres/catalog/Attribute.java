@@ -51,6 +51,7 @@ public record Attribute(
 
   Column column(String encoding) {
     return new Column(
+        number,
         name,
         type,
         kind(),
