@@ -34,8 +34,7 @@ final class KeptRows {
     }
     boolean keeps = lane.capture().settings().keepOnDrop();
     lane.standing.incomplete = keeps && lane.state() != TableState.LIVE;
-    // Releases before 0.5.0 kept even the rows that awaited their deletes.
-    if (keeps && !(lane.standing.disowned && lane.shard.journalIsCurrent)) {
+    if (keeps && !lane.standing.disowned) {
       leave(lane);
     } else if (!(keeps && lane.awaitsOperator())) {
       lane.tryToEmpty();
@@ -104,10 +103,10 @@ final class KeptRows {
 
   /**
    * Whether the rows outlast a change that outdates them. A drop may follow, and if none does, the
-   * next start repairs or truncates them. Releases before 0.5.0 truncated at once.
+   * next start repairs or truncates them.
    */
   static boolean outlastAChange(LaneState lane) {
-    return areWanted(lane) && !lane.standing.disowned && lane.shard.journalIsCurrent;
+    return areWanted(lane) && !lane.standing.disowned;
   }
 
   /** A table's drop may lie in what was lost, or in the part of another history that is unseen. */
@@ -122,14 +121,10 @@ final class KeptRows {
     return areWanted(lane) && lane.canTruncate();
   }
 
-  /**
-   * Whether the config now leaves out a lane that can still make the deletes that it owes. Releases
-   * before 0.5.0 made none.
-   */
+  /** Whether the config now leaves out a lane that can still make the deletes that it owes. */
   private static boolean isLeftOutInOrder(LaneState lane, Mark.Retire retire) {
     return !retire.dropped()
         && retire.listedAfter() == null
-        && lane.shard.journalIsCurrent
         && lane.state() != TableState.RETIRED
         && !lane.awaitsOperator()
         && !lane.standing.restored;

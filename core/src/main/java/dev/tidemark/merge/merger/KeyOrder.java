@@ -32,8 +32,7 @@ final class KeyOrder {
    * taken the new order already, and must be able to go back.
    */
   private static Optional<String> objection(LaneState lane, Capture next) {
-    if (!lane.shard.journalIsCurrent
-        || !lane.isKnown()
+    if (!lane.isKnown()
         || lane.emitter.save().digest().rows() == 0
         || next.placement().lanes() == 1
         || lane.capture().settings().format() != Format.DEBEZIUM

@@ -29,8 +29,7 @@ final class KeyedRepairEmitter {
   /** Formats with counts keep to reads and deletes, which their consumers add up. */
   static boolean appliesTo(LaneState lane) {
     return !lane.capture().settings().format().hasCounts()
-        && !lane.capture().shape().key().isEmpty()
-        && !lane.shard.replaysUnpairedRepairs;
+        && !lane.capture().shape().key().isEmpty();
   }
 
   void add(Segment rows) {

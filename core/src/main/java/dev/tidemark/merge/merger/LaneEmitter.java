@@ -101,7 +101,7 @@ final class LaneEmitter {
   void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
     shard.emitted++;
     Change change = inTransaction(++earlySeq, before, after, null);
-    shard.output.early(shard.stamp(lane), shard.journalIsCurrent ? change.following(seq) : change);
+    shard.output.early(shard.stamp(lane), change.following(seq));
   }
 
   void rows(Lane lane, Segment rows, boolean repair) {
@@ -146,6 +146,16 @@ final class LaneEmitter {
   void jump(long wallMillis, long unreplayed) {
     jumpTo(beyond(Math.max(seq + unreplayed, shard.seqFloor), wallMillis));
     earlySeq = beyond(Math.max(earlySeq + unreplayed, shard.seqFloor), wallMillis);
+  }
+
+  /** Returns whether the base is above its seq, and so both seqs have moved there. */
+  boolean rebase(long base) {
+    if (base <= seq) {
+      return false;
+    }
+    seq = base;
+    earlySeq = Math.max(earlySeq, base);
+    return true;
   }
 
   void jumpTo(long target) {

@@ -11,7 +11,6 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.source.Description;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Decides what marks, truncates and changes of shape mean for a lane. */
 final class LaneLifecycle {
@@ -21,6 +20,9 @@ final class LaneLifecycle {
   private LaneLifecycle() {}
 
   static void mark(LaneState lane, Mark.ForTable mark) {
+    if (lane.awaitsBase() && !(mark instanceof Mark.Pause) && !hasBaseFor(lane, mark)) {
+      return;
+    }
     LaneCopy copy = lane.copy();
     switch (mark) {
       case Mark.High high -> LaneMerger.high(lane, high);
@@ -64,7 +66,11 @@ final class LaneLifecycle {
         }
       }
       case Mark.Resnapshot _ -> LaneRestarter.resnapshot(lane, false);
-      case Mark.FreshCopy _ -> LaneRestarter.resnapshot(lane, true);
+      case Mark.FreshCopy fresh -> {
+        if (!LaneRestarter.rebase(lane, fresh.seqBase())) {
+          LaneRestarter.resnapshot(lane, true);
+        }
+      }
       case Mark.Pause pause -> {
         lane.paused = pause.paused();
         if (copy != null) {
@@ -104,8 +110,7 @@ final class LaneLifecycle {
     }
     if (confirmed && lane.canTruncate()) {
       lane.move(Transition.EMPTY);
-    } else if (lane.mirrorsItsTable() && lane.shard.journalIsCurrent) {
-      // Releases before 0.5.0 waited for a start, and so must their replay.
+    } else if (lane.mirrorsItsTable()) {
       lane.copyAfterTruncate();
     } else {
       lane.freeze();
@@ -170,10 +175,14 @@ final class LaneLifecycle {
 
   private static void start(LaneState lane, Mark.Start start) {
     if (start.epoch() != lane.shard.epoch
-        || !heeds(lane, start.basis())
+        || !(lane.awaitsBase() ? lane.generation() <= start.basis() : heeds(lane, start.basis()))
         || (start.describedAfter() != 0
             && !lane.hasWatched(start.relation(), start.describedAfter()))) {
       return;
+    }
+    if (hasBaseFor(lane, start)) {
+      lane.assume(start.capture());
+      LaneRestarter.rebase(lane, start.seqBase());
     }
     if (stopsBeforeItsTruncate(lane) && mustStop(lane, start)) {
       lane.fail(SHAPE_CHANGED, false);
@@ -209,7 +218,6 @@ final class LaneLifecycle {
               || changesRecords(lane, next);
       if (outdated
           && (sameRows || (hadRows && !lane.canTruncate()))
-          && lane.shard.journalIsCurrent
           && lane.follows(start.relation())
           && lane.next() == null) {
         // While the old records are deleted one by one, changes go on as early events.
@@ -238,20 +246,14 @@ final class LaneLifecycle {
     LaneRestarter.failIfCompactionHidesALoss(lane);
   }
 
-  /** Releases before 0.5.0 repaired across other changes of settings, and so must their replay. */
   private static boolean changesRecords(LaneState lane, Capture next) {
     Capture old = lane.capture();
-    if (lane.shard.journalIsCurrent) {
-      return Codecs.changesValues(old, next) || Codecs.changesKeys(old, next);
-    }
-    return old.settings().format() != next.settings().format()
-        || ((old.isCompacted() || next.isCompacted()) && Codecs.changesKeys(old, next));
+    return Codecs.changesValues(old, next) || Codecs.changesKeys(old, next);
   }
 
   /** A stop comes before the truncate that a loss or a restore has put off, as no copy follows. */
   private static boolean stopsBeforeItsTruncate(LaneState lane) {
     return lane.owesTruncate
-        && lane.shard.journalIsCurrent
         && lane.isKnown()
         && lane.state() != TableState.RETIRED
         && !lane.capture().shape().columns().isEmpty();
@@ -263,14 +265,8 @@ final class LaneLifecycle {
         && !keepsRows(lane, start.capture().shape());
   }
 
-  /** Up to 0.3.0 even a new limit on a type outdated the rows, and so it must in their replay. */
   private static boolean keepsRows(LaneState lane, Shape shape) {
-    Shape old = lane.capture().shape();
-    return shape.continues(old)
-        && (!lane.shard.replaysUnpairedRepairs
-            || IntStream.range(0, old.columns().size())
-                .allMatch(index ->
-                    shape.columns().get(index).type().equals(old.columns().get(index).type())));
+    return shape.continues(lane.capture().shape());
   }
 
   private static void retire(LaneState lane, Mark.Retire retire) {
@@ -305,7 +301,7 @@ final class LaneLifecycle {
 
   private static void reshape(LaneState lane, Shape logged, boolean imagesChanged) {
     Capture old = lane.capture();
-    boolean sameTypes = !imagesChanged && lane.next() == null && lane.shard.journalIsCurrent;
+    boolean sameTypes = !imagesChanged && lane.next() == null;
     Shape shape = sameTypes ? logged.withLabelsOf(old.shape()) : logged;
     boolean sameRows =
         !imagesChanged
@@ -383,6 +379,16 @@ final class LaneLifecycle {
       LaneRestarter.failIfCompactionHidesALoss(lane);
     }
     return !lane.isWritten();
+  }
+
+  private static boolean hasBaseFor(LaneState lane, Mark.ForTable mark) {
+    long base =
+        switch (mark) {
+          case Mark.Start start -> start.seqBase();
+          case Mark.FreshCopy fresh -> fresh.seqBase();
+          default -> 0;
+        };
+    return base > lane.emitter.save().seq();
   }
 
   private static boolean heeds(LaneState lane, long basis) {

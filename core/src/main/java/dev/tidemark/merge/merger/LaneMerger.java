@@ -38,9 +38,7 @@ final class LaneMerger {
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       throw RecordLimit.exceeded();
-    } else if (lane.shard.journalIsCurrent
-        && (RawCharacters.occurIn(row.before()) || RawCharacters.occurIn(row.after()))) {
-      // An earlier release emitted such values, and a replay of its journal must do the same.
+    } else if (RawCharacters.occurIn(row.before()) || RawCharacters.occurIn(row.after())) {
       lane.unfollow();
       throw RawCharacters.found();
     } else if (next != null) {
@@ -137,10 +135,8 @@ final class LaneMerger {
     }
   }
 
-  /** A replay of an earlier release's journal must give that release's records. */
   private static boolean namesOtherKeys(LaneState lane) {
-    return lane.shard.journalIsCurrent
-        && lane.capture().settings().format() == Format.DEBEZIUM
+    return lane.capture().settings().format() == Format.DEBEZIUM
         && !lane.capture().shape().key().isEmpty();
   }
 
@@ -232,7 +228,7 @@ final class LaneMerger {
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
           RecordLimit.check(lane.capture(), segment);
-          if (lane.shard.journalIsCurrent && lane.debts.abandonedSeq() == 0) {
+          if (lane.debts.abandonedSeq() == 0) {
             // Abandoned rows are in the topic already, and the table could never start afresh.
             RawCharacters.check(segment);
           }

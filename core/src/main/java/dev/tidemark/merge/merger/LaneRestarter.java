@@ -79,14 +79,10 @@ final class LaneRestarter {
 
   /**
    * Only the source can show that Kafka was restored, so a restored source leaves that in doubt.
-   * Releases before 0.5.0 did not jump for it. Early's seq stays, as the client of 0.4.0 takes a
-   * jump there for lost events.
+   * Early's seq stays, as the client of 0.4.0 takes a jump there for lost events.
    */
   static boolean jumpsForARestore(LaneState lane) {
-    return lane.damage() == LaneState.Damage.RESTORED
-        && lane.isKnown()
-        && lane.canTruncate()
-        && lane.shard.journalIsCurrent;
+    return lane.damage() == LaneState.Damage.RESTORED && lane.isKnown() && lane.canTruncate();
   }
 
   /**
@@ -95,7 +91,6 @@ final class LaneRestarter {
    */
   private static boolean mayNeedAnOperator(LaneState lane) {
     return lane.canTruncate()
-        && lane.shard.journalIsCurrent
         && lane.emitter.save().digest().rows() != 0
         && (lane.awaitsOperator() || lane.capture().settings().stopOnSchemaChange());
   }
@@ -161,6 +156,26 @@ final class LaneRestarter {
     }
   }
 
+  /** Returns whether the lane has jumped to this base, and has given up all that it emitted. */
+  static boolean rebase(LaneState lane, long base) {
+    if (!lane.emitter.rebase(base)) {
+      return false;
+    }
+    lane.refusedMillis = 0;
+    lane.owesTruncate = !lane.isKnown();
+    lane.approveNextStart();
+    lane.move(lane.state() == TableState.RETIRED ? Transition.REOPEN : Transition.RESNAPSHOT);
+    if (lane.isKnown() && lane.canTruncate()) {
+      lane.emitter.schema(lane.lane());
+      lane.forceTruncate();
+    } else if (lane.isKnown()) {
+      abandon(lane, KeptRows.areWanted(lane) ? lane.emitter.save().firstSeq() : 1);
+      LaneState.Next next = lane.next();
+      lane.emitter.schema(lane.lane(), next == null ? null : next.lane().capture().shape());
+    }
+    return true;
+  }
+
   static void resnapshot(LaneState lane, boolean fresh) {
     if (!Transition.RESNAPSHOT.leaves(lane.state())) {
       return;
@@ -179,7 +194,7 @@ final class LaneRestarter {
     } else if (fresh && lane.isWritten()) {
       // An earlier release's fresh copy has left rows below firstSeq, but so has a kept namesake.
       abandon(lane, KeptRows.areWanted(lane) ? lane.emitter.save().firstSeq() : 1);
-      if (lane.shard.journalIsCurrent && !lane.isWritten()) {
+      if (!lane.isWritten()) {
         // The table may go before its start, and then no other record has the new fresh_seq.
         LaneState.Next next = lane.next();
         lane.emitter.schema(lane.lane(), next == null ? null : next.lane().capture().shape());
@@ -197,11 +212,7 @@ final class LaneRestarter {
         copy == null
             ? lane.state() == TableState.PENDING && lane.following.isVacant()
             : copy.retracting() && !lane.isFollowing();
-    return emptying
-        && lane.shard.journalIsCurrent
-        && lane.isWritten()
-        && !lane.canTruncate()
-        && !mayHaveKey(lane);
+    return emptying && lane.isWritten() && !lane.canTruncate() && !mayHaveKey(lane);
   }
 
   /** A salvaged lane may not know its columns. */
@@ -218,7 +229,7 @@ final class LaneRestarter {
     long owedSeq = lane.debts.abandonedSeq();
     long fromSeq = owedSeq != 0 ? owedSeq : firstSeq;
     lane.abandonOutput();
-    if (lane.shard.journalIsCurrent && mayHaveKey(lane)) {
+    if (mayHaveKey(lane)) {
       lane.debts = lane.debts.withAbandonedSeq(fromSeq);
       lane.noteWritten();
     }

@@ -37,7 +37,14 @@ final class LaneState {
 
   /** {@code relation} is zero unless a mark has named one. */
   record Failure(
-      String reason, boolean retry, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long relation) {}
+      String reason,
+      boolean retry,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long relation,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean damaged) {
+    Failure(String reason, boolean retry, long relation) {
+      this(reason, retry, relation, false);
+    }
+  }
 
   /** The log has said nothing about this relation since {@code pos}, and has had no gap. */
   record Watch(long relation, long pos) {}
@@ -173,7 +180,7 @@ final class LaneState {
   void watch(long relation) {
     // A watch that comes after its table's drop was decided before it, and so tells nothing new.
     boolean outdated = following.stoppedAtADrop() && capture().shape().relation() == relation;
-    if (!(outdated && shard.journalIsCurrent)) {
+    if (!outdated) {
       following.doubtVacancy();
     }
     if (watch == null || watch.relation() != relation) {
@@ -219,9 +226,7 @@ final class LaneState {
     following.resume(shard.pos());
     // A table that is to stop at a rewrite must also do so at one that the log did not announce,
     // and at a swap. A table that comes after its namesake was retired is simply new.
-    // Releases before 0.5.0 compared nothing across a start.
     if (!capture.settings().stopOnSchemaChange()
-        || !shard.journalIsCurrent
         || approved
         || !written
         || (state == TableState.RETIRED
@@ -331,6 +336,19 @@ final class LaneState {
 
   boolean canTruncate() {
     return capture().settings().format().hasTruncate();
+  }
+
+  /** Whether it may have used seqs that it does not know of, so that only a base lets it go on. */
+  boolean awaitsBase() {
+    return failure != null && failure.damaged();
+  }
+
+  /** Takes this capture for that of whatever its topic holds, if it knows no other. */
+  void assume(Capture capture) {
+    if (!isKnown()) {
+      setCapture(isFollowing() ? capture() : capture);
+      unstarted = false;
+    }
   }
 
   boolean awaitsOperator() {
@@ -483,12 +501,10 @@ final class LaneState {
 
   /**
    * Whether consumers hold rows or positions that the lane no longer counts, and that no truncate
-   * has voided. Releases before 0.5.0 saw those only in a table that had not been started.
+   * has voided.
    */
   boolean hasInheritedRows() {
-    return isKnown()
-        ? freshSeq != 0 && !canTruncate() && shard.journalIsCurrent
-        : freshSeq != 0 || owesTruncate;
+    return isKnown() ? freshSeq != 0 && !canTruncate() : freshSeq != 0 || owesTruncate;
   }
 
   void dropCopy() {

@@ -12,6 +12,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -76,23 +77,16 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void setOutput(Output output, boolean isReplaying) {
     shard.output = output;
     replaying = isReplaying;
-    shard.replaysUnpairedRepairs &= isReplaying;
     events.mute(isReplaying);
   }
 
-  /**
-   * The last commit came after this many seqs and these {@link #restoreJumps}, from a release that
-   * may not have paired repairs.
-   */
-  public void takeOver(long committedEmitted, List<Long> jumps, boolean pairedRepairs) {
+  /** The last commit came after this many seqs and these {@link #restoreJumps}. */
+  public void takeOver(long committedEmitted, List<Long> jumps, boolean unused) {
     restoreJumps.expect(jumps);
     shard.committedEmitted = committedEmitted;
-    shard.replaysUnpairedRepairs = !pairedRepairs;
   }
 
-  public void setJournalIsCurrent(boolean current) {
-    shard.journalIsCurrent = current;
-  }
+  public void setJournalIsCurrent(boolean unused) {}
 
   public void setNovelty(Novelty novelty) {
     shard.novelty = novelty;
@@ -110,6 +104,30 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       reshaped = true;
       // A replay would take the records that were just dropped for sent ones, and has no such gap.
       replayable = false;
+    }
+  }
+
+  /**
+   * Fails these tables' lanes, whose records cannot go on from where they are. They emit nothing
+   * more until a mark brings a base for their seq. No replay leads here, so the state must be
+   * saved.
+   *
+   * @param soundPos their changes above this position may have no events
+   */
+  public void damage(Predicate<Placement> tables, String reason, long soundPos) {
+    for (LaneState lane : lanes.all()) {
+      if (tables.test(lane.placement) && !lane.awaitsBase()) {
+        TableState before = lane.state();
+        lane.emitter.release(RecordFlags.LAST);
+        lane.unfollowAbove(Math.min(soundPos, shard.pos()));
+        lane.fail(
+            new LaneState.Failure(reason + "; run tidemark resnapshot --fresh", false, 0, true));
+        lane.unreported = true;
+        events.moved(lane, before, false, null);
+        eventful = true;
+        reshaped = true;
+        replayable = false;
+      }
     }
   }
 
@@ -260,7 +278,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return new ShardProgress(
         shard.index,
         shard.epoch,
-        shard.unnamedEpoch,
+        1,
         pos,
         shard.transaction.commitMicros(),
         changes,

@@ -18,14 +18,12 @@ import org.jspecify.annotations.Nullable;
  * A merger between two transactions, less its windows' changes, which are read from the journal
  * again or from a {@link WindowArchive}.
  *
- * @param unnamedEpoch as {@link ShardProgress#unnamedEpoch}
  * @param orphaned whether state or journal was once lost, so that a new table's topic may hold
  *     records
  * @param seqFloor the highest seq that any table of the shard had when its state was last lost
  */
 public record MergerState(
     int epoch,
-    int unnamedEpoch,
     Entry.Begin transaction,
     long changes,
     long emitted,
@@ -35,12 +33,7 @@ public record MergerState(
     List<SavedLane> lanes) {
 
   public static final MergerState EMPTY =
-      new MergerState(0, 1, new Entry.Begin(0, 0, 0), 0, 0, false, false, 0, List.of());
-
-  /** A state from before 0.5.0 has no {@code unnamedEpoch}, as no record named its epoch then. */
-  public MergerState {
-    unnamedEpoch = unnamedEpoch == 0 ? Math.max(1, epoch) : unnamedEpoch;
-  }
+      new MergerState(0, new Entry.Begin(0, 0, 0), 0, 0, false, false, 0, List.of());
 
   /** Output may have gone beyond the last report, so each lane must be emptied and copied again. */
   public static MergerState salvaged(ShardProgress last) {
@@ -52,13 +45,10 @@ public record MergerState(
       ShardProgress last, long soundPos, long seqFloor, Map<TableName, Shape> described) {
     return new MergerState(
         last.epoch(),
-        last.unnamedEpoch(),
         new Entry.Begin(last.pos(), 0, last.commitMicros()),
         last.changes(),
         0,
-        // Up to 0.4.0, only the lanes of a report told of it.
-        last.paused()
-            || (!last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused)),
+        last.paused(),
         true,
         seqFloor,
         last.lanes().stream()

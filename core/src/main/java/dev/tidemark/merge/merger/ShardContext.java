@@ -63,18 +63,6 @@ final class ShardContext {
   /** What {@link #emitted} was at the last commit before this run. */
   long committedEmitted;
 
-  /**
-   * Whether it replays a run of 0.3.0 or earlier, whose repairs had no updates, and which took any
-   * change of type for other rows.
-   */
-  boolean replaysUnpairedRepairs;
-
-  /** False for journal from before 0.5.0, which must give the records that it gave then. */
-  boolean journalIsCurrent;
-
-  /** The latest epoch that has records which do not name it. */
-  int unnamedEpoch;
-
   ShardContext(
       int index,
       StagingReader staging,
@@ -94,24 +82,18 @@ final class ShardContext {
     transaction = state.transaction();
     emitted = state.emitted();
     epoch = state.epoch();
-    unnamedEpoch = state.unnamedEpoch();
     paused = state.paused();
     orphaned = state.orphaned();
     seqFloor = state.seqFloor();
   }
 
   MergerState state(long changes, List<SavedLane> lanes) {
-    return new MergerState(
-        epoch, unnamedEpoch, transaction, changes, emitted, paused, orphaned, seqFloor, lanes);
+    return new MergerState(epoch, transaction, changes, emitted, paused, orphaned, seqFloor, lanes);
   }
 
   /** The lane as the headers of a record that is emitted now describe it. */
   Lane stamp(Lane lane) {
-    if (journalIsCurrent) {
-      return lane.inEpoch(epoch);
-    }
-    unnamedEpoch = Math.max(unnamedEpoch, epoch);
-    return lane;
+    return lane.inEpoch(epoch);
   }
 
   /** How many seqs are committed that no replay has made again. Any lane may have used them. */

@@ -120,6 +120,6 @@ final class SharedKeys {
   }
 
   private static boolean applies(LaneState lane) {
-    return lane.shard.journalIsCurrent && lane.capture().mayShareKeys();
+    return lane.capture().mayShareKeys();
   }
 }

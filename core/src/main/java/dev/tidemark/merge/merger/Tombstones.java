@@ -33,7 +33,7 @@ final class Tombstones {
     }
     if (lane.hasCapture()) {
       end(lane, lane.capture(), lane.lane().freshSeq());
-    } else if (lane.shard.journalIsCurrent && hasOwnGap(lane, tombstone)) {
+    } else if (hasOwnGap(lane, tombstone)) {
       if (lane.freshSeq() != 0 && !hasRows) {
         // A consumer may go by the latest last report alone, and must still find the kept rows.
         lane.emitter =

@@ -89,6 +89,7 @@ public sealed interface Mark {
    * @param late whether the pipeline was running without this table
    * @param replacesDropped whether the relation that the lanes last had is gone, in this history,
    *     and the config does not ask for its rows to be deleted
+   * @param seqBase a lane whose seq is below this jumps there, and is copied afresh
    */
   record Start(
       Capture capture,
@@ -99,10 +100,25 @@ public sealed interface Mark {
       long estimatedRows,
       long describedAfter,
       boolean late,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replacesDropped)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replacesDropped,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase)
       implements ForTable {
     public Start(Capture capture, int epoch, long basis, boolean written, long bytes, long rows) {
-      this(capture, epoch, basis, written, bytes, rows, 0, false, false);
+      this(capture, epoch, basis, written, bytes, rows, 0, false, false, 0);
+    }
+
+    public Start withSeqBase(long base) {
+      return new Start(
+          capture,
+          epoch,
+          basis,
+          written,
+          estimatedBytes,
+          estimatedRows,
+          describedAfter,
+          late,
+          replacesDropped,
+          base);
     }
 
     public Start confirmed(long pos, boolean isLate) {
@@ -115,7 +131,8 @@ public sealed interface Mark {
           estimatedRows,
           pos,
           isLate,
-          replacesDropped);
+          replacesDropped,
+          seqBase);
     }
 
     public long relation() {
@@ -195,8 +212,17 @@ public sealed interface Mark {
   /** An operator wants the table read again. Also clears a failure. */
   record Resnapshot(Placement placement) implements ForTable {}
 
-  /** As {@link Resnapshot}, but every row is emitted again, whatever the topic holds. */
-  record FreshCopy(Placement placement) implements ForTable {}
+  /**
+   * As {@link Resnapshot}, but every row is emitted again, whatever the topic holds.
+   *
+   * @param seqBase a lane whose seq is below this jumps there. A damaged lane heeds no other.
+   */
+  record FreshCopy(Placement placement, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase)
+      implements ForTable {
+    public FreshCopy(Placement placement) {
+      this(placement, 0);
+    }
+  }
 
   /** Pauses or resumes the copying of one table. */
   record Pause(Placement placement, boolean paused) implements ForTable {}

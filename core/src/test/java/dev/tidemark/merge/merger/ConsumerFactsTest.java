@@ -17,7 +17,6 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
-import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
@@ -37,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a merger tells consumers besides rows, so that they can order records and trust a cut. */
 class ConsumerFactsTest implements Output {
@@ -104,110 +100,6 @@ class ConsumerFactsTest implements Output {
             "record 1000001 in epoch 2",
             "schema from early 2",
             "early 2 after 1000001 in epoch 2");
-  }
-
-  @Test
-  void theJournalOfAnEarlierReleaseGivesItsHeadersAndReportsNameItsEpoch() {
-    merger.setJournalIsCurrent(false);
-    merger.restart(2, 50);
-    pos = 50;
-    mark(new Mark.Heartbeat(new Token(1, List.of()), 0));
-    mark(new Mark.Start(CAPTURE, 2, pos, false, 0, 0));
-    insert();
-    merger.setJournalIsCurrent(true);
-    insert();
-    assertThat(told).endsWith("early 1 after null in epoch 0", "early 2 after 1 in epoch 2");
-
-    merger.restart(3, 20);
-    assertThat(new String(ProgressJson.encode(merger.report(20, false)), StandardCharsets.UTF_8))
-        .contains("\"epoch\":3,\"unnamed_epoch\":2");
-  }
-
-  /** A replay that gave other records would pass for a loss in Kafka. */
-  @Test
-  void aValueThatIsNoUtf8GivesItsRecordInTheJournalOfAnEarlierRelease() {
-    goLive();
-    merger.setJournalIsCurrent(false);
-    Slice raw = Slice.of(new byte[] {2, (byte) 0xC3});
-    commit(new Entry.Row(1, RELATION, CAPTURE.shape().layout(), null, raw));
-    insert();
-
-    assertThat(told).contains("record 1 in epoch 0");
-    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.LIVE);
-  }
-
-  /**
-   * 0.4.0 repaired the table, so a replay that deleted its rows would give their seqs to others.
-   */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aChangeOfDebeziumSettingsIsARepairInTheJournalOfAnEarlierRelease(boolean schemas) {
-    goLiveInAnEarlierRelease();
-    mark(new Mark.Start(priced(Format.DEBEZIUM, schemas, !schemas), 0, pos, true, 0, 0));
-    goLive(true);
-    insertPrice();
-
-    assertThat(told).endsWith("record 2 in epoch 0");
-    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.LIVE);
-  }
-
-  @Test
-  void andAChangeOfFormatHasNoEarlyEventsThere() {
-    goLiveInAnEarlierRelease();
-    mark(new Mark.Start(priced(Format.JSON, false, false), 0, pos, true, 0, 0));
-    insertPrice();
-
-    assertThat(merger.emitted()).isOne();
-  }
-
-  @Test
-  void norATruncateForTheRowsThatAFreshCopyHasLeft() {
-    goLiveInAnEarlierRelease();
-    mark(new Mark.FreshCopy(CAPTURE.placement()));
-    mark(new Mark.Start(priced(Format.JSON, false, false), 0, pos, false, 0, 0));
-
-    assertThat(merger.emitted()).isOne();
-  }
-
-  @Test
-  void aTruncateWaitsForAStartInTheJournalOfAnEarlierRelease() {
-    goLiveInAnEarlierRelease();
-    commit(new Entry.Truncate(1, RELATION));
-
-    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.PENDING);
-  }
-
-  @Test
-  void aRewriteBeforeAStartStopsNoTableInTheJournalOfAnEarlierRelease() {
-    Settings stop = new Settings(Format.JSON, true, false, false, false);
-    Capture stopping = new Capture(CAPTURE.shape(), CAPTURE.placement(), stop, List.of());
-    merger.setJournalIsCurrent(false);
-    mark(new Mark.Start(stopping, 0, pos, false, 0, 0));
-    goLive();
-    inspect(1);
-    mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true));
-    mark(new Mark.Start(stopping, 0, pos, true, 0, 0));
-    inspect(2);
-
-    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
-  }
-
-  /** 0.3.0 took any other type for other rows, whether the log or a start told of it. */
-  @ParameterizedTest
-  @CsvSource({"true, true, 1", "true, false, 1", "false, true, 0", "false, false, 0"})
-  void aWiderColumnIsATruncateOnlyInARunOfTheThirdRelease(
-      boolean third, boolean logged, long records) {
-    merger.setJournalIsCurrent(false);
-    merger.takeOver(records, List.of(), !third);
-    mark(new Mark.Start(limitedTo(10), 0, pos, false, 0, 0));
-    goLive();
-    if (logged) {
-      commit(altered(limitedTo(20).shape()));
-    } else {
-      mark(new Mark.Start(limitedTo(20), 0, pos, true, 0, 0));
-    }
-
-    assertThat(merger.emitted()).isEqualTo(records);
   }
 
   @Test
@@ -408,7 +300,7 @@ class ConsumerFactsTest implements Output {
   @Test
   void aSecondStartOfANamesakeRepairsIt() {
     Capture kept = liveAndKept();
-    mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true));
+    mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true, 0));
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
   }
@@ -464,7 +356,6 @@ class ConsumerFactsTest implements Output {
             1 << 20,
             spills,
             () -> 0);
-    resumed.setJournalIsCurrent(true);
     return resumed;
   }
 
@@ -481,7 +372,7 @@ class ConsumerFactsTest implements Output {
     Shape shape =
         new Shape(old.name(), RELATION + 1, old.layout(), old.columns(), old.key(), List.of());
     Capture namesake = new Capture(shape, kept.placement(), kept.settings(), List.of());
-    mark(new Mark.Start(namesake, 0, pos, false, 0, 0, 0, true, true));
+    mark(new Mark.Start(namesake, 0, pos, false, 0, 0, 0, true, true, 0));
   }
 
   private Capture liveAndKept() {
@@ -491,36 +382,6 @@ class ConsumerFactsTest implements Output {
     goLive();
     insert();
     return kept;
-  }
-
-  private void goLiveInAnEarlierRelease() {
-    merger.setJournalIsCurrent(false);
-    mark(new Mark.Start(priced(Format.DEBEZIUM, false, false), 0, pos, false, 0, 0));
-    goLive();
-    insertPrice();
-  }
-
-  private static Capture priced(Format format, boolean schemas, boolean decimalStrings) {
-    return Samples.capture(
-        CAPTURE.placement(),
-        new Settings(format, false, schemas, false, decimalStrings),
-        List.of(Samples.column("price", "numeric(8,2)")),
-        List.of(0));
-  }
-
-  private static Capture limitedTo(int length) {
-    Column name = Samples.column("name", "character varying(" + length + ")");
-    return Samples.capture(CAPTURE.placement(), CAPTURE.settings(), List.of(name), List.of());
-  }
-
-  private void inspect(long file) {
-    List<Fingerprint.Field> fields = List.of(new Fingerprint.Field(1, file, false));
-    Fingerprint now = new Fingerprint(RELATION, file, 0, fields, List.of());
-    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), 0, List.of(now)));
-  }
-
-  private void insertPrice() {
-    commit(new Entry.Row(1, RELATION, CAPTURE.shape().layout(), null, Samples.image(pos + ".00")));
   }
 
   private void goLive() {

@@ -294,7 +294,6 @@ class EditedExclusionsTest implements Output {
             1 << 20,
             spills,
             () -> 0)) {
-      merger.setJournalIsCurrent(true);
       pos++;
       merger.accept(new Entry.Begin(pos, pos, 7));
       List.of(entries).forEach(merger::accept);

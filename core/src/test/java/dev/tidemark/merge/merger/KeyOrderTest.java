@@ -48,7 +48,6 @@ class KeyOrderTest implements Output {
             1 << 20,
             spills,
             () -> 0);
-    merger.setJournalIsCurrent(true);
   }
 
   @Test
@@ -76,15 +75,6 @@ class KeyOrderTest implements Output {
   void soItIsWithOtherColumnsInItsKey() {
     goLive();
     rekey(1);
-
-    assertThat(lane().retracting()).isTrue();
-  }
-
-  @Test
-  void soItIsInTheJournalOfAnEarlierRelease() {
-    merger.setJournalIsCurrent(false);
-    goLive();
-    rekey(1, 0);
 
     assertThat(lane().retracting()).isTrue();
   }

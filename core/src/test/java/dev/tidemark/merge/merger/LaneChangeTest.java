@@ -59,7 +59,6 @@ class LaneChangeTest implements Output {
             1 << 20,
             spills,
             () -> 0);
-    merger.setJournalIsCurrent(true);
     mark(new Mark.Start(CAPTURE, 0, 0, false, 0, 0));
     long generation = pos;
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
@@ -83,15 +82,6 @@ class LaneChangeTest implements Output {
         .allMatch(value -> value.contains("\"key_change\":true,\"lane_change\":true"))
         .allMatch(value -> value.contains("\"field\":\"lane_change\""));
     assertThat(out.decode()).extracting(OutputRow::op).containsExactly(Op.INSERT, Op.DELETE);
-  }
-
-  @Test
-  void theJournalOfAnEarlierReleaseGivesItsRecords() {
-    merger.setJournalIsCurrent(false);
-    update(there, here);
-
-    assertThat(out.textHeaders).isEmpty();
-    assertThat(out.values()).singleElement().asString().doesNotContain("lane_change");
   }
 
   private static String idIn(int lane) {

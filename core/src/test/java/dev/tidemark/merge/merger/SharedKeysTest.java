@@ -136,20 +136,6 @@ class SharedKeysTest {
   }
 
   @Test
-  void anEarlierReleasesJournalGivesNoFurtherRecord() {
-    merger.setJournalIsCurrent(false);
-    commit(change(null, row("k", 0, 0)));
-    commit(join(change(row("k", 0, 0), row("k", 1, 0)), change(null, row("last", 1, 0))));
-    start(0);
-    offer(0, true, Map.of());
-    start(1);
-    offer(1, true, Map.of(row("last", 1, 0), -1L));
-
-    assertThat(merger.emitted()).isEqualTo(5);
-    assertThat(lane(1).state()).isEqualTo(TableState.LIVE);
-  }
-
-  @Test
   void aRepairThatDeletesEndsOnlyWithAKeyCheck() {
     commit(change(null, row("k", 0, 0)));
     start(0);
@@ -225,20 +211,6 @@ class SharedKeysTest {
     assertThat(lane(1).state()).isEqualTo(TableState.LIVE);
   }
 
-  @Test
-  void aFreshCopyDeletesWhatAnEarlierReleasesLeftStanding() {
-    merger.setJournalIsCurrent(false);
-    commit(change(null, row("left", 0, 0)));
-    mark(new Mark.FreshCopy(placement(0)));
-    start(0);
-    offer(0, false, Map.of(row("k", 0, 0), 1L));
-    merger.setJournalIsCurrent(true);
-    mark(new Mark.FreshCopy(placement(0)));
-    start(0);
-
-    assertThat(merger.copies().getFirst().abandonedSeq()).isOne();
-  }
-
   private void takeOver(MergerState state) {
     merger =
         new Merger(
@@ -250,7 +222,6 @@ class SharedKeysTest {
             1 << 20,
             spills,
             () -> 0);
-    merger.setJournalIsCurrent(true);
     journal.forEach(transaction -> transaction.forEach(merger::restore));
   }
 

@@ -683,7 +683,8 @@ class KeptRowsTest {
     Shape shape = new Shape(old.name(), 2, 1, old.columns(), List.of(), List.of());
     Capture namesake = new Capture(shape, PLACEMENT, table.capture.settings(), List.of());
     shard.mark(
-        new Mark.Start(namesake, shard.lineage.epoch(), Long.MAX_VALUE, true, 0, 0, 0, true, true));
+        new Mark.Start(
+            namesake, shard.lineage.epoch(), Long.MAX_VALUE, true, 0, 0, 0, true, true, 0));
     shard.settle();
   }
 

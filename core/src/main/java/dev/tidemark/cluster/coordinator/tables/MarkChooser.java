@@ -150,7 +150,8 @@ final class MarkChooser {
             0,
             false,
             table.lanes().stream().anyMatch(lane -> isDropped(lane.relation()))
-                && config.keepsOnDrop(table.placement()).orElse(true));
+                && config.keepsOnDrop(table.placement()).orElse(true),
+            0);
     audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
     return new Decision(table.placement(), start, restMillis(table));
   }

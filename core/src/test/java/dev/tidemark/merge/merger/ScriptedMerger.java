@@ -1,0 +1,107 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Samples;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives a merger one entry in each transaction, and notes what it emits. Ids equal positions. */
+final class ScriptedMerger implements Output {
+  /** The records of tables' topics and of early, each as its kind and its seq. */
+  final List<String> records = new ArrayList<>();
+
+  Merger merger;
+  long pos = 100;
+  private final Path spills;
+
+  ScriptedMerger(Path spills) {
+    this.spills = spills;
+    merger = open(MergerState.EMPTY);
+  }
+
+  /** Goes on as a successor would. */
+  void reopen() {
+    merger = open(merger.save());
+  }
+
+  LaneProgress lane() {
+    return merger.report(pos, true).lanes().getFirst();
+  }
+
+  Mark.Start startOf(Capture capture) {
+    return new Mark.Start(capture, 0, pos, false, 0, 0);
+  }
+
+  /** Ends the present copy, repair or retraction with a chunk that has no rows. */
+  void cover() {
+    LaneProgress lane = lane();
+    long generation = lane.generation();
+    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
+    mark(new Mark.Low(lane.placement(), generation, 1, Range.ALL));
+    mark(
+        new Mark.High(
+            lane.placement(),
+            generation,
+            1,
+            new Token(pos + 1, List.of()),
+            Chunk.of(Range.ALL),
+            List.of(Staged.NOTHING),
+            lane.frozen() != null,
+            true));
+  }
+
+  void insert(Capture capture) {
+    Slice row = Samples.image(String.valueOf(pos));
+    commit(new Entry.Row(1, capture.shape().relation(), capture.shape().layout(), null, row));
+  }
+
+  void mark(Mark mark) {
+    commit(new Entry.Marked(1, Mark.decode(Slice.of(mark.encode()))));
+  }
+
+  void commit(Entry entry) {
+    pos++;
+    merger.accept(new Entry.Begin(pos, pos, 7));
+    merger.accept(entry);
+    merger.accept(new Entry.Commit());
+  }
+
+  @Override
+  public void change(Lane lane, Change change, RecordFlags ending) {
+    boolean truncate = change.before() == null && change.after() == null;
+    records.add((truncate ? "truncate " : "change ") + change.seq());
+  }
+
+  @Override
+  public void rows(Lane lane, long seq, long at, Segment rows, boolean repair, RecordFlags end) {
+    records.add("rows " + seq);
+  }
+
+  @Override
+  public void early(Lane lane, Change change) {
+    records.add("early " + change.seq());
+  }
+
+  @Override
+  public void schema(Lane lane, long seq, long at) {}
+
+  private Merger open(MergerState state) {
+    return new Merger(
+        0, state, _ -> Optional.empty(), new MemoryWindowStore(), this, 1 << 20, spills, () -> 0);
+  }
+}

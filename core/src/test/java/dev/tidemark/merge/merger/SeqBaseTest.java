@@ -1,0 +1,82 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.Samples;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A lane's seq jumps only to a number that a mark carries. */
+class SeqBaseTest {
+  private static final Placement TABLE = Samples.placement("p", "t", 0);
+  private static final Capture JSON = Samples.capture(TABLE, Format.JSON);
+
+  private ScriptedMerger shard;
+
+  @BeforeEach
+  void open(@TempDir Path spills) {
+    shard = new ScriptedMerger(spills);
+  }
+
+  @Test
+  void aBlankLaneBeginsWithOneTruncateAboveItsBase() {
+    shard.mark(shard.startOf(JSON).withSeqBase(5000));
+    shard.insert(JSON);
+    shard.mark(shard.startOf(JSON).withSeqBase(5000));
+    shard.cover();
+    shard.insert(JSON);
+
+    assertThat(shard.records).containsExactly("truncate 5001", "early 5001", "change 5002");
+  }
+
+  @Test
+  void inDebeziumItDeletesTheKeysThatItsTopicShows() {
+    Settings settings = new Settings(Format.DEBEZIUM, false, false, false, false);
+    Capture keyed =
+        Samples.capture(TABLE, settings, List.of(Samples.column("id", "text")), List.of(0));
+    shard.mark(shard.startOf(keyed).withSeqBase(5000));
+
+    assertThat(shard.lane().retracting()).isTrue();
+    assertThat(shard.merger.copies().getFirst().abandonedSeq()).isOne();
+
+    shard.cover();
+    shard.mark(shard.startOf(keyed).withSeqBase(5000));
+    shard.cover();
+    shard.insert(keyed);
+    assertThat(shard.records).containsExactly("change 5001");
+  }
+
+  @Test
+  void aDamagedLaneEmitsNothingUntilItGetsABase() {
+    shard.mark(shard.startOf(JSON));
+    shard.cover();
+    shard.insert(JSON);
+    shard.merger.damage(TABLE::equals, "its topic has a hole", shard.pos);
+    shard.reopen();
+
+    shard.insert(JSON);
+    shard.commit(new Entry.Truncate(1, JSON.shape().relation()));
+    shard.mark(new Mark.Resnapshot(TABLE));
+    shard.mark(new Mark.FreshCopy(TABLE, 1));
+    shard.mark(shard.startOf(JSON));
+    assertThat(shard.records).containsExactly("change 1");
+    assertThat(shard.lane().error())
+        .isEqualTo("its topic has a hole; run tidemark resnapshot --fresh");
+
+    shard.mark(new Mark.FreshCopy(TABLE, 9000));
+    shard.mark(shard.startOf(JSON));
+    shard.cover();
+    assertThat(shard.records).containsExactly("change 1", "truncate 9001");
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+}
