@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,9 @@ class DebeziumIT {
 
   private static final Pattern DIFFERENT_IN_COPIED_ROWS =
       Pattern.compile("value/payload/source/(snapshot|txId|ts_.s)");
+
+  private static final Pattern COLUMN_IS_OPTIONAL =
+      Pattern.compile("value/schema/(?:before|after)/([^/]+)/optional");
 
   @ParameterizedTest
   @ValueSource(strings = {"precise", "string"})
@@ -123,6 +127,13 @@ class DebeziumIT {
     paths.addAll(found.keySet());
     paths.removeIf(DIFFERENT_BY_DESIGN.asMatchPredicate());
     paths.removeIf(DIFFERENT_IN_COPIED_ROWS.asMatchPredicate().and(_ -> op(theirs).equals("r")));
+    // Only the key's columns are required.
+    expected.replaceAll((path, value) -> {
+      Matcher column = COLUMN_IS_OPTIONAL.matcher(path);
+      return column.matches() && !expected.containsKey("key/schema/" + column.group(1) + "/type")
+          ? "true"
+          : value;
+    });
     for (String path : paths) {
       if (!Objects.equals(expected.get(path), found.get(path))) {
         differences.add(

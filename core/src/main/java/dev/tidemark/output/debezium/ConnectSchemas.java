@@ -6,7 +6,6 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.json.JsonText;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,21 +50,18 @@ final class ConnectSchemas {
   String key(List<AmbiguousKeys.Member> texts) {
     Stream<String> fields =
         Stream.concat(
-            columns(keyEncodings, shape.key().stream(), Set.of()),
+            columns(keyEncodings, shape.key().stream()),
             texts.stream().map(text -> field(text.name(), "string", false)));
     return struct(prefix + ".Key", false, fields) + "}";
   }
 
-  /**
-   * The {@code absent} columns are optional, whatever the table says now. Only a record that has
-   * {@code lane_change} declares it, so all others keep the bytes that earlier releases gave them.
-   */
-  String envelope(Set<Integer> absent, boolean changesLane) {
+  /** Only a record that has {@code lane_change} declares it. */
+  String envelope(boolean changesLane) {
     String row =
         struct(
             prefix + ".Value",
             true,
-            columns(encodings, IntStream.range(0, encodings.size()).boxed(), absent));
+            columns(encodings, IntStream.range(0, encodings.size()).boxed()));
     Stream<String> transaction =
         Stream.of(
             field("id", "string", false),
@@ -99,11 +95,16 @@ final class ConnectSchemas {
         .flatMap(Function.identity());
   }
 
-  private Stream<String> columns(
-      List<Encoding> types, Stream<Integer> indexes, Set<Integer> absent) {
+  /**
+   * Only the key's columns are required. A sink makes a required field NOT NULL, and then stops
+   * when such a column is added to a table with rows, or is dropped.
+   */
+  private Stream<String> columns(List<Encoding> types, Stream<Integer> indexes) {
     return indexes.map(index -> {
       Column column = shape.columns().get(index);
-      return types.get(index).field(column.name(), column.nullable() || absent.contains(index));
+      return types
+          .get(index)
+          .field(column.name(), column.nullable() || !shape.key().contains(index));
     });
   }
 

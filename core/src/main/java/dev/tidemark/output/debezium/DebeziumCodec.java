@@ -21,12 +21,8 @@ import dev.tidemark.output.Rows;
 import dev.tidemark.output.json.JsonObjects;
 import dev.tidemark.output.json.JsonText;
 import dev.tidemark.output.json.JsonValue;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +51,7 @@ public final class DebeziumCodec implements Codec {
   private final ConnectSchemas schemas;
   private final Slice keyOpening;
   private final Slice valueOpening;
+  private final Slice laneChangeOpening;
   private final Slice sourceOpening;
 
   public DebeziumCodec(Capture capture) {
@@ -72,7 +69,8 @@ public final class DebeziumCodec implements Codec {
     tombstones = compacted || (settings.tombstones() && !key.isEmpty());
     schemas = new ConnectSchemas(capture, encodings);
     keyOpening = settings.debeziumSchemas() ? opening(schemas.key(List.of())) : EMPTY;
-    valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(Set.of(), false)) : EMPTY;
+    valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(false)) : EMPTY;
+    laneChangeOpening = settings.debeziumSchemas() ? opening(schemas.envelope(true)) : EMPTY;
     sourceOpening =
         Slice.utf8(
             ("{\"version\":\"tidemark-1\",\"connector\":\"postgresql\",\"name\":%1$s,\"db\":%1$s,"
@@ -183,7 +181,6 @@ public final class DebeziumCodec implements Codec {
     private final RecordSink sink;
     private final @Nullable Slice otherHalf;
     private final Cells cells = new Cells(values.size());
-    private final Map<Set<Integer>, Slice> looseOpenings = new HashMap<>();
     private int part;
 
     Writer(RecordSink sink, @Nullable Slice otherHalf) {
@@ -221,7 +218,7 @@ public final class DebeziumCodec implements Codec {
         RecordFlags ending,
         @Nullable Slice otherKey) {
       ByteWriter out = sink.value();
-      out.write(openingFor(before, after));
+      out.write(otherHalf == null ? valueOpening : laneChangeOpening);
       out.write(EnvelopeFields.BEFORE);
       boolean beforeIsExact = row.write(out, before, cells);
       out.write(EnvelopeFields.AFTER);
@@ -247,34 +244,6 @@ public final class DebeziumCodec implements Codec {
       if (tombstones && after == null) {
         writeKey(sink.key(), cells);
         finish(outputRow, NEW_KEY, otherKey);
-      }
-    }
-
-    /**
-     * A row that was emitted before a column was added, or made NOT NULL, has no value there. Kafka
-     * Connect stops at a record that does not fit its own schema.
-     */
-    private Slice openingFor(@Nullable Slice before, @Nullable Slice after) {
-      if (valueOpening.length() == 0) {
-        return valueOpening;
-      }
-      Set<Integer> absent = new HashSet<>();
-      addAbsent(before, absent);
-      addAbsent(after, absent);
-      return absent.isEmpty() && otherHalf == null
-          ? valueOpening
-          : looseOpenings.computeIfAbsent(
-              absent, _ -> opening(schemas.envelope(absent, otherHalf != null)));
-    }
-
-    private void addAbsent(@Nullable Slice image, Set<Integer> absent) {
-      if (image != null) {
-        cells.split(image);
-        for (int column = 0; column < values.size(); column++) {
-          if (cells.isNull(column) && !shape.columns().get(column).nullable()) {
-            absent.add(column);
-          }
-        }
       }
     }
 

@@ -25,13 +25,14 @@ class ConnectSchemasTest {
           List.of(0));
 
   @Test
-  void aRowFromBeforeARequiredColumnFitsTheSchemaOfItsRecord() {
+  void aRowFromBeforeANotNullColumnFitsTheSchemaOfItsRecord() {
     assertThat(optional(update(Samples.image("1")))).containsExactly(false, true);
   }
 
+  /** A JDBC sink stops at a new field that is required and has no default. */
   @Test
-  void everyOtherRecordHasTheTablesOwnSchema() {
-    assertThat(optional(update(Samples.image("1", "a")))).containsExactly(false, false);
+  void onlyTheKeyIsRequired() {
+    assertThat(optional(update(Samples.image("1", "a")))).containsExactly(false, true);
   }
 
   @Test
