@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -42,49 +43,64 @@ public final class TableTail {
     }
   }
 
-  /** Leaves only each partition's last records to be read. */
-  public void skipToLast(int records) {
-    nextOffsets.replaceAll((partition, _) -> offsetOfLast(partition, records));
+  /** Gives each partition's last records as of now, and leaves only later ones to be read. */
+  public void readLast(int records, Consumer<String> lines) {
+    nextOffsets.replaceAll((partition, _) -> readLast(partition, records, lines));
   }
 
   /** Gives what has been committed since the last call. */
   public void read(Consumer<String> lines) {
-    for (Map.Entry<TopicPartition, Long> next : nextOffsets.entrySet()) {
-      reads.committed(
-          next.getKey(),
-          next.getValue(),
-          record -> {
-            next.setValue(record.offset() + 1);
-            if (isOwn(record)) {
-              print(record.value(), lines);
-            }
-            return true;
-          });
-    }
+    nextOffsets.replaceAll((partition, from) ->
+        read(partition, from, Long.MAX_VALUE, record -> print(record.value(), lines)));
   }
 
-  private long offsetOfLast(TopicPartition partition, int records) {
+  private long readLast(TopicPartition partition, int records, Consumer<String> lines) {
     Topics.Extent extent = topics.extent(partition);
     Deque<Long> offsets = new ArrayDeque<>();
     // Offsets also go to commit markers and to other tables, so how far back to look is unknown.
     long from = extent.end();
+    long next = extent.end();
     for (long span = 2L * records; offsets.size() < records && from > extent.start(); span *= 4) {
-      from = extent.end() - span;
+      from = Math.max(extent.start(), extent.end() - span);
       offsets.clear();
-      reads.committed(
-          partition,
-          from,
-          record -> {
-            if (record.offset() < extent.end() && isOwn(record)) {
-              offsets.add(record.offset());
-            }
-            if (offsets.size() > records) {
-              offsets.remove();
-            }
-            return record.offset() < extent.end();
-          });
+      next =
+          read(
+              partition,
+              from,
+              extent.end(),
+              record -> {
+                offsets.add(record.offset());
+                if (offsets.size() > records) {
+                  offsets.remove();
+                }
+              });
     }
-    return offsets.isEmpty() ? extent.end() : offsets.element();
+    return offsets.isEmpty()
+        ? next
+        : read(partition, offsets.element(), next, record -> print(record.value(), lines));
+  }
+
+  /** Gives the tables' own records, and returns the offset from which to go on. */
+  private long read(
+      TopicPartition partition,
+      long from,
+      long below,
+      Consumer<ConsumerRecord<byte[], byte[]>> own) {
+    AtomicLong next = new AtomicLong(from);
+    reads.committed(
+        partition,
+        from,
+        record -> {
+          if (record.offset() >= below) {
+            return false;
+          }
+          next.set(record.offset() + 1);
+          if (isOwn(record)) {
+            own.accept(record);
+          }
+          return true;
+        });
+    return next.get();
   }
 
   private boolean isOwn(ConsumerRecord<byte[], byte[]> record) {

@@ -50,17 +50,18 @@ final class TailCommand implements Callable<Integer> {
           reader
               .pipeline()
               .tail(TableChoice.among(loaded, reader.placementsEver(), List.of(table)));
-      if (last != null) {
-        tail.skipToLast(last);
+      if (last == null) {
+        tail.read(this::print);
+      } else {
+        tail.readLast(last, this::print);
       }
-      while (true) {
+      flush();
+      while (follow) {
+        Thread.sleep(100);
         tail.read(this::print);
         flush();
-        if (!follow) {
-          return 0;
-        }
-        Thread.sleep(100);
       }
+      return 0;
     }
   }
 

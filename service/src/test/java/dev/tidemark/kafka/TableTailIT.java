@@ -1,0 +1,48 @@
+package dev.tidemark.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+class TableTailIT extends OnOneBroker {
+  @Test
+  void theLastRecordsAreAsManyAsAskedForThoughMoreArrive() {
+    Placement table = lane("t", Format.JSON).capture().placement();
+    try (var producer =
+        new KafkaProducer<>(
+            pipeline.clientProperties(), new StringSerializer(), new StringSerializer())) {
+      IntConsumer write =
+          number -> {
+            var record = new ProducerRecord<String, String>(table.topic(), "{" + number + "}");
+            record.headers().add("table", table.table().toString().getBytes(UTF_8));
+            var _ = producer.send(record);
+            producer.flush();
+          };
+      IntStream.rangeClosed(1, 5).forEach(write);
+      TableTail tail = pipeline.tail(List.of(table));
+      List<String> last = new ArrayList<>();
+      List<String> later = new ArrayList<>();
+
+      tail.readLast(
+          2,
+          line -> {
+            last.add(line);
+            write.accept(5 + last.size());
+          });
+      tail.read(later::add);
+
+      assertThat(last).containsExactly("{4}", "{5}");
+      assertThat(later).containsExactly("{6}", "{7}");
+    }
+  }
+}
