@@ -30,7 +30,7 @@ public final class SettingsCheck {
   private static final int NAMES_SHOWN = 3;
 
   /** {@code chosen} if it is the price of a bound on storage that an operator has set. */
-  private record Flaw(String effect, String setting, boolean chosen) {
+  record Flaw(String effect, String setting, boolean chosen) {
     Flaw(String effect, String setting) {
       this(effect, setting, false);
     }
@@ -59,6 +59,7 @@ public final class SettingsCheck {
   /** {@code compactable} are the topics of the tables that have {@code compact} set. */
   public List<Problem> check(
       Collection<String> kept, Map<String, String> chosenForOutput, Set<String> compactable) {
+    topics.requireRequests();
     List<Problem> problems = new ArrayList<>();
     List<String> names = new ArrayList<>(kept);
     names.add(TRANSACTION_LOG);
@@ -195,15 +196,17 @@ public final class SettingsCheck {
     }
   }
 
-  private static List<Flaw> durabilityFlaws(Function<String, String> settings, int replicas) {
+  static List<Flaw> durabilityFlaws(Function<String, String> settings, int replicas) {
     List<Flaw> flaws = new ArrayList<>();
     if (settings.apply(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG).equals("true")) {
       flaws.add(
           new Flaw("a replica that is behind may lead", "unclean.leader.election.enable=false"));
     }
     boolean flushed = settings.apply(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG).equals("1");
+    // A service that hides the setting has a rule of its own, such as a majority's consent.
     long inSync =
-        Math.min(replicas, number(settings.apply(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG), 1));
+        Math.min(
+            replicas, number(settings.apply(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG), replicas));
     if (inSync < 2 && !flushed) {
       flaws.add(
           new Flaw(

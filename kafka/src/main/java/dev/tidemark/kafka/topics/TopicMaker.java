@@ -18,10 +18,10 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
@@ -29,6 +29,7 @@ import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
@@ -36,10 +37,14 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Creates and describes topics in bulk. Any number of nodes may do so at once. */
 public final class TopicMaker {
-  /** A controller takes 10,000 records at a time, and each setting and partition is one. */
+  /** Keeps each request within its time limit. */
   private static final int TOPICS_PER_REQUEST = 250;
 
+  /** A controller refuses over 10,000 at a time. Each topic, setting and partition is one. */
+  private static final int RECORDS_PER_REQUEST = 8000;
+
   private static final int CREATE_MILLIS = 60_000;
+  private static final int SHORTAGE_PAUSE_MILLIS = 250;
   private static final long SPREAD_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** The ids of the new topics, those that were there already, and why Kafka refused the rest. */
@@ -47,14 +52,44 @@ public final class TopicMaker {
       Map<String, Uuid> created, List<NewTopic> existing, Map<String, String> refusals) {}
 
   private final Admin admin;
+  private final BrokerShortage shortage;
 
-  TopicMaker(Admin admin) {
+  TopicMaker(Admin admin, BrokerShortage shortage) {
     this.admin = admin;
+    this.shortage = shortage;
   }
 
   /** Cuts topics, or partitions, into groups that are small enough for one request. */
   static <T> List<List<T>> inRequests(Collection<T> topics) {
-    return topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_REQUEST)).toList();
+    List<List<T>> requests = new ArrayList<>();
+    int records = 0;
+    for (T topic : topics) {
+      records += records(topic);
+      if (requests.isEmpty()
+          || requests.getLast().size() == TOPICS_PER_REQUEST
+          || records > RECORDS_PER_REQUEST) {
+        requests.add(new ArrayList<>());
+        records = records(topic);
+      }
+      requests.getLast().add(topic);
+    }
+    return requests;
+  }
+
+  /** The most that a change adds to the controller's log. */
+  private static int records(Object change) {
+    return switch (change) {
+      case Map.Entry<?, ?> named -> records(named.getValue());
+      case NewTopic topic ->
+          1
+              + (topic.configs() == null ? 0 : topic.configs().size())
+              + (topic.replicasAssignments() == null
+                  ? topic.numPartitions()
+                  : topic.replicasAssignments().size());
+      case NewPartitions growth -> growth.totalCount();
+      case Collection<?> settings -> settings.size();
+      default -> 1;
+    };
   }
 
   /** Sends these changes in as many requests as it takes, and returns the result for each. */
@@ -78,21 +113,41 @@ public final class TopicMaker {
   Outcome create(List<NewTopic> topics) {
     Outcome outcome = new Outcome(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
     for (List<NewTopic> some : inRequests(topics)) {
-      var results =
-          admin.createTopics(some, new CreateTopicsOptions().timeoutMs(CREATE_MILLIS)).values();
-      List<String> created = new ArrayList<>();
-      for (NewTopic topic : some) {
-        String name = topic.name();
-        switch (Futures.refusal("create " + name, requireNonNull(results.get(name))).orElse(null)) {
-          case null -> created.add(name);
-          case TopicExistsException _ -> outcome.existing().add(topic);
-          case ApiException refusal -> outcome.refusals().put(name, words("create", name, refusal));
-        }
+      List<NewTopic> left = create(some, outcome);
+      while (!left.isEmpty() && shortage.mayPass()) {
+        pause(SHORTAGE_PAUSE_MILLIS);
+        left = create(left, outcome);
       }
-      awaitAll(created, _ -> true)
-          .forEach((name, found) -> outcome.created().put(name, found.topicId()));
     }
     return outcome;
+  }
+
+  /** Returns those for which Kafka has too few brokers. */
+  private List<NewTopic> create(List<NewTopic> topics, Outcome outcome) {
+    var results =
+        admin.createTopics(topics, new CreateTopicsOptions().timeoutMs(CREATE_MILLIS)).values();
+    List<String> created = new ArrayList<>();
+    List<NewTopic> unplaced = new ArrayList<>();
+    for (NewTopic topic : topics) {
+      String name = topic.name();
+      outcome.refusals().remove(name);
+      switch (Futures.refusal("create " + name, requireNonNull(results.get(name))).orElse(null)) {
+        case null -> created.add(name);
+        case TopicExistsException _ -> outcome.existing().add(topic);
+        case ApiException refusal -> {
+          outcome.refusals().put(name, words("create", name, refusal));
+          if (refusal instanceof InvalidReplicationFactorException) {
+            unplaced.add(topic);
+          }
+        }
+      }
+    }
+    if (!created.isEmpty() && unplaced.isEmpty()) {
+      shortage.end();
+    }
+    awaitAll(created, _ -> true)
+        .forEach((name, found) -> outcome.created().put(name, found.topicId()));
+    return unplaced;
   }
 
   /**
@@ -191,11 +246,15 @@ public final class TopicMaker {
       if (answer.isPresent() || System.nanoTime() - startNanos > SPREAD_NANOS) {
         return answer;
       }
-      try {
-        Thread.sleep(20);
-      } catch (InterruptedException e) {
-        throw PipelineException.of("wait for topics", e);
-      }
+      pause(20);
+    }
+  }
+
+  private static void pause(long millis) {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      throw PipelineException.of("wait for topics", e);
     }
   }
 

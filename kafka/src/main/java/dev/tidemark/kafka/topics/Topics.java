@@ -10,6 +10,7 @@ import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.RequiredRequests;
 import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.kafka.protocol.connection.Trimmer;
 import dev.tidemark.model.table.Placement;
@@ -59,6 +60,7 @@ public final class Topics {
   private final Trimmer trimmer;
   private final TopicPolicy policy;
   private final Compaction compaction = new Compaction();
+  private final BrokerShortage shortage = new BrokerShortage(System::nanoTime);
 
   /** How to make each topic that holds no table, and its id when it was last found to be right. */
   private final Map<String, Runnable> makers = new ConcurrentHashMap<>();
@@ -94,8 +96,20 @@ public final class Topics {
   }
 
   public void createFixed() {
+    requireRequests();
     Layout layout = layout();
     ensure(Arrays.stream(Topic.values()).map(topic -> fixed(topic, layout)).toList());
+  }
+
+  /** Throws if Kafka lacks a request that a node needs, as little else can be checked then. */
+  public void requireRequests() {
+    brokers(); // An unreachable Kafka is named as such.
+    clients
+        .brokerClients()
+        .use(RequiredRequests::shortfall)
+        .ifPresent(reason -> {
+          throw new PipelineException(reason);
+        });
   }
 
   public void create(String name, int partitions, Map<String, String> settings) {
@@ -338,7 +352,7 @@ public final class Topics {
   }
 
   public TopicMaker maker() {
-    return new TopicMaker(clients.admin());
+    return new TopicMaker(clients.admin(), shortage);
   }
 
   private Optional<Layout> findLayout() {
