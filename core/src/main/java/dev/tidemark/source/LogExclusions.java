@@ -3,7 +3,6 @@ package dev.tidemark.source;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Selection;
-import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
@@ -181,8 +180,8 @@ public final class LogExclusions extends Exclusions {
     }
 
     @Override
-    public void created(Shape shape, List<TableName> parents, long sibling, boolean late) {
-      next.created(shape, parents, sibling, late);
+    public void arrived(Arrival table) {
+      next.arrived(table);
     }
 
     @Override

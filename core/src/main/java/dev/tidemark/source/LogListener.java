@@ -2,9 +2,6 @@ package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Selection;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,15 +34,9 @@ public interface LogListener {
    */
   void altered(long relation, Description now, boolean imagesChanged);
 
-  /**
-   * The source itself has begun to log a new table, whose changes may follow in this transaction.
-   *
-   * @param parents the tables that it is a partition of, the nearest first
-   * @param sibling the relation of a logged table under the same root, or zero
-   * @param late whether the table may have had changes before, which the log lacks
-   */
-  default void created(Shape shape, List<TableName> parents, long sibling, boolean late) {
-    altered(shape.relation(), new Description.Usable(shape), true);
+  /** A table has taken a name. Its changes may follow in this transaction. */
+  default void arrived(Arrival table) {
+    altered(table.shape().relation(), table.description(), true);
   }
 
   /** A mark that one of this pipeline's sessions wrote. Forged ones are never delivered. */

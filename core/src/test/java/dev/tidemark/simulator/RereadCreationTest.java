@@ -7,12 +7,12 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog.Route;
-import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Arrival;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceException;
 import java.nio.file.Path;
@@ -73,7 +73,7 @@ class RereadCreationTest {
     beforeReading =
         () -> {
           placer(new Host("successor"))
-              .admit(List.of(new NewTableFilter.Created(TABLE, List.of(), 0, false)));
+              .admit(List.of(new Arrival(TABLE, List.of(), 0, false, null)));
           forget();
         };
     create();
@@ -98,7 +98,7 @@ class RereadCreationTest {
     commit(log -> {
       readings++;
       beforeReading.run();
-      log.created(TABLE, List.of(), 0, false);
+      log.arrived(new Arrival(TABLE, List.of(), 0, false, null));
     });
     relayOneRound();
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
-import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,11 +127,11 @@ public final class LogRecorder implements LogListener, AutoCloseable {
   }
 
   @Override
-  public void created(Shape shape, List<TableName> parents, long sibling, boolean late) {
-    if (late) {
-      latecomers.add(shape.name());
+  public void arrived(Arrival table) {
+    if (table.late()) {
+      latecomers.add(table.shape().name());
     }
-    LogListener.super.created(shape, parents, sibling, late);
+    LogListener.super.arrived(table);
   }
 
   @Override

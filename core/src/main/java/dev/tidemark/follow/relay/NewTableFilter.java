@@ -1,14 +1,11 @@
 package dev.tidemark.follow.relay;
 
-import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Arrival;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which new tables may reach the journal before the coordinator has heard of them, and what
@@ -17,17 +14,14 @@ import org.jspecify.annotations.Nullable;
 public interface NewTableFilter {
   NewTableFilter NONE = _ -> Map.of();
 
-  /** What the source says of a table that it has begun to log. */
-  record Created(Shape shape, List<TableName> parents, long sibling, boolean late) {}
-
-  /** How a table is captured, and what is left of an earlier one of its name. */
-  record Admitted(Capture capture, @Nullable Tombstone namesake) {}
-
-  /** Those that may, by relation. Their routes are in the catalog when this returns. */
-  Map<Long, Admitted> admit(List<Created> tables);
+  /**
+   * A {@link Mark.Created} or a {@link Mark.Blocked} for each that the pipeline includes. Their
+   * routes are in the catalog when this returns.
+   */
+  Map<Arrival, Mark> admit(List<Arrival> tables);
 
   /** These tables, less those whose relations have lost their routes to a tombstone. */
-  default List<Created> withoutForgotten(List<Created> tables) {
+  default List<Arrival> withoutForgotten(List<Arrival> tables) {
     return tables;
   }
 

@@ -1,12 +1,9 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.follow.relay.NewTableFilter.Created;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Selection;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.ArrayList;
@@ -15,8 +12,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the source's word of a new table into a {@link Mark.Created}, so that the rows which follow
- * it have a route. Tables that are created in a row are admitted together, as that asks Kafka.
+ * Turns the source's word of a new table into a mark, which gives it a lane, and a route for the
+ * rows that follow. Tables that are created in a row are admitted together, as that asks Kafka.
  *
  * <p>Relays with different configs may disagree on a table. Each passes on exactly one entry for it
  * all the same, so they number a transaction's entries alike, and a merger can go on with either.
@@ -26,7 +23,7 @@ final class NewTables implements LogListener {
 
   private final LogListener next;
   private final NewTableFilter admission;
-  private final List<Created> waiting = new ArrayList<>();
+  private final List<Arrival> waiting = new ArrayList<>();
   private final long journaledPos;
   private boolean repeats;
 
@@ -38,8 +35,8 @@ final class NewTables implements LogListener {
   }
 
   @Override
-  public void created(Shape shape, List<TableName> parents, long sibling, boolean late) {
-    waiting.add(new Created(shape, parents, sibling, late));
+  public void arrived(Arrival table) {
+    waiting.add(table);
     if (waiting.size() == BATCH_TABLES) {
       admit();
     }
@@ -96,16 +93,15 @@ final class NewTables implements LogListener {
   private void admit() {
     // Mergers drop a repeat, so a forgotten table would have a route and no lane, which is a gap.
     // In new log a tombstone proves nothing, as a restored source gives out its ids again.
-    List<Created> tables = List.copyOf(waiting);
-    Map<Long, NewTableFilter.Admitted> admitted =
+    List<Arrival> tables = List.copyOf(waiting);
+    Map<Arrival, Mark> marks =
         admission.admit(repeats ? admission.withoutForgotten(tables) : tables);
-    for (Created table : waiting) {
-      NewTableFilter.Admitted found = admitted.get(table.shape().relation());
-      if (found == null) {
-        next.created(table.shape(), table.parents(), table.sibling(), table.late());
+    for (Arrival table : tables) {
+      Mark mark = marks.get(table);
+      if (mark == null) {
+        next.arrived(table);
       } else {
-        Tombstone namesake = found.namesake() == null ? null : found.namesake().dated();
-        next.mark(Slice.of(new Mark.Created(found.capture(), table.late(), namesake).encode()));
+        next.mark(Slice.of(mark.encode()));
       }
     }
     waiting.clear();

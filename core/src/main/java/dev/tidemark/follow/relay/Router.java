@@ -108,6 +108,8 @@ final class Router implements LogListener {
     } else if (mark instanceof Mark.Created created) {
       routes.add(created.capture().shape().relation(), created.placement());
       starts = true;
+    } else if (mark instanceof Mark.Blocked blocked) {
+      routes.add(0, blocked.placement());
     } else if (mark instanceof Mark.Watch watch) {
       routes.add(watch.relation(), watch.placement());
     } else if (mark instanceof Mark.Forget forget) {

@@ -54,6 +54,7 @@ final class LaneLifecycle {
       case Mark.Restate _ -> SharedKeys.restate(lane);
       case Mark.KeysChecked checked -> SharedKeys.checked(lane, checked);
       case Mark.Created created -> created(lane, created);
+      case Mark.Blocked blocked -> blocked(lane, blocked);
       case Mark.Forget forget -> Tombstones.forget(lane, forget.tombstone());
       case Mark.Revive revive -> Tombstones.revive(lane, revive.tombstone());
       case Mark.Watch watch -> lane.watch(watch.relation());
@@ -170,6 +171,17 @@ final class LaneLifecycle {
     if (!lane.isWritten() && lane.copy() == null && !lane.awaitsOperator()) {
       lane.followCreated(created.capture(), !created.late());
       lane.emitter.schema(lane.lane());
+    }
+  }
+
+  private static void blocked(LaneState lane, Mark.Blocked blocked) {
+    lane.alteredBy = lane.shard.transaction.txid();
+    if (blocked.namesake() != null) {
+      Tombstones.revive(lane, blocked.namesake());
+    }
+    lane.unfollow();
+    if (!lane.awaitsOperator()) {
+      lane.fail(new LaneState.Failure(blocked.reason(), true, blocked.relation()));
     }
   }
 

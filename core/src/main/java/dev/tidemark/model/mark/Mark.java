@@ -60,10 +60,11 @@ public sealed interface Mark {
   }
 
   /**
-   * The source has begun to log a new table. Its changes go to {@code early} until it is started.
-   * The relay puts this in the journal, in place of the source's own word of it.
+   * A table has taken this name, and the log has each of its changes from here on. They go to
+   * {@code early} until it is started. The relay puts this in the journal, in place of the source's
+   * own word of it.
    *
-   * @param late whether the table may have had changes before
+   * @param late whether it may have had changes under this name that the log lacks
    * @param namesake what is left of an earlier table of this name
    */
   record Created(Capture capture, boolean late, @Nullable Tombstone namesake) implements ForTable {
@@ -72,6 +73,10 @@ public sealed interface Mark {
       return capture.placement();
     }
   }
+
+  /** As {@link Created}, for a table that cannot be followed yet. Its lane has an open gap. */
+  record Blocked(Placement placement, long relation, String reason, @Nullable Tombstone namesake)
+      implements ForTable {}
 
   /** A start will follow. It is void if the log shows DDL on this relation, or a gap, before it. */
   record Watch(Placement placement, long relation) implements ForTable {}

@@ -5,18 +5,22 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.relay.NewTableFilter;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Arrival;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places new tables for the relay, by the rules that the coordinator will apply when it starts
@@ -25,37 +29,65 @@ import java.util.stream.Collectors;
 public record NewTablePlacer(Config config, Catalog catalog, int shards) implements NewTableFilter {
 
   @Override
-  public Map<Long, Admitted> admit(List<Created> tables) {
+  public Map<Arrival, Mark> admit(List<Arrival> tables) {
     // With no list of tables, each exclusion counts as a stray, and so errs towards holding back.
     ExclusionGuard exclusions =
         ExclusionGuard.among(config, List.of()).withAliases(new CatalogMemory(config, catalog));
-    List<Created> admitted =
+    List<Arrival> included =
         tables.stream()
-            .filter(
-                table -> config.includes(table.shape().name()) && exclusions.admits(table.shape()))
+            .filter(table -> config.includes(table.shape().name()))
             .filter(table -> config.table(table.shape().name()).partitions() <= shards)
             .toList();
-    List<Route> routes = catalog.add(admitted.stream().map(this::route).toList());
+    List<Optional<String>> objections =
+        included.stream()
+            .map(table ->
+                Optional.ofNullable(table.refusal()).or(() -> objection(table, exclusions)))
+            .toList();
+    List<Route> routes =
+        catalog.add(
+            IntStream.range(0, included.size())
+                .mapToObj(index -> route(included.get(index), objections.get(index).isEmpty()))
+                .toList());
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
-    Map<Long, Admitted> captures = new HashMap<>();
-    for (int index = 0; index < admitted.size(); index++) {
-      Shape table = admitted.get(index).shape();
-      Settings settings = config.settings(table.name(), admitted.get(index).parents(), List.of());
-      Placement placement = routes.get(index).placement();
-      captures.put(
-          table.relation(),
-          new Admitted(
-              new Capture(table, placement, settings, List.of()), tombstones.get(table.name())));
+    Map<Arrival, Mark> marks = new HashMap<>();
+    for (int index = 0; index < included.size(); index++) {
+      Arrival table = included.get(index);
+      Tombstone buried = tombstones.get(table.shape().name());
+      Tombstone namesake = buried == null ? null : buried.dated();
+      marks.put(table, mark(table, routes.get(index).placement(), objections.get(index), namesake));
     }
-    return captures;
+    return marks;
+  }
+
+  /** Why a table that the source can log must wait. */
+  private Optional<String> objection(Arrival table, ExclusionGuard exclusions) {
+    boolean trusted = !config.excludesColumns() || !table.parents().isEmpty();
+    return trusted && exclusions.admits(table.shape())
+        ? Optional.empty()
+        : Optional.of(
+            table.shape().name() + " waits until it has been compared with the exclusions");
+  }
+
+  private Mark mark(
+      Arrival table,
+      Placement placement,
+      Optional<String> objection,
+      @Nullable Tombstone namesake) {
+    Shape shape = table.shape();
+    if (objection.isPresent()) {
+      return new Mark.Blocked(placement, shape.relation(), objection.get(), namesake);
+    }
+    Settings settings = config.settings(shape.name(), table.parents(), List.of());
+    return new Mark.Created(
+        new Capture(shape, placement, settings, List.of()), table.late(), namesake);
   }
 
   @Override
-  public List<Created> withoutForgotten(List<Created> tables) {
+  public List<Arrival> withoutForgotten(List<Arrival> tables) {
     Set<Long> routed = catalog.routes().stream().map(Route::relation).collect(Collectors.toSet());
     List<Shape> unrouted =
         tables.stream()
-            .map(Created::shape)
+            .map(Arrival::shape)
             .filter(one -> !routed.contains(one.relation()) && config.includes(one.name()))
             .toList();
     Map<TableName, Tombstone> recent = catalog.tombstones();
@@ -79,11 +111,11 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   }
 
   /** A new table has no size to go by, so its name picks the shards. */
-  private Route route(Created table) {
+  private Route route(Arrival table, boolean followed) {
     TableName name = table.shape().name();
     List<Integer> lanes = ShardChooser.byName(name, config.table(name).partitions(), shards);
     return new Route(
-        table.shape().relation(),
+        followed ? table.shape().relation() : 0,
         ShardChooser.place(
             config,
             name,

@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
@@ -30,9 +31,9 @@ record DdlChange(
     VALUES,
     /** A default was dropped, which is also how a generated column becomes an ordinary one. */
     DEFAULT_DROPPED,
-    /** The table is a new partition, and is logged from here on. It has never had a row. */
+    /** The table has taken its name, and has had no change under it that the log lacks. */
     CREATED,
-    /** The same, but for a table that had a life before it was attached. */
+    /** The same, but it may have had some. */
     ATTACHED,
     /** Only the grants count, which are those that the transaction ends with. */
     GRANTS,
@@ -43,9 +44,11 @@ record DdlChange(
   void deliver(LogListener listener, SourceOptions options) {
     if (definition != null) {
       Description now = definition.describe(options);
-      if ((cause == Cause.CREATED || cause == Cause.ATTACHED)
-          && now instanceof Description.Usable usable) {
-        listener.created(usable.shape(), parents, sibling, cause == Cause.ATTACHED);
+      if (cause == Cause.CREATED || cause == Cause.ATTACHED) {
+        String refusal = now instanceof Description.Refused refused ? refused.reason() : null;
+        listener.arrived(
+            new Arrival(
+                definition.shape(options), parents, sibling, cause == Cause.ATTACHED, refusal));
       } else {
         int prior = definition.captured(options).size() - added(definition, options).size();
         listener.altered(
