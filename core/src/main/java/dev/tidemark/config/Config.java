@@ -111,7 +111,6 @@ public record Config(
       boolean debeziumSchemas,
       boolean tombstones,
       boolean decimalStrings,
-      boolean alwaysTransactions,
       Optional<Boolean> forgetDroppedTables) {}
 
   public record Copy(long chunkBytes, int addedLagMillis, boolean alwaysReplicate) {}

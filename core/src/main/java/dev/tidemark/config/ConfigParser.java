@@ -166,13 +166,17 @@ final class ConfigParser {
         "decimal_strings",
         "transactions",
         "forget_dropped_tables");
+    if (!section.text("transactions").orElse("always").equals("always")) {
+      throw section.invalid(
+          "transactions",
+          "can only be \"always\", as every record is written in a transaction. Remove the key; if nodes have run with \"auto\", stop them in order and run `tidemark upgrade`");
+    }
     return new Config.Output(
         format(section),
         section.choice("topics", "per-table", "shared").equals("shared"),
         section.flag("debezium_schemas", false),
         section.flag("tombstones", false),
         section.flag("decimal_strings", false),
-        section.choice("transactions", "always", "auto").equals("always"),
         Optional.of("forget_dropped_tables")
             .filter(section.keys()::contains)
             .map(key -> section.flag(key, true)));

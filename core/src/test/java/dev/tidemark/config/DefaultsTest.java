@@ -1,6 +1,7 @@
 package dev.tidemark.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
@@ -14,9 +15,11 @@ class DefaultsTest {
 
   /** Only a transaction keeps a replaced merger's late request from a partition that forgot it. */
   @Test
-  void outputGoesInTransactionsUnlessTheConfigSaysOtherwise() {
-    assertThat(Config.parse(LEAST).output().alwaysTransactions()).isTrue();
-    assertThat(Config.parse(LEAST + "output.transactions = 'auto'").output().alwaysTransactions())
-        .isFalse();
+  void noConfigTakesOutputOutOfTransactions() {
+    assertThat(Config.parse(LEAST + "output.transactions = 'always'").output())
+        .isEqualTo(Config.parse(LEAST).output());
+    assertThatThrownBy(() -> Config.parse(LEAST + "output.transactions = 'auto'"))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("output.transactions", "Remove the key", "tidemark upgrade");
   }
 }

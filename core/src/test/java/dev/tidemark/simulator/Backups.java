@@ -55,7 +55,7 @@ final class Backups {
       shard.place = place;
       shard.offsets = offsets;
       shard.owner++;
-      shard.output.values().forEach(OutputPartition::emptyAndMove);
+      shard.output.values().forEach(partition -> partition.log.trim(partition.log.end()));
       steps.forEach(Runnable::run);
     };
   }

@@ -44,23 +44,7 @@ final class Broker {
     byte[] place;
     byte[] offsets;
     int owner;
-    long producerId;
-
-    /** When the transaction coordinator last heard of the shard. */
-    long committedAt;
-
-    /** As when the transactional id has expired, or has run out of epochs. */
-    boolean nextOwnerGetsNewId;
-
-    /** While this is set, the id lasts only until an owner has got through its takeover. */
-    boolean inLastEpochs;
   }
-
-  /** Longer than a message can be under way, and as long as a connection may be idle. */
-  static final long LEASE_MILLIS = 1600;
-
-  /** A partition that forgets an epoch has known it for at least this long. */
-  static final long MEMORY_MILLIS = 2 * LEASE_MILLIS;
 
   final World world;
   final Oracle oracle;
@@ -74,12 +58,7 @@ final class Broker {
   /** Whether a shard's tables share one partition. */
   final boolean sharedTopic;
 
-  /** Whether owners write plain batches, as they do on Apache Kafka. */
-  final boolean plain;
-
-  final double markerLossRate;
-
-  /** Slow commits make for long tails. */
+  /** Slow commits leave many records to be aborted. */
   final int commitMillis;
 
   /** How many of each lane's first records have expired. */
@@ -90,9 +69,7 @@ final class Broker {
     this.oracle = oracle;
     journaled = world.new Bell();
     sharedTopic = world.chance(0.3);
-    plain = world.chance(0.6);
     commitMillis = world.pick(List.of(0, 30, 100));
-    markerLossRate = world.pick(List.of(0.0, 0.3));
     while (shards.size() < shardCount) {
       shards.add(new Topics());
     }

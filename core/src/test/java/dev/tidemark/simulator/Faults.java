@@ -35,14 +35,7 @@ final class Faults {
     LOSE_CHECKPOINTS,
     LOSE_CHECKPOINTS_AND_JOURNAL,
     LOSE_BINDING,
-    PAUSE_BEFORE_A_BATCH,
-    FORGET_EPOCHS,
-    NEW_PRODUCER_ID,
     DELETE_TAIL,
-    DELETE_BEFORE_A_BATCH,
-    REGAIN_REPLICA,
-    RUN_OUT_OF_EPOCHS,
-    EXPIRE_PRODUCER_ID,
     OUTPUT_GOES_BACK,
     RENAME_OR_REFUSE,
     RESTORE_KAFKA
@@ -59,13 +52,8 @@ final class Faults {
           Kind.LOSE_OUTPUT,
           Kind.DELETE_TAIL,
           Kind.OUTPUT_GOES_BACK,
-          Kind.DELETE_BEFORE_A_BATCH,
           Kind.LOSE_CHECKPOINTS,
           Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
-
-  /** Only a checkpoint names the producer id, so these never meet one that is lost while in use. */
-  private static final Set<Kind> LOSE_NOTE =
-      Set.of(Kind.LOSE_CHECKPOINTS, Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
   /** Only the slot shows that Kafka has gone back, so these never meet that. */
   private static final Set<Kind> LOSE_SLOT =
@@ -156,29 +144,9 @@ final class Faults {
         lose(shard, Lost.CHECKPOINTS);
         inject(Kind.KILL_ALL);
       }
-      case PAUSE_BEFORE_A_BATCH -> ambush(host, Broker.LEASE_MILLIS * 7 / 8, _ -> {});
-      case FORGET_EPOCHS ->
-          ambush(host, Broker.MEMORY_MILLIS + 1500, one -> one.forgetEpochs(Broker.MEMORY_MILLIS));
-      case REGAIN_REPLICA -> ambush(host, Broker.LEASE_MILLIS * 7 / 8, this::regain);
-      case DELETE_BEFORE_A_BATCH -> ambush(host, Broker.LEASE_MILLIS * 7 / 8, this::deleteTail);
-      case NEW_PRODUCER_ID -> {
-        shard.nextOwnerGetsNewId |= kinds.stream().noneMatch(LOSE_NOTE::contains);
-        inject(Kind.PAUSE_BEFORE_A_BATCH);
-      }
-      case RUN_OUT_OF_EPOCHS -> {
-        shard.inLastEpochs = true;
-        inject(Kind.PAUSE_BEFORE_A_BATCH);
-      }
-      case EXPIRE_PRODUCER_ID -> {
-        ambush(host, Broker.MEMORY_MILLIS + 1500, _ -> {});
-        broker.downUntil = world.now() + Broker.MEMORY_MILLIS + 500;
-      }
       case OUTPUT_GOES_BACK -> {
-        // A plain batch is seen before its answer can show the hole.
-        if (!broker.plain) {
-          lose(shard, Lost.OUTPUT);
-          shard.output.values().forEach(one -> one.goBack(world.random.nextInt(6)));
-        }
+        lose(shard, Lost.OUTPUT);
+        shard.output.values().forEach(one -> one.goBack(world.random.nextInt(6)));
       }
       case DELETE_TAIL -> {
         shard.output.values().forEach(this::deleteTail);
@@ -231,35 +199,12 @@ final class Faults {
     }
   }
 
-  /** Pauses the host at its next plain batch. Every partition is struck just before it wakes. */
-  private void ambush(Host host, long millis, Consumer<OutputPartition> strike) {
-    host.ambushStep = world.random.nextInt(3);
-    host.ambush =
-        () -> {
-          host.pausedUntil = world.now() + millis;
-          world.after(
-              millis - 1, () -> broker.shards.forEach(one -> one.output.values().forEach(strike)));
-        };
-  }
-
-  /**
-   * As when a broker loses a replica and gets it back after a trim, which takes a while. Nothing
-   * would stop a request that was under way all that time.
-   */
-  private void regain(OutputPartition partition) {
-    if (partition.underWay == 0) {
-      partition.forgetEpochs(Broker.LEASE_MILLIS / 4);
-    }
-  }
-
   private void deleteTail(OutputPartition partition) {
     broker.shards.stream()
         .filter(shard -> shard.output.containsValue(partition))
         .forEach(shard -> lose(shard, Lost.OUTPUT));
     if (world.chance(0.3)) {
       partition.recreate();
-    } else if (world.chance(0.3)) {
-      partition.emptyAndMove();
     } else {
       partition.log.trim(partition.log.end() - world.random.nextInt(3));
     }

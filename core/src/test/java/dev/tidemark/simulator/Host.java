@@ -6,12 +6,6 @@ final class Host {
   boolean dead;
   long pausedUntil;
 
-  /** Strikes just before its next plain batch, where a pause is most dangerous. */
-  Runnable ambush;
-
-  /** Whether it strikes before the lease is checked (0), before connecting (1) or after (2). */
-  int ambushStep;
-
   long cutFromSourceUntil;
   long cutFromKafkaUntil;
 

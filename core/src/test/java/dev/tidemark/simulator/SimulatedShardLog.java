@@ -4,8 +4,8 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.merge.delivery.Aborted;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Offsets;
-import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.delivery.Takeover;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.JournalLostException;
@@ -41,8 +41,7 @@ final class SimulatedShardLog implements ShardLog, Output {
   private final int commitGapMillis;
   private final WindowStore windowStore;
   private final List<Runnable> afterCommit = new ArrayList<>();
-  private Tails tails = Tails.none();
-  private boolean hasCheckpoint;
+  private Findings findings = Findings.NONE;
   private Offsets savedOffsets;
   private long offset;
 
@@ -64,8 +63,7 @@ final class SimulatedShardLog implements ShardLog, Output {
     return broker.call(
         host,
         () -> {
-          hasCheckpoint = topics.state != null;
-          if (hasCheckpoint && topics.offsets != null) {
+          if (topics.state != null && topics.offsets != null) {
             savedOffsets = Offsets.decode(Slice.of(topics.offsets));
           }
           return Optional.ofNullable(topics.state)
@@ -74,12 +72,10 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public Tails readTails(List<Placement> started) {
+  public Findings takeOver(List<Placement> started) {
     producer.started = started;
-    tails =
-        new Takeover(producer, sender.delivery()).run(hasCheckpoint, savedOffsets, broker.plain);
-    producer.tookOver();
-    return tails;
+    findings = new Takeover(producer, sender.delivery()).run(savedOffsets);
+    return findings;
   }
 
   @Override
@@ -168,21 +164,6 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public boolean isPlain() {
-    return sender.delivery().isPlain();
-  }
-
-  @Override
-  public void flush() {
-    sender.flush();
-  }
-
-  @Override
-  public void withhold() {
-    sender.withhold();
-  }
-
-  @Override
   public void commitPart(byte[] place, byte[] state) {
     broker.world.count("commit inside a transaction");
     commit(place, state, null, true);
@@ -246,14 +227,13 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public void schema(Lane lane, long seq, long pos) {
-    sender.schema(lane.capture().name());
-  }
+  public void schema(Lane lane, long seq, long pos) {}
 
   @Override
   public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {
     Destination destination = broker.destination(lane.capture().name(), false, shard);
-    Aborted.Span span = tails.aborted().spans().getOrDefault(destination, new Aborted.Span(0, 0));
+    Aborted.Span span =
+        findings.aborted().spans().getOrDefault(destination, new Aborted.Span(0, 0));
     broker.travel(host);
     for (long at = span.from(); at < span.end(); at++) {
       broker
@@ -279,18 +259,12 @@ final class SimulatedShardLog implements ShardLog, Output {
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
     Oracle.Sent sent = new Oracle.Sent(id, capture.placement().lanes(), early, row, ending);
     Destination destination = broker.destination(capture.name(), early, shard);
-    // What a deposed owner withholds reaches nobody, so it need not be alike.
+    // What a deposed owner makes reaches nobody, so it need not be alike.
     if (producer.isOwner()) {
       broker.oracle.sent(sent);
+      broker.partition(destination).uncommitted.add(sent);
     }
-    if (tails.admits(destination, lane, row.seq(), row.pos())) {
-      if (producer.isOwner() && !isPlain()) {
-        broker.partition(destination).uncommitted.add(sent);
-      }
-      sender.write(destination, sent);
-    } else {
-      broker.world.count("left out");
-    }
+    sender.write(destination, sent);
   }
 
   @Override

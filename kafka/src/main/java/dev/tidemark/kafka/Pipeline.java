@@ -103,7 +103,6 @@ public final class Pipeline implements AutoCloseable {
             config.kafka().properties(),
             config.shards(),
             config.output().sharedTopics(),
-            config.output().alwaysTransactions(),
             config.copy().alwaysReplicate()));
   }
 

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
@@ -43,14 +42,11 @@ final class RefusedWrites {
     known.clear();
     ShardRunner runner = opener.get();
     earlier.forEach(runner::avoid);
-    AtomicBoolean sound = new AtomicBoolean();
     return new Worker.Run(
         nowMillis -> {
           try {
-            sound.set(false);
             denials.values().removeIf(denial -> denial.emitted() <= runner.storedEmitted());
             runner.step(nowMillis);
-            sound.set(true);
           } catch (RefusedWriteException e) {
             if (!e.concernsAll(pipeline)
                 && (!e.isDenial() || hasLasted(e, runner.emitted(), nowMillis))) {
@@ -59,13 +55,7 @@ final class RefusedWrites {
             throw e;
           }
         },
-        () -> {
-          try (runner) {
-            if (sound.get()) {
-              runner.finish(Clock.nowMillis());
-            }
-          }
-        });
+        runner::close);
   }
 
   /** Topics that are denied together wait together, though each run blames only one. */

@@ -9,6 +9,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Format;
@@ -87,7 +88,7 @@ class LostMarkerWithoutAlterIT {
     log.commit(new byte[1], new byte[1], null);
     Observe.await(() -> !Observe.committed(pipeline, TABLE.topic(), shard).isEmpty());
     log.output().change(lane, insert(2, 10, image("2")), RecordFlags.LAST);
-    log.flush();
+    ((KafkaShardLog) log).flush();
     return log;
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
@@ -63,7 +64,7 @@ class AbortedRowsIT {
 
       try (ShardLog second = pipeline.openShard(0, "second")) {
         second.recover();
-        assertThat(second.readTails(List.of(table)).aborted().lastPos()).isEqualTo(20);
+        assertThat(second.takeOver(List.of(table)).aborted().lastPos()).isEqualTo(20);
         store(second, admin, lane, rows);
         List<Slice> found = new ArrayList<>();
         second.output().readAborted(lane, 20, row -> found.add(row.after()));
@@ -78,7 +79,7 @@ class AbortedRowsIT {
   private static void store(ShardLog log, Admin admin, Lane lane, List<Slice> rows) {
     long before = end(admin, lane);
     log.output().rows(lane, 2, 20, Samples.segments(1, rows).getFirst(), false, RecordFlags.LAST);
-    log.flush();
+    ((KafkaShardLog) log).flush();
     await(() -> end(admin, lane) > before);
   }
 

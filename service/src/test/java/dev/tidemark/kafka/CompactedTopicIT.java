@@ -23,7 +23,7 @@ class CompactedTopicIT extends OnOneBroker {
     Capture capture = capture(false, true);
     try (ShardLog log = pipeline.openShard(0, "node")) {
       log.recover();
-      log.readTails(List.of(capture.placement()));
+      log.takeOver(List.of(capture.placement()));
       log.output().change(new Lane(capture, 0), insert(1, 10, image("1")), RecordFlags.LAST);
       commit(pipeline, log, 10);
     }

@@ -67,7 +67,7 @@ class OutputIT extends OnOneBroker {
     for (int owner = 1; owner <= 2; owner++) {
       try (ShardLog log = pipeline.openShard(0, "a")) {
         log.recover();
-        log.readTails(List.of());
+        log.takeOver(List.of());
         log.output().schema(lane, 1, owner);
         log.output().schema(lane, 2, owner);
         commit(pipeline, log, owner);

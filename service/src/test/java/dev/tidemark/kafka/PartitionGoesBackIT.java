@@ -9,11 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
+import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
-import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
@@ -54,12 +53,11 @@ class PartitionGoesBackIT {
 
   @Test
   void nothingIsCommittedOnTopOfAHoleAndNothingTwice() throws Exception {
-    Case stopped = new Case("stopped", "public.t", true);
-    Case plain = new Case("plain", "public.t", false);
-    Case running = new Case("running", "public.t", true);
-    Case forgetful = new Case("forgetful", "_checkpoints", true);
-    Case untouched = new Case("untouched", "_staging", true);
-    List<Case> all = List.of(stopped, plain, running, forgetful, untouched);
+    Case stopped = new Case("stopped", "public.t");
+    Case running = new Case("running", "public.t");
+    Case forgetful = new Case("forgetful", "_checkpoints");
+    Case untouched = new Case("untouched", "_staging");
+    List<Case> all = List.of(stopped, running, forgetful, untouched);
     all.forEach(one -> one.takeOver().commitUpTo(1, 2));
     all.forEach(one -> await(() -> one.seqs().size() == 2));
     all.forEach(one -> one.takeOver());
@@ -69,48 +67,44 @@ class PartitionGoesBackIT {
     running.takeOver();
     putBack(all);
 
-    assertThat(stopped.takeOver().tails.holes().tables()).containsExactly("public.t");
     for (int takeovers = 0; takeovers < 6; takeovers++) {
-      assertThat(plain.takeOver().tails.holes().tables()).containsExactly("public.t");
+      assertThat(stopped.takeOver().findings.holes().tables()).containsExactly("public.t");
     }
 
     // These records fill the partition up beyond the saved offset.
     assertThatThrownBy(() -> running.commitUpTo(5, 20))
         .hasMessageContaining("lost its last records");
-    assertThat(running.takeOver().tails.holes().tables()).containsExactly("public.t");
+    assertThat(running.takeOver().findings.holes().tables()).containsExactly("public.t");
     assertThat(running.seqs()).containsExactly(1L, 2L);
 
     // With those records goes all that the partition shows of the hole.
     running.deleteRecords();
-    assertThat(running.takeOver().tails.holes().tables()).containsExactly("public.t");
+    assertThat(running.takeOver().findings.holes().tables()).containsExactly("public.t");
     running.answerWith(21);
-    assertThat(running.takeOver().tails.holes()).isEqualTo(Holes.NONE);
+    assertThat(running.takeOver().findings.holes()).isEqualTo(Holes.NONE);
 
-    forgetful.takeOver().tails.beginAfter(Cursor.after(20));
-    forgetful.commitUpTo(3, 5);
+    assertThat(forgetful.takeOver().findings.overtaken()).containsExactly(forgetful.table.topic());
     untouched.takeOver().commitUpTo(5, 5);
-    for (Case one : List.of(forgetful, untouched)) {
-      await(() -> one.seqs().contains(5L));
-      assertThat(one.seqs()).containsExactly(1L, 2L, 3L, 4L, 5L);
-      assertThat(one.tails.holes().tables()).isEmpty();
-      assertThat(one.tails.broken()).isEmpty();
-    }
+    await(() -> untouched.seqs().contains(5L));
+    assertThat(untouched.seqs()).containsExactly(1L, 2L, 3L, 4L, 5L);
+    assertThat(untouched.findings.holes().tables()).isEmpty();
+    assertThat(untouched.findings.overtaken()).isEmpty();
   }
 
   @Test
   void aLossInEarlyConcernsTheShardsTables() {
-    Case early = new Case("copying", "early", true);
+    Case early = new Case("copying", "early");
     early.takeOver().commitEarly(1);
     copy(List.of(early));
     early.takeOver().commitEarly(2);
     putBack(List.of(early));
 
-    assertThat(early.takeOver().tails.holes()).isEqualTo(new Holes(Set.of(), Set.of(), true));
+    assertThat(early.takeOver().findings.holes()).isEqualTo(new Holes(Set.of(), Set.of(), true));
   }
 
   @Test
   void aLossInADroppedTablesTopicConcernsTheNextOfThatName() {
-    Case dropped = new Case("dropped", "public.t", true);
+    Case dropped = new Case("dropped", "public.t");
     dropped.takeOver().commitUpTo(1, 2);
     copy(List.of(dropped));
     dropped.takeOver().commitUpTo(3, 4);
@@ -128,24 +122,23 @@ class PartitionGoesBackIT {
 
   @Test
   void aForgottenTableIsWatchedThroughTakeoversAndFoundByItsTopic() {
-    List<Case> both =
-        List.of(new Case("gone", "public.t", true), new Case("loose", "public.t", false));
-    both.forEach(one -> one.takeOver().commitUpTo(1, 2));
-    both.forEach(one -> await(() -> one.seqs().size() == 2));
-    copy(both);
-    for (Case one : both) {
+    List<Case> cases = List.of(new Case("gone", "public.t"));
+    cases.forEach(one -> one.takeOver().commitUpTo(1, 2));
+    cases.forEach(one -> await(() -> one.seqs().size() == 2));
+    copy(cases);
+    for (Case one : cases) {
       one.takeOver().commitUpTo(3, 4);
       one.forget(4);
       for (int pos = 50; pos < 53; pos++) {
-        assertThat(one.takeOver(List.of()).tails.holes()).isEqualTo(Holes.NONE);
+        assertThat(one.takeOver(List.of()).findings.holes()).isEqualTo(Holes.NONE);
         commit(one.pipeline, one.log, pos);
       }
     }
-    putBack(both);
+    putBack(cases);
 
-    for (Case one : both) {
+    for (Case one : cases) {
       one.takeOver(List.of());
-      Set<String> topics = one.takeOver(List.of()).tails.holes().topics();
+      Set<String> topics = one.takeOver(List.of()).findings.holes().topics();
       assertThat(topics).containsExactly(one.table.topic());
       assertThat(one.log.forgottenIn(topics))
           .map(lane -> lane.lastReport().lanes().getFirst().seq())
@@ -190,12 +183,10 @@ class PartitionGoesBackIT {
     private final Placement table;
     private final String folder;
     private ShardLog log;
-    private Tails tails;
+    private Findings findings;
 
-    Case(String name, String goesBack, boolean transactions) {
-      pipeline =
-          Pipeline.open(
-              new KafkaOptions(name, broker.bootstrap(), Map.of(), 1, false, transactions, false));
+    Case(String name, String goesBack) {
+      pipeline = Pipeline.open(new KafkaOptions(name, broker.bootstrap(), Map.of(), 1, false));
       opened.push(pipeline);
       pipeline.create();
       table = Samples.placement(name, "t", 0);
@@ -220,7 +211,7 @@ class PartitionGoesBackIT {
       log = pipeline.openShard(0, "node");
       opened.push(log);
       log.recover();
-      tails = log.readTails(started);
+      findings = log.takeOver(started);
       return this;
     }
 
@@ -233,7 +224,6 @@ class PartitionGoesBackIT {
     }
 
     void answerWith(long seq) {
-      tails.close();
       commitUpTo(seq, seq);
       await(() -> seqs().contains(seq));
     }

@@ -76,8 +76,7 @@ class RemadeTopicIT {
 
   @Test
   void norAfterItsFirstWriterHasDied() {
-    var always =
-        new KafkaOptions("s", brokers.getFirst().bootstrap(), Map.of(), 2, false, true, false);
+    var always = new KafkaOptions("s", brokers.getFirst().bootstrap(), Map.of(), 2, false);
     try (Pipeline pipeline = Pipeline.open(always);
         Admin admin = Admin.create(pipeline.clientProperties())) {
       pipeline.create();
@@ -100,7 +99,7 @@ class RemadeTopicIT {
   }
 
   @Test
-  void norAfterAPlainBatch() {
+  void norUnderARunningMerger() {
     try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "u", Map.of());
         Admin admin = Admin.create(pipeline.clientProperties())) {
       Placement table = Samples.placement("u", "t", 0);
@@ -112,7 +111,6 @@ class RemadeTopicIT {
         remake(admin, table, 3);
         Observe.commit(pipeline, log, 2);
         write(log, table, 3);
-        log.flush();
         Observe.commit(pipeline, log, 3);
       }
 
@@ -141,7 +139,7 @@ class RemadeTopicIT {
   private static ShardLog takeOver(Pipeline pipeline, Placement table) {
     ShardLog log = pipeline.openShard(0, "node");
     log.recover();
-    log.readTails(List.of(table)).close();
+    log.takeOver(List.of(table));
     return log;
   }
 

@@ -3,8 +3,8 @@ package dev.tidemark.merge.delivery;
 import java.util.Map;
 
 /**
- * What earlier owners that kept to transactions have left after the last commit, in early and in
- * the topics of started tables. A consumer of uncommitted records may have had it.
+ * What earlier owners have left after the last commit, in early and in the topics of started
+ * tables. A consumer of uncommitted records may have had it.
  *
  * @param lastPos no record there has a higher position
  */

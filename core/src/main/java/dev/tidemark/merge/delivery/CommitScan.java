@@ -1,11 +1,10 @@
 package dev.tidemark.merge.delivery;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * Checks a partition against the last commit of an owner that kept to transactions.
+ * Checks a partition against the last commit, as it is read on from that commit's marker.
  *
  * <pre>
  * ── records ──[commit]|── aborted records ──[abort] ──►
@@ -15,87 +14,67 @@ import java.util.TreeMap;
  * <p>The partition's end alone proves nothing, as one that has gone back in time may have been
  * filled again. But nothing is ever committed on top of a hole, so the saved offset then follows no
  * commit marker. Committed records beyond it show that the checkpoints have gone back instead.
+ *
+ * <p>Once offsets are deleted that no takeover has seen, nothing shows whether they filled a hole,
+ * so they count as one.
  */
-public final class CommitScan implements Scan {
+public final class CommitScan {
   private final Offsets.Next saved;
   private final long end;
-  private final Map<Long, Map<String, Tails.Last>> open = new HashMap<>();
-  private final Map<String, Tails.Last> committed = new TreeMap<>();
-  private long committedEnd;
+  private final Set<Long> openProducers = new HashSet<>();
   private long next;
   private long lastPos;
   private boolean wentBack;
+  private boolean isOvertaken;
 
   /** {@code end} is the word of the true leader, after all transactions have ended. */
   CommitScan(Offsets.Next saved, long end) {
     this.saved = saved;
     this.end = end;
-    committedEnd = saved.offset();
     next = saved.offset() - 1;
   }
 
-  @Override
+  /** The offset to read from. */
   public long from() {
     return next;
   }
 
-  @Override
+  /** Reading begins here: at {@link #from}, or at the nearest offset that the partition has. */
   public void begin(long offset) {
-    noteHoleBelow(offset);
-    next = offset;
+    wentBack |= offset > Math.max(next, saved.seen());
+    moveTo(offset, offset);
   }
 
-  @Override
-  public boolean wants(long producerId, boolean transactional) {
-    return transactional;
-  }
-
-  @Override
-  public void record(long offset, long producerId, String table, long seq, long pos, int part) {
+  /** One of Tidemark's records, in a transaction. */
+  public void record(long offset, long producerId, long pos) {
     wentBack |= offset < saved.offset();
-    noteHoleBelow(offset);
     lastPos = Math.max(lastPos, pos);
-    open.computeIfAbsent(producerId, _ -> new HashMap<>())
-        .put(table, new Tails.Last(seq, pos, part + 1));
-    next = offset + 1;
+    openProducers.add(producerId);
+    moveTo(offset, offset + 1);
   }
 
-  @Override
+  /** Passes over a batch that is in no transaction. */
   public void skip(long firstOffset, long lastOffset) {
-    noteHoleBelow(firstOffset);
-    next = lastOffset + 1;
+    moveTo(firstOffset, lastOffset + 1);
   }
 
-  @Override
-  public void marker(long offset, long producerId, int producerEpoch, boolean commits) {
+  public void marker(long offset, long producerId, boolean commits) {
     wentBack |= offset < saved.offset() && !commits;
-    noteHoleBelow(offset);
-    Map<String, Tails.Last> ended = open.remove(producerId);
-    if (ended != null && commits) {
-      committed.putAll(ended);
-      committedEnd = offset + 1;
-    }
-    next = offset + 1;
+    isOvertaken |= openProducers.remove(producerId) && commits;
+    moveTo(offset, offset + 1);
   }
 
-  /** A new leader shows less than it has, until its followers have checked in. */
-  @Override
-  public boolean isDone(long offset, long shownEnd) {
+  /** Whether to stop before this offset. */
+  public boolean isDone(long offset) {
     return wentBack || offset >= end;
-  }
-
-  @Override
-  public Map<String, Tails.Last> tables() {
-    return committed;
-  }
-
-  @Override
-  public boolean isWhole() {
-    return true;
   }
 
   boolean wentBack() {
     return wentBack;
+  }
+
+  boolean isOvertaken() {
+    return isOvertaken;
   }
 
   /** No record beyond the saved offset has a higher position, nor had one that is gone. */
@@ -103,14 +82,16 @@ public final class CommitScan implements Scan {
     return next < end ? Long.MAX_VALUE : lastPos;
   }
 
-  /** Retention or compaction may have taken aborted records. */
-  private void noteHoleBelow(long offset) {
+  /** The saved offset, with all that has been read as seen. */
+  Offsets.Next checked() {
+    return new Offsets.Next(saved.topicId(), saved.offset(), Math.max(saved.seen(), next));
+  }
+
+  /** Retention or compaction may have taken aborted records before {@code offset}. */
+  private void moveTo(long offset, long after) {
     if (offset > Math.max(next, saved.offset())) {
       lastPos = Long.MAX_VALUE;
     }
-  }
-
-  Offsets.Next end() {
-    return new Offsets.Next(saved.topicId(), committedEnd);
+    next = after;
   }
 }

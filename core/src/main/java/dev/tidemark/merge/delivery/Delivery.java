@@ -1,60 +1,25 @@
 package dev.tidemark.merge.delivery;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import dev.tidemark.failure.Retryable;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether an owner's records go as plain batches or into its transaction, and orders its
- * commits after them. A turn of plain batches need not wait for those before it, but its commit
- * does. For one thread.
- *
- * <p>Plain batches need a {@link Lease}. They also go only to topics whose ids a commit has named,
- * as a successor could not tell a topic that was deleted with its tail from one that had none.
+ * Puts each of an owner's records into the transaction that saves its place, together with the
+ * offset at which each partition then ends. For one thread.
  */
 public final class Delivery {
   /** Records that are ready to go, and perhaps a commit of all records up to their end. */
   public interface Turn {
-    /** Whether some of them must not be seen unless the next commit is made. */
-    boolean isWithheld();
+    /** Stores its records in the open transaction, and returns where they are. */
+    Map<Destination, Written> write();
 
     boolean commits();
 
-    /** Where its records go, and where those will that follow its schemas. */
-    Set<Destination> destinations();
-
-    /** Leaves out those that are missing or denied. */
-    Map<Destination, Offsets.Next> ends(Set<Destination> destinations);
-
-    /**
-     * May return before they are stored. Each partition stores them after those of earlier turns.
-     */
-    void writePlain();
-
-    /** Whether {@link #awaitPlain} would return, or throw, at once. */
-    boolean isAnswered();
-
-    /** Waits until its plain batches are stored, and returns where they are. */
-    Map<Destination, Written> awaitPlain();
-
-    void writeInTransaction();
-
-    /** Waits until all records of the open transaction are stored, and returns where they are. */
-    Map<Destination, Written> awaitTransaction();
-
-    /** Does not wait. {@code then} runs, on any thread, if the commit succeeds. */
-    void commit(Offsets offsets, Runnable then);
-
-    /** Waits until all commits have their markers. */
-    void awaitCommits();
+    /** Returns once the next transaction may begin. */
+    void commit(Offsets offsets);
   }
 
   /**
@@ -72,123 +37,38 @@ public final class Delivery {
     }
   }
 
-  /**
-   * Turns that wait behind these are joined. So a partition that is slow gets fewer and larger
-   * batches, and the others wait for only a part of its backlog.
-   */
-  private static final int MOST_UNFINISHED = 4;
+  /** This owner must commit no more. The next takeover finds out what has been lost. */
+  public static final class HoleException extends RuntimeException implements Retryable {
+    private static final long serialVersionUID = 1;
 
-  private final Deque<Turn> unfinished = new ArrayDeque<>();
-  private final Lease lease;
+    HoleException(Destination in) {
+      super("cannot write to Kafka: the topic " + in.topic() + " has lost its last records");
+    }
+  }
+
   private final SortedMap<Destination, Offsets.Next> next = new TreeMap<>();
-
-  /**
-   * As {@link #next}, less the topics that have only been named, perhaps while a write was under
-   * way.
-   */
-  private final Map<Destination, Offsets.Next> reached = new HashMap<>();
-
-  /** Null while all records go in transactions. */
-  private @Nullable Long producerId;
-
-  private boolean inTransaction;
-
-  public Delivery(LongSupplier nowMillis, long leaseMillis) {
-    lease = new Lease(nowMillis, leaseMillis);
-  }
-
-  public Lease lease() {
-    return lease;
-  }
-
-  /** Whether the takeover has allowed plain batches. */
-  public boolean isPlain() {
-    return producerId != null;
-  }
+  private final Map<Destination, Written> uncommitted = new HashMap<>();
 
   public void deliver(Turn turn) {
-    inTransaction |= !isPlain() || nameTopics(turn) || turn.isWithheld() || !lease.isFresh();
-    if (!inTransaction) {
-      turn.writePlain();
-      unfinished.add(turn);
-      finishDownTo(MOST_UNFINISHED - 1);
-      return;
-    }
-    finishDownTo(0);
-    turn.writeInTransaction();
+    turn.write().forEach((to, written) -> uncommitted.merge(to, written, Written::and));
     if (turn.commits()) {
-      // The commit's marker will take one more offset.
-      advance(turn.awaitTransaction(), 1);
-      commit(turn);
-      // A plain batch may follow only what is sure to stay, and Kafka refuses it before the marker.
-      turn.awaitCommits();
-      inTransaction = false;
+      uncommitted.forEach(this::advance);
+      uncommitted.clear();
+      turn.commit(new Offsets(new TreeMap<>(next)));
     }
-  }
-
-  /** Whether {@link #resume} has something to do. */
-  public boolean canResume() {
-    return !unfinished.isEmpty() && unfinished.getFirst().isAnswered();
-  }
-
-  /** Asks for the commits of the turns that have been stored meanwhile. */
-  public void resume() {
-    finishDownTo(MOST_UNFINISHED);
   }
 
   /** These partitions have come this far. */
   void goOnFrom(Map<Destination, Offsets.Next> ends) {
     next.putAll(ends);
-    reached.putAll(ends);
   }
 
-  /** Call before the first turn, once earlier owners are shut out. */
-  void allowPlain(long ownProducerId) {
-    producerId = ownProducerId;
-  }
-
-  /** Nothing is committed on top of a hole. The next takeover finds out what has been lost. */
-  private void advance(Map<Destination, Written> stored, int markers) {
-    stored.forEach((to, written) -> {
-      Offsets.Next begin = new Offsets.Next(written.topicId(), written.offset());
-      if (begin.isBefore(reached.getOrDefault(to, begin))) {
-        throw new Lease.LostException("the topic " + to.topic() + " has lost its last records");
-      }
-      goOnFrom(Map.of(to, new Offsets.Next(written.topicId(), written.end() + markers)));
-    });
-  }
-
-  /** Has the next commit name the turn's topics, and returns whether the last one lacks any. */
-  private boolean nameTopics(Turn turn) {
-    Set<Destination> unnamed =
-        turn.destinations().stream()
-            .filter(one -> lease.saved(one).topicId() == 0)
-            .collect(Collectors.toSet());
-    if (unnamed.isEmpty()) {
-      return false;
+  private void advance(Destination to, Written written) {
+    Offsets.Next begin = new Offsets.Next(written.topicId(), written.offset());
+    if (begin.isBefore(next.getOrDefault(to, begin))) {
+      throw new HoleException(to);
     }
-    unnamed.removeIf(one -> next.getOrDefault(one, Offsets.Next.START).topicId() != 0);
-    next.putAll(turn.ends(unnamed));
-    return true;
-  }
-
-  private void finishDownTo(int turns) {
-    while (unfinished.size() > turns || canResume()) {
-      Turn oldest = unfinished.removeFirst();
-      advance(oldest.awaitPlain(), 0);
-      if (oldest.commits()) {
-        commit(oldest);
-      }
-    }
-  }
-
-  private void commit(Turn turn) {
-    long askedMillis = lease.nowMillis();
-    Offsets offsets = offsets();
-    turn.commit(offsets, () -> lease.prove(askedMillis, offsets));
-  }
-
-  private Offsets offsets() {
-    return new Offsets(producerId == null ? List.of() : List.of(producerId), new TreeMap<>(next));
+    // The commit's marker will take one more offset.
+    next.put(to, new Offsets.Next(written.topicId(), written.end() + 1));
   }
 }

@@ -6,33 +6,33 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Where a commit's output ends, and so where the tails after it begin.
+ * Where a commit's output ends in each partition.
  *
  * <pre>
- * body      = varint producers | varint producer id* | partition*
- * partition = sized topic | varint index | topic id: 4 bytes | varint offset
+ * body      = partition*
+ * partition = sized topic | varint index | topic id: 4 bytes | varint offset | varint seen - offset
  * </pre>
- *
- * @param producers the ids under which those tails can have been written, the latest last. None if
- *     its owner kept to transactions; each offset then follows a commit marker.
  */
-public record Offsets(List<Long> producers, SortedMap<Destination, Next> next) {
-  private static final int VERSION = 1;
+public record Offsets(SortedMap<Destination, Next> next) {
+  public static final int VERSION = 2;
 
   /**
-   * One partition's next offset.
+   * One partition's next offset, which follows a commit's marker.
    *
    * @param topicId a hash of the topic's id, as an offset means nothing in a topic that was made
    *     again; zero if it is not known
+   * @param seen a takeover has found that marker, and nothing committed from there up to this
    */
-  public record Next(int topicId, long offset) {
+  public record Next(int topicId, long offset, long seen) {
     static final Next START = new Next(0, 0);
+
+    public Next(int topicId, long offset) {
+      this(topicId, offset, offset);
+    }
 
     boolean isInTopicOf(Next other) {
       return topicId != 0 && topicId == other.topicId;
@@ -46,29 +46,26 @@ public record Offsets(List<Long> producers, SortedMap<Destination, Next> next) {
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter(16 + 48 * next.size());
-    out.writeVarLong(producers.size());
-    producers.forEach(out::writeVarLong);
     next.forEach((destination, at) -> {
       out.writeSized(Slice.utf8(destination.topic()));
       out.writeVarLong(destination.partition());
       out.writeInt(at.topicId());
       out.writeVarLong(at.offset());
+      out.writeVarLong(at.seen() - at.offset());
     });
     return Envelope.seal(VERSION, out.slice());
   }
 
   public static Offsets decode(Slice sealed) {
     ByteReader in = new ByteReader(Envelope.open("a commit's offsets", VERSION, sealed));
-    List<Long> producers = new ArrayList<>();
-    for (long left = in.readVarLong(); left > 0; left--) {
-      producers.add(in.readVarLong());
-    }
     SortedMap<Destination, Next> next = new TreeMap<>();
     while (in.hasMore()) {
-      next.put(
-          new Destination(requireNonNull(in.readSized()).text(), (int) in.readVarLong()),
-          new Next(in.readInt(), in.readVarLong()));
+      var destination =
+          new Destination(requireNonNull(in.readSized()).text(), (int) in.readVarLong());
+      int topicId = in.readInt();
+      long offset = in.readVarLong();
+      next.put(destination, new Next(topicId, offset, offset + in.readVarLong()));
     }
-    return new Offsets(producers, next);
+    return new Offsets(next);
   }
 }

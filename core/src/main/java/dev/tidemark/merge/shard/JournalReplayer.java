@@ -1,15 +1,14 @@
 package dev.tidemark.merge.shard;
 
 import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.Envelope;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
-import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.Novelty;
 import dev.tidemark.merge.merger.OutputLosses;
@@ -20,36 +19,29 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Feeds a shard's journal to its merger. After a takeover it first refills the windows, then
- * replays up to the last commit with the output muted, and only then emits. At first the output
- * leaves out what earlier owners wrote after that commit, and until then nothing is committed.
+ * replays up to the last commit with the output muted, and only then emits.
  *
  * <pre>
- * windowsFrom ─ refill ─ checkpoint ─ replay ─ last commit ─ catch up ─ end of tails ─ emit ─►
+ * windowsFrom ─ refill ─ checkpoint ─ replay ─ last commit ─ emit ─►
  * </pre>
  */
 final class JournalReplayer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JournalReplayer.class);
 
-  /** Far more than an owner writes on one lease. A longer catching up could never be committed. */
-  private static final long MAX_TAIL_SEQS = 200_000_000;
-
-  /** The version of the batches of 0.5.0. */
-  private static final int FIRST_CURRENT = 4;
-
   private enum Phase {
     REFILL,
     REPLAY,
-    CATCH_UP,
     EMIT
   }
 
-  private record Parsed(long offset, int version, Batch batch, boolean hasChunks) {}
+  private record Parsed(long offset, Batch batch, boolean hasChunks) {}
 
   private final Merger merger;
   private final Deque<Parsed> waiting = new ArrayDeque<>();
@@ -57,7 +49,7 @@ final class JournalReplayer implements AutoCloseable {
   private final ShardLog log;
   private final JournalPosition checkpoint;
   private final Checkpoint.Place committed;
-  private final Tails tails;
+  private final Findings findings;
   private final Archiving archiving;
   private final Sequencer.Listener refill;
 
@@ -81,10 +73,9 @@ final class JournalReplayer implements AutoCloseable {
       Merger merger,
       Checkpoint saved,
       Checkpoint.Place committed,
-      Tails tails) {
+      Findings findings) {
     this.shard = shard;
-    this.tails = tails;
-    tails.beginAfter(committed.at().cursor());
+    this.findings = findings;
     this.log = log;
     this.merger = merger;
     this.checkpoint = saved.at();
@@ -109,7 +100,7 @@ final class JournalReplayer implements AutoCloseable {
 
   /** Whether it has come at least as far as any earlier owner did. */
   boolean isFurthest() {
-    return offset >= tails.journalEnd();
+    return offset >= findings.journalEnd();
   }
 
   /** Whether a transaction comes next that may be long, and a new table is yet to be saved. */
@@ -160,7 +151,6 @@ final class JournalReplayer implements AutoCloseable {
     while (!waiting.isEmpty() && !slow && !awaitsSave() && !awaitsRelay(waitMillis)) {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
-      merger.setJournalIsCurrent(next.version() >= FIRST_CURRENT);
       merger.setNovelty(novelty(next.offset()));
       sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
       if (!sequencer.cursor().betweenTransactions()) {
@@ -186,12 +176,12 @@ final class JournalReplayer implements AutoCloseable {
     if (phase != Phase.EMIT) {
       return Novelty.NONE;
     }
-    return batchOffset >= tails.journalEnd() ? Novelty.ALL : new Novelty(sentPos(), false);
+    return batchOffset >= findings.journalEnd() ? Novelty.ALL : new Novelty(sentPos(), false);
   }
 
   /** As far as the topics show, no earlier owner has stored a record above this position. */
   private long sentPos() {
-    return committed.isFurthest() ? tails.aborted().lastPos() : Long.MAX_VALUE;
+    return committed.isFurthest() ? findings.aborted().lastPos() : Long.MAX_VALUE;
   }
 
   /**
@@ -200,7 +190,7 @@ final class JournalReplayer implements AutoCloseable {
    */
   private boolean awaitsRelay(int waitMillis) {
     if (lookahead == null && mayRepeatSeqs && hasAnOldChunk(waiting.getFirst())) {
-      lookahead = new RestoreLookahead(here(), tails.journalEnd());
+      lookahead = new RestoreLookahead(here(), findings.journalEnd());
       for (Parsed next : waiting) {
         lookahead.read(next.offset(), next.batch());
       }
@@ -226,8 +216,8 @@ final class JournalReplayer implements AutoCloseable {
 
   /** One that is lost and may have been sent is neither taken nor passed over, so it is no risk. */
   private boolean hasAnOldChunk(Parsed next) {
-    return phase.compareTo(Phase.CATCH_UP) >= 0
-        && next.offset() < tails.journalEnd()
+    return phase == Phase.EMIT
+        && next.offset() < findings.journalEnd()
         && chunksOf(next.batch()).stream()
             .anyMatch(staged ->
                 next.batch().to().pos() > sentPos() || log.staging().fetch(staged).isPresent());
@@ -261,9 +251,7 @@ final class JournalReplayer implements AutoCloseable {
       try {
         Batch batch = BatchParser.parse(stored.batch());
         archiving.read(stored.batch().length());
-        waiting.add(
-            new Parsed(
-                stored.offset(), Envelope.version(stored.batch()), batch, announceChunks(batch)));
+        waiting.add(new Parsed(stored.offset(), batch, announceChunks(batch)));
       } catch (DamagedDataException e) {
         if (waiting.isEmpty()) {
           lost(e.getMessage(), stored.offset() + 1);
@@ -304,41 +292,29 @@ final class JournalReplayer implements AutoCloseable {
     }
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
       if (here().isSameAs(committed.at()) && merger.emitted() == committed.emitted()) {
-        phase = Phase.CATCH_UP;
+        endReplay();
         merger.setOutput(log.output(), false);
       } else {
         diverged();
       }
     }
-    if (phase == Phase.CATCH_UP
-        && (tails.arePassed(offset, sequencer.cursor())
-            || merger.emitted() > committed.emitted() + MAX_TAIL_SEQS)) {
-      for (String table : tails.broken()) {
-        LOG.warn("The last records of {} cannot be found or made again; it is copied again", table);
-      }
-      endCatchingUp();
-      merger.setOutput(log.output(), false);
-    }
   }
 
-  /** Leaves the output muted. */
-  private void endCatchingUp() {
+  /** The tables whose topics have holes are answered for before any record is made. */
+  private void endReplay() {
+    Holes holes = phase == Phase.EMIT ? Holes.NONE : findings.holes();
     phase = Phase.EMIT;
     // A record that is held back is not known to be the last at its position, so it is dropped.
     merger.setOutput(log.output().muted(), true);
-    JournalPosition last = committed.at();
-    boolean sameHistory = Epochs.shareHistory(sequencer.epoch(), last.epoch());
-    Holes holes = tails.holes();
     merger.outputBroken(
         new OutputLosses(
-            tails.broken(),
-            sameHistory ? last.cursor().pos() - 1 : 0,
+            Set.of(),
+            0,
             holes,
             holes.topics().isEmpty() ? List.of() : log.forgottenIn(holes.topics())));
     if (holes.inEarly()) {
       log.endedLanes().forEach(lane -> LastReports.announceLostEarly(lane, log.output()));
     }
-    tails.close();
   }
 
   private void diverged() {
@@ -358,19 +334,14 @@ final class JournalReplayer implements AutoCloseable {
   /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
   private void giveUpHistory() {
     mayRepeatSeqs = false;
-    // Deleted records can have gone as far as the journal does.
-    long deletedPos =
-        tails.hasDoubts() ? Checkpoint.journalEnd(log, committed.at()).cursor().pos() : 0;
-    endCatchingUp();
+    endReplay();
     JournalPosition last = committed.at();
     boolean behind =
         sequencer.epoch() != last.epoch()
             ? sequencer.epoch() < last.epoch()
             : sequencer.cursor().compareTo(last.cursor()) < 0;
     JournalPosition from = behind ? last : here();
-    long tailsPos =
-        Epochs.shareHistory(from.epoch(), last.epoch()) ? Math.max(tails.lastPos(), deletedPos) : 0;
-    Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));
+    Cursor furthest = Cursor.after(from.cursor().pos());
     if (checkpoint.epoch() != 0
         && !Epochs.shareHistory(from.epoch(), Math.max(sequencer.epoch(), checkpoint.epoch()))) {
       // A commit inside a transaction has gone past a restore that the saved state knows nothing
@@ -378,7 +349,7 @@ final class JournalReplayer implements AutoCloseable {
       merger.restart(from.epoch(), furthest.pos());
     }
     sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null, from.sequencer().others());
-    sequencer.noteLossAnswered(from.last() != null && furthest.pos() == from.cursor().pos());
+    sequencer.noteLossAnswered(from.last() != null);
     merger.journalLost(sequencer.epoch());
     merger.recall(log::lastReport);
     merger.setOutput(log.output(), false);

@@ -2,7 +2,7 @@ package dev.tidemark.merge.shard;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
-import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
@@ -27,12 +27,11 @@ public interface ShardLog extends AutoCloseable {
   Optional<Saved> recover();
 
   /**
-   * Shuts earlier owners out of these tables' output, and has it leave out what they wrote after
-   * their last commit. Call it once, after {@link #recover}. Without it, all output goes in
-   * transactions.
+   * Compares the partitions of these tables with the last commit. Call it once, after {@link
+   * #recover}.
    */
-  default Tails readTails(List<Placement> started) {
-    return Tails.none();
+  default Findings takeOver(List<Placement> started) {
+    return Findings.NONE;
   }
 
   /**
@@ -87,14 +86,6 @@ public interface ShardLog extends AutoCloseable {
 
   Output output();
 
-  /** Whether output reaches consumers without a commit, unless it is withheld. */
-  default boolean isPlain() {
-    return false;
-  }
-
-  /** Sends the output so far on its way. */
-  default void flush() {}
-
   /**
    * Commits, once all output so far is stored. It may return before the commit is complete; if that
    * then fails, a later call throws.
@@ -121,10 +112,7 @@ public interface ShardLog extends AutoCloseable {
    */
   void commitPart(byte[] place, byte @Nullable [] state);
 
-  /**
-   * How far apart commits and flushes should be, for them to cost little beside the output that
-   * they carry.
-   */
+  /** How far apart commits should be, for them to cost little beside the output that they carry. */
   int commitGapMillis();
 
   /** How long output may stay uncommitted, with time to spare before Kafka would abort it. */

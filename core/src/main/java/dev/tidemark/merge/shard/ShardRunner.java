@@ -1,7 +1,7 @@
 package dev.tidemark.merge.shard;
 
 import dev.tidemark.follow.journal.Cursor;
-import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.merge.merger.TableEvent;
@@ -10,8 +10,6 @@ import dev.tidemark.model.table.Placement;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -23,12 +21,8 @@ public final class ShardRunner implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
   private static final int IDLE_WAIT_MILLIS = 50;
   private static final int COMMIT_MILLIS = 20;
-  private static final int FLUSH_MILLIS = 5;
   private static final int PROGRESS_MILLIS = 200;
   private static final int PLAN_MILLIS = 20;
-
-  /** Within the time for which a node that is stopping waits for its roles. */
-  private static final int FINISH_MILLIS = 800;
 
   /**
    * The journal arrives in lumps. Taking one for a backlog would cut every gap short, and more
@@ -52,8 +46,7 @@ public final class ShardRunner implements AutoCloseable {
   private volatile long storedEmitted = -1;
   private JournalPosition reported;
   private long committedEmitted;
-  private long sentEmitted;
-  private long sentCommitMillis;
+  private long committedSourceMillis;
   private long uncommittedMillis;
   private boolean hasState;
   private boolean commitIsOwed;
@@ -61,7 +54,6 @@ public final class ShardRunner implements AutoCloseable {
   private long savedEmitted;
   private long plannedEmitted;
   private long fullMillis = Long.MIN_VALUE;
-  private long sentMillis = Long.MIN_VALUE;
   private long committedMillis = Long.MIN_VALUE;
   private long reportedMillis = Long.MIN_VALUE;
   private long savedMillis = Long.MIN_VALUE;
@@ -88,13 +80,16 @@ public final class ShardRunner implements AutoCloseable {
       hasState = saved.isPresent();
       Optional<Checkpoint> last = saved.map(found -> Checkpoint.decode(found.state()));
       Optional<ShardProgress> report = hasState ? Optional.empty() : log.lastReport();
-      // A salvage goes by the last records of the topics, so earlier owners are shut out first.
-      Tails tails =
-          log.readTails(
+      Findings findings =
+          log.takeOver(
               last.map(Checkpoint::merger)
                   .or(() -> report.map(MergerState::salvaged))
                   .orElse(MergerState.EMPTY)
                   .started());
+      if (!findings.overtaken().isEmpty()) {
+        throw new JournalLostException(
+            "the checkpoints are older than the records in " + findings.overtaken());
+      }
       Checkpoint checkpoint = last.orElseGet(() -> afresh(report, log));
       Checkpoint.Place place =
           saved
@@ -120,7 +115,7 @@ public final class ShardRunner implements AutoCloseable {
       if (!place.stateIsBehind()) {
         merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);
       }
-      replayer = new JournalReplayer(shard, log, merger, checkpoint, place, tails);
+      replayer = new JournalReplayer(shard, log, merger, checkpoint, place, findings);
       reported = JournalPosition.START;
     } catch (RuntimeException e) {
       log.close();
@@ -137,42 +132,24 @@ public final class ShardRunner implements AutoCloseable {
   /** Does a slice of work, waiting briefly if there is none. */
   public void step(long nowMillis) {
     planIfDue(nowMillis);
-    int gapMillis = Math.max(log.isPlain() ? FLUSH_MILLIS : COMMIT_MILLIS, log.commitGapMillis());
-    // The pause between sends is there to gather changes into fewer batches. A merger that is
+    int gapMillis = Math.max(COMMIT_MILLIS, log.commitGapMillis());
+    // The pause between commits is there to gather changes into fewer batches. A merger that is
     // behind has them already, so the pause is also over once it has merged that much of the
     // source's time.
-    boolean sendIsDue =
-        nowMillis >= sentMillis + gapMillis
-            || replayer.commitMillis() >= sentCommitMillis + gapMillis + BEHIND_MILLIS;
+    boolean isDue =
+        nowMillis >= committedMillis + gapMillis
+            || replayer.commitMillis() >= committedSourceMillis + gapMillis + BEHIND_MILLIS;
     if (replayer.isAtRest()
         && !merger.isDamaged()
-        && ((sendIsDue && nowMillis >= committedMillis + COMMIT_MILLIS) || replayer.awaitsSave())) {
+        && ((isDue && nowMillis >= committedMillis + COMMIT_MILLIS) || replayer.awaitsSave())) {
       commit(replayer.here(), nowMillis);
     }
-    if (sendIsDue && log.isPlain() && merger.emitted() != sentEmitted) {
-      log.flush();
-      noteSent(nowMillis);
-    }
     commitPartIfDue(nowMillis);
-    long dueMillis = sentMillis + gapMillis;
+    long dueMillis = committedMillis + gapMillis;
     replayer.advance(
         nowMillis < dueMillis
             ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS)
             : IDLE_WAIT_MILLIS);
-  }
-
-  /**
-   * Call before an orderly close. It commits the plain batches that have been sent, and waits a
-   * moment for that. They might expire before a successor comes, who could then not leave them out.
-   */
-  public void finish(long nowMillis) {
-    if (log.isPlain() && replayer.isAtRest() && !merger.isDamaged()) {
-      CompletableFuture<Boolean> committed = new CompletableFuture<>();
-      log.afterNextCommit(() -> committed.complete(true));
-      commitIsOwed = true;
-      commit(replayer.here(), nowMillis);
-      committed.completeOnTimeout(false, FINISH_MILLIS, TimeUnit.MILLISECONDS).join();
-    }
   }
 
   /** The listener hears of each event once it is committed. */
@@ -219,12 +196,6 @@ public final class ShardRunner implements AutoCloseable {
     }
   }
 
-  private void noteSent(long nowMillis) {
-    sentEmitted = merger.emitted();
-    sentMillis = nowMillis;
-    sentCommitMillis = replayer.commitMillis();
-  }
-
   private void planIfDue(long nowMillis) {
     boolean afterChunk = merger.isEventful() && merger.emitted() != plannedEmitted;
     if (replayer.isAtRest() && (afterChunk || nowMillis >= plannedMillis + PLAN_MILLIS)) {
@@ -258,10 +229,6 @@ public final class ShardRunner implements AutoCloseable {
       committedEmitted = merger.emitted();
       uncommittedMillis = nowMillis;
       commitIsOwed = true;
-      if (merger.mustSave()) {
-        // A successor looks for tails only in the topics of tables that the saved state has.
-        log.output().withhold();
-      }
     }
   }
 
@@ -279,7 +246,7 @@ public final class ShardRunner implements AutoCloseable {
     // A saved lane does not say whether its gap has been reported, so it must have been.
     boolean report =
         save || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
-    boolean awaited = commitIsOwed || (!log.isPlain() && merger.emitted() != committedEmitted);
+    boolean awaited = commitIsOwed || merger.emitted() != committedEmitted;
     if (!save && !report && !awaited) {
       return;
     }
@@ -294,7 +261,7 @@ public final class ShardRunner implements AutoCloseable {
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();
     committedMillis = nowMillis;
-    noteSent(nowMillis);
+    committedSourceMillis = replayer.commitMillis();
     commitIsOwed = false;
     stateIsPartial = false;
     if (report) {

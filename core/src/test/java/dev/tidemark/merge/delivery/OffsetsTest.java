@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -13,12 +12,9 @@ import org.junit.jupiter.api.Test;
 class OffsetsTest {
   @Test
   void savedBytesKeepTheirMeaning() {
-    byte[] saved =
-        Envelope.seal(1, Slice.of(HexFormat.of().parseHex("0207ac02027403ffffffff8001")));
+    byte[] saved = Envelope.seal(2, Slice.of(HexFormat.of().parseHex("027403ffffffff800102")));
     Offsets offsets =
-        new Offsets(
-            List.of(7L, 300L),
-            new TreeMap<>(Map.of(new Destination("t", 3), new Offsets.Next(-1, 128))));
+        new Offsets(new TreeMap<>(Map.of(new Destination("t", 3), new Offsets.Next(-1, 128, 130))));
 
     assertThat(Offsets.decode(Slice.of(saved))).isEqualTo(offsets);
     assertThat(offsets.encode()).isEqualTo(saved);

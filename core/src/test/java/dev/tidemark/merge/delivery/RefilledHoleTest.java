@@ -2,7 +2,6 @@ package dev.tidemark.merge.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,7 +35,6 @@ class RefilledHoleTest {
   }
 
   @Test
-  @KnownIssue("a hole goes unnoticed if the records that filled it are deleted before a takeover")
   void soIsOneThatNoOwnerHasSeen() {
     kafka.loseTheLastCommit();
     kafka.abort(5);
@@ -55,6 +53,23 @@ class RefilledHoleTest {
   }
 
   @Test
+  void norAreAbortedRecordsInAPartitionThatHadExpiredWhole() {
+    kafka.deleteAll();
+    kafka.abort(5);
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void committedRecordsBeyondTheSavedOffsetShowOlderCheckpointsToEachOwner() {
+    kafka.log.addAll(List.of(Stored.RECORD, Stored.COMMIT));
+    for (int owners = 0; owners < 2; owners++) {
+      assertThat(new Takeover(kafka, new Delivery()).run(kafka.saved).overtaken())
+          .containsExactly(TOPIC.topic());
+    }
+  }
+
+  @Test
   void aHoleEndsWithItsTopic() {
     kafka.loseTheLastCommit();
     assertThat(takeOver().tables()).containsExactly("public.t");
@@ -66,7 +81,7 @@ class RefilledHoleTest {
 
   /** The owner ends before it has merged anything. */
   private Holes takeOver() {
-    return new Takeover(kafka, new Delivery(() -> 0, 1000)).run(true, kafka.saved, false).holes();
+    return new Takeover(kafka, new Delivery()).run(kafka.saved).holes();
   }
 
   /** One table's partition, with two commits of one record each. */
@@ -75,7 +90,7 @@ class RefilledHoleTest {
         new ArrayList<>(List.of(Stored.RECORD, Stored.COMMIT, Stored.RECORD, Stored.COMMIT));
     private int topicId = 1;
     private int start;
-    private Offsets saved = new Offsets(List.of(), new TreeMap<>(ends(Set.of(TOPIC))));
+    private Offsets saved = new Offsets(new TreeMap<>(ends(Set.of(TOPIC))));
 
     void loseTheLastCommit() {
       log.subList(2, 4).clear();
@@ -96,42 +111,23 @@ class RefilledHoleTest {
     }
 
     @Override
-    public Set<Destination> commitOver(Set<Destination> destinations, Offsets offsets) {
-      if (destinations.contains(TOPIC)) {
-        log.add(Stored.COMMIT);
-      }
+    public void save(Offsets offsets) {
       saved = Offsets.decode(Slice.of(offsets.encode()));
-      return destinations;
     }
 
     @Override
-    public void read(Map<Destination, ? extends Scan> scans) {
-      for (Scan scan : scans.values()) {
+    public void read(Map<Destination, CommitScan> scans) {
+      for (CommitScan scan : scans.values()) {
         int from = Math.clamp(scan.from(), start, log.size());
         scan.begin(from);
-        for (int at = from; !scan.isDone(at, log.size()); at++) {
+        for (int at = from; !scan.isDone(at); at++) {
           if (log.get(at) == Stored.RECORD) {
-            scan.record(at, producerId(), "public.t", at, at, 0);
+            scan.record(at, 1, at);
           } else {
-            scan.marker(at, producerId(), 1, log.get(at) == Stored.COMMIT);
+            scan.marker(at, 1, log.get(at) == Stored.COMMIT);
           }
         }
       }
-    }
-
-    @Override
-    public long producerId() {
-      return 1;
-    }
-
-    @Override
-    public int producerEpoch() {
-      return 2;
-    }
-
-    @Override
-    public int epochsLeft() {
-      return Short.MAX_VALUE;
     }
 
     @Override
@@ -150,16 +146,8 @@ class RefilledHoleTest {
     }
 
     @Override
-    public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
-      return Map.of(TOPIC, topicId);
-    }
-
-    @Override
     public long journalEnd() {
       return 0;
     }
-
-    @Override
-    public void pause(long millis) {}
   }
 }

@@ -5,7 +5,6 @@ import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.merge.delivery.Holes;
-import dev.tidemark.merge.delivery.UnmatchedTails;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.TableState;
@@ -113,11 +112,11 @@ class CompactedLossTest {
     shard.delete("deleted");
     shard.settle();
     Holes holes = new Holes(Set.of(PLACEMENT.topic()), Set.of(PLACEMENT.table().toString()), false);
-    shard.tails = UnmatchedTails.of(holes, shard.journalEnd());
+    shard.findings = shard.found(Long.MAX_VALUE, holes);
     shard.takeOver();
     table.heartbeat();
     shard.settle();
-    shard.tails = null;
+    shard.findings = null;
   }
 
   /** The reader finds no difference. */

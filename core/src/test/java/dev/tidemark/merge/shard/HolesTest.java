@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Holes;
-import dev.tidemark.merge.delivery.UnmatchedTails;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -201,10 +200,10 @@ class HolesTest {
   }
 
   private void find(Holes holes) {
-    shard.tails = UnmatchedTails.of(holes, shard.journalEnd());
+    shard.findings = shard.found(Long.MAX_VALUE, holes);
     shard.takeOver();
     table.heartbeat();
     shard.settle();
-    shard.tails = null;
+    shard.findings = null;
   }
 }

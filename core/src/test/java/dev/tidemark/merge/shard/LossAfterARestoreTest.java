@@ -2,7 +2,6 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.merge.delivery.UnmatchedTails;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,24 +21,7 @@ class LossAfterARestoreTest {
   }
 
   @Test
-  void changesThatWereLeftOutForABrokenTailLieInAGap() {
-    table.heartbeat();
-    table.beginRead();
-    shard.insert("left out");
-    long leftOutPos = shard.cursor.pos();
-    table.heartbeat();
-    table.heartbeat();
-    shard.tails = UnmatchedTails.of(ScriptedTable.PLACEMENT.table().toString(), shard.journalEnd());
-    shard.takeOver();
-    shard.settle();
-    table.heartbeat();
-    shard.settle();
-
-    assertThat(shard.lane().eventsTo()).isLessThan(leftOutPos);
-  }
-
-  @Test
-  void soDoAllIfOnlyTheLostJournalToldOfTheRestore() {
+  void allChangesLieInAGapIfOnlyTheLostJournalToldOfTheRestore() {
     shard.patienceMillis = 5000;
     shard.insertWithoutCommit("a");
     shard.insertWithoutCommit("b");

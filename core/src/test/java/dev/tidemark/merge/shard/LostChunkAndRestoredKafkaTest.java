@@ -3,7 +3,7 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.merge.delivery.UnmatchedTails;
+import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -85,7 +85,7 @@ class LostChunkAndRestoredKafkaTest {
   @Test
   void norDoesItIfASuccessorHasLeftAbortedRecordsBeyondIt() {
     passOverAChunkAndRestoreIt();
-    shard.tails = UnmatchedTails.aborted(shard.cursor.pos(), shard.journalEnd());
+    shard.findings = shard.found(shard.cursor.pos(), Holes.NONE);
 
     takeOverAndGoOn();
 

@@ -6,8 +6,9 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
-import dev.tidemark.merge.delivery.Tails;
-import dev.tidemark.merge.delivery.UnmatchedTails;
+import dev.tidemark.merge.delivery.Aborted;
+import dev.tidemark.merge.delivery.Findings;
+import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.WindowStore;
@@ -56,7 +57,7 @@ final class ScriptedShard implements ShardLog, Output {
   int patienceMillis = Integer.MAX_VALUE;
 
   /** Null for what the earlier owners have really left. */
-  Tails tails;
+  Findings findings;
 
   int gapMillis;
   long commitMicros = 1;
@@ -333,9 +334,13 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public Tails readTails(List<Placement> started) {
+  public Findings takeOver(List<Placement> started) {
     long lastPos = aborted.stream().mapToLong(Sent::pos).max().orElse(0);
-    return tails != null ? tails : UnmatchedTails.aborted(lastPos, journalEnd());
+    return findings != null ? findings : found(lastPos, Holes.NONE);
+  }
+
+  Findings found(long abortedPos, Holes holes) {
+    return new Findings(new Aborted(abortedPos, Map.of()), holes, Set.of(), journalEnd());
   }
 
   @Override

@@ -9,7 +9,6 @@ import java.util.Map;
  * @param properties passed to every client
  * @param shards used only when the pipeline is created
  * @param sharedTopics whether new tables go into one topic
- * @param alwaysTransactions whether all output goes in transactions, whatever the broker
  * @param alwaysReplicate whether even staged chunks go only to topics that Kafka replicates
  */
 public record KafkaOptions(
@@ -18,7 +17,6 @@ public record KafkaOptions(
     Map<String, String> properties,
     int shards,
     boolean sharedTopics,
-    boolean alwaysTransactions,
     boolean alwaysReplicate) {
   /** Properties with this prefix are settings for tables' topics and the early topic. */
   public static final String TOPIC_PREFIX = "topic.";
@@ -29,7 +27,7 @@ public record KafkaOptions(
       Map<String, String> properties,
       int shards,
       boolean sharedTopics) {
-    this(name, bootstrap, properties, shards, sharedTopics, false, false);
+    this(name, bootstrap, properties, shards, sharedTopics, false);
   }
 
   /** The properties that have {@link #TOPIC_PREFIX}, without it. */

@@ -29,8 +29,8 @@ public final class Checkpoints {
   private static final int VERSION = 1;
 
   /**
-   * Marks a place whose commit has offsets too. A release that knows nothing of tails must refuse
-   * it. The bytes are those of version 1, as are those of version 2, which 0.2.0 gave some places.
+   * Marks a place whose commit has offsets too. The bytes are those of version 1, as are those of
+   * version 2, which 0.2.0 gave some places.
    */
   private static final int WITH_OFFSETS = 3;
 
@@ -91,7 +91,9 @@ public final class Checkpoints {
             new ShardLog.Saved(state.body(), place.body()),
             state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID,
             place.journal(),
-            hasOffsets && offsets != null ? Offsets.decode(offsets) : null));
+            offsets != null && Envelope.version(offsets) >= Offsets.VERSION
+                ? Offsets.decode(offsets)
+                : null));
   }
 
   private static Slice seal(int version, Uuid journal, byte[] body) {

@@ -10,8 +10,6 @@ import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.merge.delivery.Aborted;
-import dev.tidemark.merge.delivery.Destination;
-import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
@@ -24,7 +22,6 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
-import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.output.encoding.OutputSplitter;
@@ -52,14 +49,12 @@ final class KafkaOutput implements Output {
   /** Also read by the sender's thread, when a topic has gone missing. */
   private final Map<TableName, Writer> writers = new ConcurrentHashMap<>();
 
-  private final Set<TopicPartition> described = ConcurrentHashMap.newKeySet();
-
   private final UnstoredChunks unstored = new UnstoredChunks();
 
   /** While a chunk's rows are being added, its position. Zero otherwise. */
   private long chunkPos;
 
-  private Tails tails = Tails.none();
+  private Aborted aborted = Aborted.UNKNOWN;
   private @Nullable KafkaTopicReader reader;
   private boolean muted;
   private long schemasOffset;
@@ -84,14 +79,14 @@ final class KafkaOutput implements Output {
     return new ProgressJson.Schemas(schemasOffset, schemaRecords);
   }
 
-  void leaveOut(Tails earlier, KafkaTopicReader topicReader) {
-    tails = earlier;
+  void readBackFrom(Aborted earlier, KafkaTopicReader topicReader) {
+    aborted = earlier;
     reader = topicReader;
   }
 
   @Override
   public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {
-    Aborted.Span span = tails.aborted().spans().get(Destinations.of(partition(lane)));
+    Aborted.Span span = aborted.spans().get(Destinations.of(partition(lane)));
     if (span == null || reader == null) {
       return;
     }
@@ -118,11 +113,6 @@ final class KafkaOutput implements Output {
   }
 
   @Override
-  public void withhold() {
-    pendingBatches.withhold();
-  }
-
-  @Override
   public void change(Lane lane, Change change, RecordFlags ending) {
     OutputSplitter splitter = writer(lane).splitter();
     splitter.change(change, ending);
@@ -142,9 +132,6 @@ final class KafkaOutput implements Output {
   @Override
   public void early(Lane lane, Change change) {
     Writer writer = writer(lane);
-    if (!tails.admits(Destinations.of(early), lane, change.seq(), change.pos())) {
-      return;
-    }
     add(
         early,
         writer.splitter().weightOf(change),
@@ -159,9 +146,6 @@ final class KafkaOutput implements Output {
   public void schema(Lane lane, long seq, long pos) {
     if (lane.lastReport() != null) {
       writers.remove(lane.capture().name());
-      described.remove(partition(lane));
-    } else {
-      described.add(partition(lane));
     }
     schemaRecords++;
     Headers.Fixed headers = Headers.of(lane);
@@ -226,13 +210,6 @@ final class KafkaOutput implements Output {
     return writers.values().stream().map(writer -> writer.lane().capture()).toList();
   }
 
-  /** The partitions of the lanes that have had a schema since the last call. For any thread. */
-  Set<TopicPartition> takeDescribed() {
-    Set<TopicPartition> taken = Set.copyOf(described);
-    described.removeAll(taken);
-    return taken;
-  }
-
   private static TopicPartition partition(Lane lane) {
     Placement placement = lane.capture().placement();
     return new TopicPartition(placement.topic(), placement.partition(lane.index()));
@@ -259,25 +236,16 @@ final class KafkaOutput implements Output {
     Capture capture = lane.capture();
     TopicPartition partition = partition(lane);
     Headers.Fixed headers = Headers.of(lane);
-    Destination destination = Destinations.of(partition);
     boolean packs = capture.settings().format() == Format.ARROW;
     OutputSplitter splitter =
         new OutputSplitter(
             capture,
-            (bytes, whole) -> {
-              Consumer<RecordSink> piece =
-                  muted || !tails.open(destination, lane)
-                      ? whole
-                      : SkippingSink.trim(
-                          whole, (seq, pos) -> tails.admits(destination, lane, seq, pos));
-              if (piece != null) {
+            (bytes, piece) ->
                 add(
                     partition,
                     bytes,
                     !packs || bytes < PACKED_BYTES,
-                    batch -> piece.accept(batch.about(headers)));
-              }
-            });
+                    batch -> piece.accept(batch.about(headers))));
     Writer writer = new Writer(lane, headers, splitter, Codecs.early(capture.shape()));
     writers.put(capture.name(), writer);
     return writer;

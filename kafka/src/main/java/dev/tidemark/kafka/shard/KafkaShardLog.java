@@ -9,13 +9,11 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
-import dev.tidemark.kafka.protocol.connection.BrokerProduct;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Committer;
 import dev.tidemark.kafka.protocol.send.Destinations;
-import dev.tidemark.kafka.protocol.send.Dispatcher;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.kafka.protocol.send.ProducerFencer;
@@ -28,8 +26,8 @@ import dev.tidemark.kafka.staging.Prefetcher;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Delivery;
+import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Offsets;
-import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.delivery.Takeover;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.ShardLog;
@@ -60,14 +58,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** One owner's hold on a shard: its senders, and readers of its journal and staging. */
+/** One owner's hold on a shard: its sender, and readers of its journal and staging. */
 public final class KafkaShardLog implements ShardLog {
-
-  /**
-   * Outlasts a broker's failover, and is far below the day after which Kafka forgets an producer
-   * epoch.
-   */
-  private static final long LEASE_MILLIS = 30_000;
 
   private final int shard;
   private final int patienceMillis;
@@ -80,7 +72,7 @@ public final class KafkaShardLog implements ShardLog {
   private final Clients clients;
   private final BrokerClient brokerClient;
   private final Committer committer;
-  private final Delivery delivery = new Delivery(() -> System.nanoTime() / 1_000_000, LEASE_MILLIS);
+  private final Delivery delivery = new Delivery();
   private final Sender sender;
   private final PendingBatches pendingBatches;
   private final Commits commits;
@@ -89,7 +81,6 @@ public final class KafkaShardLog implements ShardLog {
   private final Prefetcher staging;
   private final WindowStore windowStore;
   private Checkpoints.@Nullable Found found;
-  private boolean plain;
 
   public KafkaShardLog(
       int shard,
@@ -109,7 +100,6 @@ public final class KafkaShardLog implements ShardLog {
     patienceMillis = clients.settings().transactionTimeoutMillis() / 4;
     this.clients = clients;
     brokerClient = clients.brokerClient(node);
-    BrokerClient outputLink = clients.brokerClient(node);
     try {
       transactions =
           new Transactions(
@@ -119,27 +109,16 @@ public final class KafkaShardLog implements ShardLog {
               new ProducerFencer.Past(
                   this::written, () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
-      committer =
-          new Committer(
-              brokerClient, brokerClients, transactions, this::recreateTopics, this::mendTopics);
       var bookkeeping =
-          new Dispatcher.Bookkeeping(
+          new Committer.Bookkeeping(
               partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
               this::pendingBatchOf,
-              this::takeDescribed);
-      var dispatcher =
-          new Dispatcher(
-              delivery,
-              bookkeeping,
-              committer,
-              transactions,
-              outputLink,
-              clients,
-              this::recreateTopics);
-      sender = new Sender("sender-" + shard, dispatcher, clients.buffers());
+              this::recreateTopics,
+              this::mendTopics);
+      committer = new Committer(brokerClient, brokerClients, transactions, delivery, bookkeeping);
+      sender = new Sender("sender-" + shard, committer, clients.buffers());
     } catch (RuntimeException e) {
       brokerClient.close();
-      outputLink.close();
       throw PipelineException.of("open shard " + shard, e);
     }
     pendingBatches =
@@ -170,7 +149,7 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public Tails readTails(List<Placement> started) {
+  public Findings takeOver(List<Placement> started) {
     Checkpoints.Found last = found;
     found = null;
     Function<Offsets, PendingBatch> save =
@@ -184,27 +163,21 @@ public final class KafkaShardLog implements ShardLog {
           return pendingBatch;
         };
     try {
-      boolean allowed =
-          clients.settings().allowsPlainBatches()
-              && BrokerProduct.fencesPlainBatches(brokerClient, LEASE_MILLIS);
       var partitions =
           new KafkaPartitions(
               brokerClient,
               topics,
-              transactions,
               committer,
               tablesByPartition(started),
               Destinations.of(partition(Topic.EARLY)),
               partition(Topic.JOURNAL),
               save);
-      Tails tails =
-          new Takeover(partitions, delivery)
-              .run(last != null, last == null ? null : last.offsets(), allowed);
-      plain = delivery.isPlain();
-      output.leaveOut(tails, new KafkaTopicReader(reads, topics));
+      Findings findings =
+          new Takeover(partitions, delivery).run(last == null ? null : last.offsets());
+      output.readBackFrom(findings.aborted(), new KafkaTopicReader(reads, topics));
       TopicPartition schemas = partition(Topic.SCHEMAS);
       output.countSchemasFrom(topics.exists(schemas.topic()) ? topics.extent(schemas).end() : 0);
-      return tails;
+      return findings;
     } catch (RuntimeException e) {
       throw PipelineException.of("take over shard " + shard, e);
     }
@@ -230,12 +203,7 @@ public final class KafkaShardLog implements ShardLog {
     return pendingBatch;
   }
 
-  @Override
-  public boolean isPlain() {
-    return plain;
-  }
-
-  @Override
+  /** Sends the output so far into the open transaction. */
   public void flush() {
     pendingBatches.flush();
   }
@@ -434,10 +402,6 @@ public final class KafkaShardLog implements ShardLog {
       }
     }
     return partitions;
-  }
-
-  private Set<TopicPartition> takeDescribed() {
-    return output.takeDescribed();
   }
 
   /**

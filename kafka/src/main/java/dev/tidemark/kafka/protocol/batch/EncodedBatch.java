@@ -20,12 +20,11 @@ public record EncodedBatch(ByteBuffer bytes, int records, CompressionType compre
 
   /** For a write that may be stored twice. */
   public MemoryRecords seal() {
-    return seal(
-        RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE, false);
+    return seal(RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE);
   }
 
-  public MemoryRecords seal(
-      long producerId, short producerEpoch, int sequence, boolean transactional) {
+  public MemoryRecords seal(long producerId, short producerEpoch, int sequence) {
+    boolean transactional = producerId != RecordBatch.NO_PRODUCER_ID;
     long nowMillis = System.currentTimeMillis();
     DefaultRecordBatch.writeHeader(
         bytes.duplicate(),

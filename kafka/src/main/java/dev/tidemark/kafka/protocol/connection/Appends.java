@@ -1,13 +1,10 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.batch.BatchSplitter;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
-import dev.tidemark.merge.delivery.Destination;
-import dev.tidemark.merge.delivery.Lease;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -17,10 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -44,25 +39,13 @@ public final class Appends {
 
   private static final int REPLICATION_MILLIS = 10_000;
 
-  /** The first version of the request that names topics by id. */
-  private static final short BY_TOPIC_ID = 13;
-
   /** Kafka's answers to what a batch holds. */
   private static final Set<Errors> OBJECTIONS =
       Set.of(Errors.MESSAGE_TOO_LARGE, Errors.RECORD_LIST_TOO_LARGE, Errors.INVALID_RECORD);
 
-  /** After these, the batch has not been stored. */
-  private static final Set<Errors> MISSING =
-      Set.of(Errors.UNKNOWN_TOPIC_ID, Errors.UNKNOWN_TOPIC_OR_PARTITION);
-
   private final BrokerClient brokerClient;
   private final @Nullable String transactionalId;
   private final Runnable recreateTopics;
-  private @Nullable Lease lease;
-  private BooleanSupplier isOwner = () -> false;
-
-  /** Under a lease, where the batches went that may or may not have been stored. */
-  private final Map<Destination, Lease.Replica> unanswered = new HashMap<>();
 
   /** Without a producer id, a batch whose answer was lost may be stored twice. */
   public Appends(
@@ -70,13 +53,6 @@ public final class Appends {
     this.brokerClient = brokerClient;
     this.transactionalId = transactionalId;
     this.recreateTopics = recreateTopics;
-  }
-
-  /** Sends only as far as the lease allows, and to the topics' ids instead of their names. */
-  public Appends under(Lease held, BooleanSupplier askCoordinator) {
-    lease = held;
-    isOwner = askCoordinator;
-    return this;
   }
 
   /**
@@ -114,8 +90,6 @@ public final class Appends {
     Map<TopicPartition, Node> leaders = brokerClient.leaders(left.keySet());
     Map<Node, Request> requests = new HashMap<>();
     Map<Node, OptionalInt> limits = new HashMap<>();
-    Map<Uuid, String> names = new HashMap<>();
-    Map<Destination, Lease.Replica> replicas = new HashMap<>();
     Map<TopicPartition, Errors> errors = new HashMap<>();
     for (Map.Entry<TopicPartition, Deque<MemoryRecords>> batch : left.entrySet()) {
       Node leader = leaders.get(batch.getKey());
@@ -129,26 +103,20 @@ public final class Appends {
         passing = Errors.NETWORK_EXCEPTION;
       } else {
         TopicPartition partition = batch.getKey();
-        Uuid id = brokerClient.wholeTopicId(partition.topic());
-        names.put(id, partition.topic());
-        Request request = requests.computeIfAbsent(leader, _ -> new Request(limit.getAsInt()));
-        if (request.offer(partition, id, fitting(partition, batch.getValue(), limit.getAsInt()))) {
-          replicas.put(destination(partition), new Lease.Replica(id, leader.id()));
-        }
+        requests
+            .computeIfAbsent(leader, _ -> new Request(limit.getAsInt()))
+            .offer(partition, fitting(partition, batch.getValue(), limit.getAsInt()));
       }
     }
     refuseIfDenied(errors);
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
     requests.forEach((leader, request) -> builders.put(leader, request.builder()));
-    Set<Destination> resent = Set.copyOf(unanswered.keySet());
-    Map<Node, AbstractResponse> answers =
-        lease == null ? brokerClient.call(builders) : call(builders, replicas, lease);
+    Map<Node, AbstractResponse> answers = brokerClient.call(builders);
     Map<TopicPartition, PartitionProduceResponse> results = new LinkedHashMap<>();
     for (AbstractResponse answer : answers.values()) {
       for (var topic : ((ProduceResponse) answer).data().responses()) {
-        String name = lease == null ? topic.name() : requireNonNull(names.get(topic.topicId()));
         for (var result : topic.partitionResponses()) {
-          TopicPartition partition = new TopicPartition(name, result.index());
+          TopicPartition partition = new TopicPartition(topic.name(), result.index());
           results.put(partition, result);
           errors.put(partition, Errors.forCode(result.errorCode()));
         }
@@ -160,10 +128,6 @@ public final class Appends {
       PartitionProduceResponse result = entry.getValue();
       Errors error = Errors.forCode(result.errorCode());
       Deque<MemoryRecords> parts = requireNonNull(left.get(partition));
-      if (error == Errors.NONE
-          || (MISSING.contains(error) && !resent.contains(destination(partition)))) {
-        unanswered.remove(destination(partition));
-      }
       if (error == Errors.NONE) {
         parts.removeFirst();
         if (parts.isEmpty()) {
@@ -187,26 +151,6 @@ public final class Appends {
       }
     });
     return answers.size() < requests.size() ? Errors.NETWORK_EXCEPTION : passing;
-  }
-
-  private Map<Node, AbstractResponse> call(
-      Map<Node, AbstractRequest.Builder<?>> requests,
-      Map<Destination, Lease.Replica> replicas,
-      Lease held) {
-    replicas.forEach((to, replica) -> {
-      TopicPartition partition = new TopicPartition(to.topic(), to.partition());
-      held.requireResendable(
-          to,
-          requireNonNullElse(unanswered.putIfAbsent(to, replica), replica),
-          replica,
-          () -> new Fetches(brokerClient, recreateTopics).start(partition));
-    });
-    held.require(replicas, isOwner);
-    return brokerClient.call(requests, held::requireUnexpired);
-  }
-
-  private static Destination destination(TopicPartition partition) {
-    return new Destination(partition.topic(), partition.partition());
   }
 
   /** An internal topic goes first: if that is denied too, no table is to blame. */
@@ -271,22 +215,20 @@ public final class Appends {
       roomBytes = Math.min(limitBytes, REQUEST_BYTES);
     }
 
-    boolean offer(TopicPartition partition, Uuid id, MemoryRecords batch) {
+    void offer(TopicPartition partition, MemoryRecords batch) {
       long addedBytes = (long) batch.sizeInBytes() + partition.topic().length() + ENTRY_BYTES;
       if (bytes > 0 && bytes + addedBytes > roomBytes) {
-        return false;
+        return;
       }
       bytes += addedBytes;
       topics
           .computeIfAbsent(
-              partition.topic(),
-              name -> new ProduceRequestData.TopicProduceData().setName(name).setTopicId(id))
+              partition.topic(), name -> new ProduceRequestData.TopicProduceData().setName(name))
           .partitionData()
           .add(
               new ProduceRequestData.PartitionProduceData()
                   .setIndex(partition.partition())
                   .setRecords(batch));
-      return true;
     }
 
     ProduceRequest.Builder builder() {
@@ -297,9 +239,7 @@ public final class Appends {
               .setTransactionalId(transactionalId)
               .setTopicData(
                   new ProduceRequestData.TopicProduceDataCollection(topics.values().iterator()));
-      return lease == null
-          ? ProduceRequest.builder(data, true)
-          : new ProduceRequest.Builder(BY_TOPIC_ID, BY_TOPIC_ID, data);
+      return ProduceRequest.builder(data, true);
     }
   }
 }

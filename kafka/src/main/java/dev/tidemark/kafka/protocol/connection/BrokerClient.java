@@ -165,11 +165,7 @@ public final class BrokerClient implements AutoCloseable {
 
   /** A hash of the topic's id as it was last heard of, or zero. */
   public int topicId(String topic) {
-    return wholeTopicId(topic).hashCode();
-  }
-
-  Uuid wholeTopicId(String topic) {
-    return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID);
+    return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID).hashCode();
   }
 
   /** Why {@link #leaders} left this partition out. */
@@ -215,12 +211,6 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Asks these brokers side by side. One that gives no answer is left out of the result. */
   public Map<Node, AbstractResponse> call(Map<Node, AbstractRequest.Builder<?>> requests) {
-    return call(requests, () -> {});
-  }
-
-  /** As above. {@code onceConnected} runs before each request, and may forbid it by throwing. */
-  Map<Node, AbstractResponse> call(
-      Map<Node, AbstractRequest.Builder<?>> requests, Runnable onceConnected) {
     Map<Node, AbstractResponse> answers = new HashMap<>();
     Map<Node, ClientResponse> ended = new HashMap<>();
     Map<Node, AbstractRequest.Builder<?>> unsent = new HashMap<>(requests);
@@ -238,7 +228,6 @@ public final class BrokerClient implements AutoCloseable {
       for (Node broker : List.copyOf(unsent.keySet())) {
         long now = now();
         if (client.ready(broker, now)) {
-          onceConnected.run();
           client.send(
               client.newClientRequest(
                   broker.idString(),

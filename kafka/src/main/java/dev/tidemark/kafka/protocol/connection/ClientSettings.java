@@ -53,11 +53,6 @@ public final class ClientSettings {
         : Compression.of(type).build();
   }
 
-  /** Whether output may go outside transactions, where the broker is known to allow that. */
-  public boolean allowsPlainBatches() {
-    return !options.alwaysTransactions();
-  }
-
   public int transactionTimeoutMillis() {
     return number(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS);
   }

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.protocol.read;
 
-import static dev.tidemark.output.debezium.DebeziumCodec.PART;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Decimal;
@@ -11,7 +10,7 @@ import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import dev.tidemark.kafka.protocol.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.merge.delivery.Scan;
+import dev.tidemark.merge.delivery.CommitScan;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -42,12 +41,13 @@ public final class TailReader {
 
   private final BrokerClient brokerClient;
   private final Topics topics;
-  private final Map<TopicPartition, Scan> scans;
+  private final Map<TopicPartition, CommitScan> scans;
 
   /** The next offset of each partition that is still being read. */
   private final Map<TopicPartition, Long> left = new LinkedHashMap<>();
 
-  public TailReader(BrokerClient brokerClient, Topics topics, Map<TopicPartition, Scan> scans) {
+  public TailReader(
+      BrokerClient brokerClient, Topics topics, Map<TopicPartition, CommitScan> scans) {
     this.brokerClient = brokerClient;
     this.topics = topics;
     this.scans = scans;
@@ -98,7 +98,7 @@ public final class TailReader {
   }
 
   private void take(TopicPartition partition, FetchResponseData.PartitionData result) {
-    Scan scan = requireNonNull(scans.get(partition));
+    CommitScan scan = requireNonNull(scans.get(partition));
     long offset = requireNonNull(left.get(partition));
     Errors error = Errors.forCode(result.errorCode());
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
@@ -114,22 +114,21 @@ public final class TailReader {
         left.put(partition, nearest);
       }
     } else if (error == Errors.NONE) {
-      scan.begin(scan.from());
       for (RecordBatch batch : FetchResponse.recordsOrFail(result).batches()) {
         take(batch, offset, scan);
         offset = batch.nextOffset();
       }
       left.put(partition, offset);
-      if (scan.isDone(offset, result.highWatermark())) {
+      if (scan.isDone(offset)) {
         left.remove(partition);
       }
     }
   }
 
-  private static void take(RecordBatch batch, long from, Scan scan) {
+  private static void take(RecordBatch batch, long from, CommitScan scan) {
     if (batch.isControlBatch()) {
-      scan.marker(batch.lastOffset(), batch.producerId(), batch.producerEpoch(), !aborts(batch));
-    } else if (scan.wants(batch.producerId(), batch.isTransactional())) {
+      scan.marker(batch.lastOffset(), batch.producerId(), !aborts(batch));
+    } else if (batch.isTransactional()) {
       StoredRecords.visit(
           batch,
           record -> {
@@ -137,14 +136,7 @@ public final class TailReader {
             if (record.offset() >= from
                 && OWN_HEADERS.stream().allMatch(name -> headers.lastHeader(name.text()) != null)) {
               scan.record(
-                  record.offset(),
-                  batch.producerId(),
-                  header(headers, Headers.TABLE).text(),
-                  Decimal.parse(header(headers, Headers.SEQ)),
-                  Decimal.parse(header(headers, Headers.POS)),
-                  headers.lastHeader(PART.text()) == null
-                      ? 0
-                      : (int) Decimal.parse(header(headers, PART)));
+                  record.offset(), batch.producerId(), Decimal.parse(header(headers, Headers.POS)));
             }
             return true;
           });

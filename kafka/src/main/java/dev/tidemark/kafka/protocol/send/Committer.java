@@ -1,11 +1,12 @@
 package dev.tidemark.kafka.protocol.send;
 
-import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Delivery.Written;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -15,87 +16,62 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
-/** Writes each turn into the open transaction, and ends that if the turn ends with a commit. */
+/** Writes each turn into the open transaction, and ends that as {@link Delivery} decides. */
 public final class Committer implements Sender.Worker {
-  private final Transactions transactions;
-  private final Runnable recreateTopics;
-  private final Consumer<Set<String>> mendTopics;
-  private final Writes writes;
-  private final Map<TopicPartition, Written> uncommitted = new HashMap<>();
-  private final Set<TopicPartition> distrusted = ConcurrentHashMap.newKeySet();
-
   /**
-   * Takes over the link, which is that of the transactions.
+   * What a shard commits besides its output, and how it keeps its topics.
    *
+   * @param partitions those of checkpoints, reports and schemas
+   * @param offsets makes the pending batch that saves them
    * @param mendTopics is given those that have just had a partition's first record, before its
    *     commit
    */
+  public record Bookkeeping(
+      Set<TopicPartition> partitions,
+      Function<Offsets, PendingBatch> offsets,
+      Runnable recreateTopics,
+      Consumer<Set<String>> mendTopics) {}
+
+  private final Transactions transactions;
+  private final Delivery delivery;
+  private final Bookkeeping bookkeeping;
+  private final Writes writes;
+  private final Map<TopicPartition, Long> uncommittedEnds = new HashMap<>();
+  private final Set<TopicPartition> distrusted = ConcurrentHashMap.newKeySet();
+
+  /** Takes over the client, which is that of the transactions. */
   public Committer(
       BrokerClient brokerClient,
-      BrokerClientPool spareLinks,
+      BrokerClientPool spareClients,
       Transactions transactions,
-      Runnable recreateTopics,
-      Consumer<Set<String>> mendTopics) {
-    this.mendTopics = mendTopics;
+      Delivery delivery,
+      Bookkeeping bookkeeping) {
     this.transactions = transactions;
-    this.recreateTopics = recreateTopics;
+    this.delivery = delivery;
+    this.bookkeeping = bookkeeping;
     writes =
         new Writes(
             brokerClient,
-            spareLinks,
-            on -> new Appends(on, transactions.id(), recreateTopics),
+            spareClients,
+            on -> new Appends(on, transactions.id(), bookkeeping.recreateTopics()),
             transactions::number);
   }
 
   @Override
   public void work(Sender.Turn turn) {
-    transactions.join(turn.queues().keySet(), recreateTopics);
-    Map<TopicPartition, Written> stored = Writes.await(writes.store(turn.queues(), turn.release()));
-    stored.forEach((at, written) -> uncommitted.merge(at, written, Written::and));
-    mendTopicsOf(stored);
-    if (turn.commits()) {
-      Map<TopicPartition, Long> ends = new HashMap<>();
-      uncommitted.forEach((at, written) -> ends.put(at, written.end()));
-      transactions.commit(ends);
-      uncommitted.clear();
-      turn.afterCommit().forEach(Runnable::run);
-      // Before the next turn is taken, so that it carries what arrives meanwhile.
-      transactions.awaitCompletion();
-    }
+    delivery.deliver(new Steps(turn));
   }
 
-  /**
-   * Commits the pending batch, if there is one, with a marker of the main id in each of these
-   * partitions. Returns those that were not denied. Call it only before the first turn.
-   */
-  public Set<TopicPartition> commitOver(
-      Set<TopicPartition> partitions, @Nullable PendingBatch pendingBatch) {
-    Set<TopicPartition> allowed = new HashSet<>(partitions);
-    while (true) {
-      Set<TopicPartition> all = new HashSet<>(allowed);
-      Map<TopicPartition, Deque<PendingBatch>> queues = new HashMap<>();
-      if (pendingBatch != null) {
-        all.add(pendingBatch.partition());
-        queues.put(pendingBatch.partition(), new ArrayDeque<>(List.of(pendingBatch)));
-      }
-      try {
-        transactions.join(all, recreateTopics);
-      } catch (RefusedWriteException e) {
-        if (allowed.removeIf(partition -> partition.topic().equals(e.topic()))) {
-          continue;
-        }
-        throw e;
-      }
-      if (transactions.isOnSpare()) {
-        throw new PipelineException(
-            "cannot take over with " + transactions.id() + ": a broker has died");
-      }
-      work(new Sender.Turn(queues, false, List.of(() -> {}), _ -> {}));
-      return allowed;
-    }
+  /** Commits this and nothing else. Call it only before the first turn. */
+  public void commitAlone(PendingBatch pendingBatch) {
+    store(
+        new HashMap<>(Map.of(pendingBatch.partition(), new ArrayDeque<>(List.of(pendingBatch)))),
+        _ -> {});
+    commitAnd(List.of());
   }
 
   /**
@@ -106,26 +82,68 @@ public final class Committer implements Sender.Worker {
     distrusted.add(partition);
   }
 
-  /** Call it before the commit that follows these records, on any thread. */
-  void mendTopicsOf(Map<TopicPartition, Written> stored) {
+  @Override
+  public void close() {
+    writes.close();
+  }
+
+  private Map<TopicPartition, Written> store(
+      Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
+    transactions.join(queues.keySet(), bookkeeping.recreateTopics());
+    Map<TopicPartition, Written> stored = Writes.await(writes.store(queues, release));
     Set<String> begun = new HashSet<>();
     stored.forEach((at, written) -> {
+      uncommittedEnds.put(at, written.end());
       if (distrusted.remove(at) || written.offset() == 0) {
         begun.add(at.topic());
       }
     });
     if (!begun.isEmpty()) {
-      mendTopics.accept(begun);
+      bookkeeping.mendTopics().accept(begun);
     }
+    return stored;
   }
 
-  /** Where the open transaction's records are. Call it only between turns. */
-  Map<TopicPartition, Written> uncommitted() {
-    return Map.copyOf(uncommitted);
+  private void commitAnd(List<Runnable> actions) {
+    transactions.commit(uncommittedEnds);
+    uncommittedEnds.clear();
+    actions.forEach(Runnable::run);
+    // Before the next turn is taken, so that it carries what arrives meanwhile.
+    transactions.awaitCompletion();
   }
 
-  @Override
-  public void close() {
-    writes.close();
+  private final class Steps implements Delivery.Turn {
+    private final Sender.Turn turn;
+
+    Steps(Sender.Turn turn) {
+      this.turn = turn;
+    }
+
+    @Override
+    public Map<Destination, Written> write() {
+      Map<Destination, Written> output = new HashMap<>();
+      // A turn with no output goes in one request with its offsets.
+      if (!commits() || !bookkeeping.partitions().containsAll(turn.queues().keySet())) {
+        store(turn.queues(), turn.release())
+            .forEach((partition, written) -> {
+              if (!bookkeeping.partitions().contains(partition)) {
+                output.put(Destinations.of(partition), written);
+              }
+            });
+      }
+      return output;
+    }
+
+    @Override
+    public boolean commits() {
+      return turn.commits();
+    }
+
+    @Override
+    public void commit(Offsets offsets) {
+      turn.add(bookkeeping.offsets().apply(offsets));
+      store(turn.queues(), turn.release());
+      commitAnd(turn.afterCommit());
+    }
   }
 }

@@ -34,9 +34,6 @@ public final class PendingBatches {
 
     void write(Collection<PendingBatch> pendingBatches);
 
-    /** The pending batches from here on must not be seen unless the next commit is made. */
-    default void withhold() {}
-
     void commit(Collection<PendingBatch> pendingBatches, Runnable then);
   }
 
@@ -63,11 +60,6 @@ public final class PendingBatches {
     openBytes += bytes;
     recentBytes += bytes;
     return pendingBatch;
-  }
-
-  /** As {@link Outlet#withhold}, for the open pending batches too. */
-  public void withhold() {
-    sender.withhold();
   }
 
   /** Hands everything over, and waits until the sender has room again. */

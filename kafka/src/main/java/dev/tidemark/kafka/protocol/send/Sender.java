@@ -24,17 +24,21 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   /**
    * The pending batches that are written together, in order for each partition.
    *
-   * @param withheld as {@link #withhold} asks
    * @param afterCommit empty unless it ends with a commit
    * @param release takes the bytes of pending batches that are no longer held
    */
   public record Turn(
       Map<TopicPartition, Deque<PendingBatch>> queues,
-      boolean withheld,
       List<Runnable> afterCommit,
       LongConsumer release) {
     boolean commits() {
       return !afterCommit.isEmpty();
+    }
+
+    /** Adds a pending batch that the sender has not held. */
+    void add(PendingBatch pendingBatch) {
+      release.accept(-pendingBatch.bytes());
+      enqueue(queues, pendingBatch, Long.MAX_VALUE);
     }
   }
 
@@ -52,9 +56,6 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
 
     default void resume() {}
 
-    /** Throws if work that it has passed on has failed. May be called from any thread. */
-    default void check() {}
-
     @Override
     void close();
   }
@@ -62,8 +63,6 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   private sealed interface Job {}
 
   private record Write(PendingBatch pendingBatch) implements Job {}
-
-  private record Withhold() implements Job {}
 
   private record Commit(Runnable then) implements Job {}
 
@@ -74,7 +73,6 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
 
   private int waitingCommits;
   private long heldBytes;
-  private boolean working;
   private @Nullable Throwable failure;
 
   public Sender(String name, Worker worker, MemoryLimits buffers) {
@@ -94,11 +92,6 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     await(() -> heldBytes == 0);
   }
 
-  /** Blocks until all that it has been given is done. */
-  synchronized void awaitIdle() {
-    await(() -> jobs.isEmpty() && !working);
-  }
-
   @Override
   public synchronized void write(Collection<PendingBatch> pendingBatches) {
     check();
@@ -107,13 +100,6 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
       jobs.add(new Write(pendingBatch));
     }
     notifyAll();
-  }
-
-  @Override
-  public synchronized void withhold() {
-    if (!(jobs.peekLast() instanceof Withhold)) {
-      jobs.add(new Withhold());
-    }
   }
 
   /**
@@ -144,7 +130,6 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     if (cause != null) {
       throw PipelineException.of("write to Kafka", cause);
     }
-    worker.check();
   }
 
   /** Does not wait. What is not committed yet may or may not be. */
@@ -177,12 +162,9 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   }
 
   private synchronized List<Job> take() throws InterruptedException {
-    working = false;
-    notifyAll();
     while (jobs.isEmpty() && !worker.canResume()) {
       wait();
     }
-    working = true;
     List<Job> taken = new ArrayList<>();
     boolean commits = waitingCommits > 0;
     while (commits ? waitingCommits > 0 : !jobs.isEmpty()) {
@@ -194,24 +176,26 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   }
 
   private Turn join(List<Job> taken) {
-    boolean withheld = false;
     Map<TopicPartition, Deque<PendingBatch>> queues = new LinkedHashMap<>();
     List<Runnable> afterCommit = new ArrayList<>();
     for (Job job : taken) {
       switch (job) {
         case Commit(Runnable then) -> afterCommit.add(then);
-        case Withhold _ -> withheld = true;
-        case Write(PendingBatch pendingBatch) -> {
-          Deque<PendingBatch> queue =
-              queues.computeIfAbsent(pendingBatch.partition(), _ -> new ArrayDeque<>());
-          if (queue.isEmpty() || !queue.getLast().absorb(pendingBatch, buffers.batchBytes())) {
-            queue.add(pendingBatch);
-          }
-        }
+        case Write(PendingBatch pendingBatch) ->
+            enqueue(queues, pendingBatch, buffers.batchBytes());
       }
     }
     taken.clear();
-    return new Turn(queues, withheld, afterCommit, this::release);
+    return new Turn(queues, afterCommit, this::release);
+  }
+
+  private static void enqueue(
+      Map<TopicPartition, Deque<PendingBatch>> queues, PendingBatch pendingBatch, long batchBytes) {
+    Deque<PendingBatch> queue =
+        queues.computeIfAbsent(pendingBatch.partition(), _ -> new ArrayDeque<>());
+    if (queue.isEmpty() || !queue.getLast().absorb(pendingBatch, batchBytes)) {
+      queue.add(pendingBatch);
+    }
   }
 
   private synchronized void await(BooleanSupplier condition) {

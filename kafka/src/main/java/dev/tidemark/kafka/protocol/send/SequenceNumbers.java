@@ -9,8 +9,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /**
  * Gives one producer epoch's batches their places in their partitions, by which a broker knows a
- * resend. Plain and transactional ones count together. One thread at a time writes to each
- * partition.
+ * resend. One thread at a time writes to each partition.
  */
 final class SequenceNumbers {
   private final ProducerEpoch producer;
@@ -20,9 +19,9 @@ final class SequenceNumbers {
     this.producer = producer;
   }
 
-  MemoryRecords number(TopicPartition partition, EncodedBatch batch, boolean transactional) {
+  MemoryRecords number(TopicPartition partition, EncodedBatch batch) {
     int sequence = sequences.getOrDefault(partition, 0);
     sequences.put(partition, DefaultRecordBatch.incrementSequence(sequence, batch.records()));
-    return batch.seal(producer.producerId(), producer.producerEpoch(), sequence, transactional);
+    return batch.seal(producer.producerId(), producer.producerEpoch(), sequence);
   }
 }

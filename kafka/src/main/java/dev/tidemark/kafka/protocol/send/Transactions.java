@@ -8,7 +8,6 @@ import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.OffsetLookup;
 import dev.tidemark.kafka.protocol.connection.Retries;
-import dev.tidemark.merge.delivery.Takeover;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -67,8 +66,6 @@ public final class Transactions {
   private final Set<TopicPartition> joined = new HashSet<>();
   private final ProducerFencer mainFencer;
   private final ProducerFencer spareFencer;
-  private final ProducerEpoch main;
-  private final SequenceNumbers mainNumbering;
   private SequenceNumbers sequenceNumbers;
   private volatile ProducerEpoch own;
   private @Nullable ProducerEpoch spare;
@@ -100,19 +97,19 @@ public final class Transactions {
     markers = new TransactionMarkers(brokerClient);
     mainFencer = new ProducerFencer(brokerClient, id, past);
     spareFencer = new ProducerFencer(brokerClient, id + SPARE, past);
-    main = mainFencer.raise(timeoutMillis);
-    own = main;
-    // The last epochs allow no plain batches, so they are used up soon.
-    renewNanos =
-        System.nanoTime() + (epochsLeft() < Takeover.LAST_EPOCHS ? SHORT_RUN : RUN).toNanos();
-    mainNumbering = new SequenceNumbers(main);
-    sequenceNumbers = mainNumbering;
+    own = mainFencer.raise(timeoutMillis);
+    renewNanos = System.nanoTime() + RUN.toNanos();
+    sequenceNumbers = new SequenceNumbers(own);
     spare = spareFencer.raise(timeoutMillis);
   }
 
   /** It changes only between transactions. May be called from any thread. */
   String id() {
     return own.id();
+  }
+
+  long producerId() {
+    return own.producerId();
   }
 
   /**
@@ -157,31 +154,7 @@ public final class Transactions {
 
   /** For a batch of the open transaction. */
   MemoryRecords number(TopicPartition partition, EncodedBatch batch) {
-    return sequenceNumbers.number(partition, batch, true);
-  }
-
-  /**
-   * Plain batches stay under the main id, as that is the one whose markers a successor writes. May
-   * be called from any thread.
-   */
-  MemoryRecords numberPlain(TopicPartition partition, EncodedBatch batch) {
-    return mainNumbering.number(partition, batch, false);
-  }
-
-  public long mainProducerId() {
-    return main.producerId();
-  }
-
-  public int mainProducerEpoch() {
-    return main.producerEpoch();
-  }
-
-  public int epochsLeft() {
-    return Short.MAX_VALUE - 1 - main.producerEpoch();
-  }
-
-  boolean isOnSpare() {
-    return spare == null;
+    return sequenceNumbers.number(partition, batch);
   }
 
   /** Call only when every batch has been acknowledged, with the offsets after the last ones. */

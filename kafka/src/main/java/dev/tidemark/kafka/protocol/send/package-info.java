@@ -2,9 +2,8 @@
  * Ordered writes on threads of their own, and the transactions around them.
  *
  * <pre>
- * Pending batches ─► Sender ─► Dispatcher ─► Writes: plain batches ─► Overlap
- *                         └─► Sender ─► Committer ─► Writes
- *                                           └─► Transactions ─► ProducerFencer
+ * Pending batches ─► Sender ─► Committer ─► Writes ─► Overlap
+ *                                  └─► Transactions ─► ProducerFencer
  * </pre>
  *
  * <p>A transaction's batches are numbered, so the broker drops a resend and refuses one that

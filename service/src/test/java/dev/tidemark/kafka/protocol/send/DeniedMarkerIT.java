@@ -64,8 +64,7 @@ class DeniedMarkerIT extends OnOpenBroker {
 
   private static List<String> valuesAfterATakeover(
       String name, String deniedTopic, boolean commits, int earlierTakeovers) {
-    KafkaOptions options =
-        new KafkaOptions(name, broker.bootstrap(), Map.of(), 1, false, true, false);
+    KafkaOptions options = new KafkaOptions(name, broker.bootstrap(), Map.of(), 1, false);
     try (Pipeline pipeline = Pipeline.open(options)) {
       pipeline.create();
       Placement table = Samples.placement(name, "t", 0);
@@ -73,7 +72,7 @@ class DeniedMarkerIT extends OnOpenBroker {
       pipeline.createTopics(List.of(table));
       try (ShardLog log = pipeline.openShard(0, "first")) {
         log.recover();
-        log.readTails(List.of(table));
+        log.takeOver(List.of(table));
         commitChange(pipeline, log, table, 1);
       }
       leaveOpen(options, new TopicPartition(table.topic(), 0), commits);
@@ -84,7 +83,7 @@ class DeniedMarkerIT extends OnOpenBroker {
       }
       try (ShardLog log = pipeline.openShard(0, "successor")) {
         log.recover();
-        log.readTails(List.of(table));
+        log.takeOver(List.of(table));
         revoke(denial);
         commitChange(pipeline, log, table, 2);
       }

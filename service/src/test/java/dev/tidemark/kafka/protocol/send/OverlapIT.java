@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -39,7 +38,7 @@ class OverlapIT {
 
   /** Every sixth request is held up on its way, so that the next batch overtakes it. */
   @Test
-  void storesABacklogOnceAndInOrderAndLetsOtherPartitionsPass(@TempDir Path directory) {
+  void storesABacklogOnceAndInOrder(@TempDir Path directory) {
     try (Broker broker = Broker.start(directory);
         Pipeline pipeline = Observe.create(broker.bootstrap(), "overlap", Map.of());
         Clients clients =
@@ -47,7 +46,6 @@ class OverlapIT {
       BrokerClient own = clients.brokerClient("test");
       Transactions transactions =
           new Transactions(own, "id", 60_000, new ProducerFencer.Past(Set::of, Assertions::fail));
-      CompletableFuture<Void> unblocked = new CompletableFuture<>();
       AtomicInteger requests = new AtomicInteger();
       try (Writes writes =
           new Writes(
@@ -55,25 +53,19 @@ class OverlapIT {
               clients.brokerClients(),
               on -> {
                 if (!on.equals(own) && requests.incrementAndGet() % 6 == 1) {
-                  unblocked.join();
                   LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
                 }
-                return new Appends(on, null, () -> {});
+                return new Appends(on, transactions.id(), () -> {});
               },
-              transactions::numberPlain)) {
-        var first = writes.store(new HashMap<>(Map.of(BUSY, batches(BUSY, 0, BATCHES))), _ -> {});
-        var second =
-            writes.store(
-                new HashMap<>(
-                    Map.of(BUSY, batches(BUSY, BATCHES, BATCHES + 1), QUIET, batches(QUIET, 0, 1))),
-                _ -> {});
+              transactions::number)) {
+        transactions.join(Set.of(BUSY, QUIET), () -> {});
+        var queues = Map.of(BUSY, batches(BUSY, 0, BATCHES + 1), QUIET, batches(QUIET, 0, 1));
 
+        assertThat(Writes.await(writes.store(new HashMap<>(queues), _ -> {})).get(BUSY).end())
+            .isEqualTo(BATCHES + 1);
+        transactions.commit(Map.of(BUSY, BATCHES + 1L, QUIET, 1L));
+        transactions.settle();
         assertThat(numbers(pipeline, QUIET)).containsExactly(0);
-        assertThat(second).isNotDone();
-        unblocked.complete(null);
-
-        assertThat(Writes.await(second).get(BUSY).end()).isEqualTo(BATCHES + 1);
-        assertThat(Writes.await(first).get(BUSY).end()).isEqualTo(BATCHES);
       }
       assertThat(offsets)
           .isEqualTo(IntStream.rangeClosed(0, BATCHES).asLongStream().boxed().toList());

@@ -63,8 +63,7 @@ class UnreplicatedMarkerIT {
       var settled = CompletableFuture.runAsync(owner::settle, Thread::startVirtualThread);
       var found =
           CompletableFuture.supplyAsync(
-              () ->
-                  new TransactionMarkers(other).missing(Set.of(PARTITION), owner.mainProducerId()),
+              () -> new TransactionMarkers(other).missing(Set.of(PARTITION), owner.producerId()),
               Thread::startVirtualThread);
       Programs.sleep(Duration.ofSeconds(3));
       assertThat(List.of(settled, found)).noneMatch(CompletableFuture::isDone);
