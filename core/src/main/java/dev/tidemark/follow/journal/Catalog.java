@@ -1,5 +1,7 @@
 package dev.tidemark.follow.journal;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.table.Placement;
@@ -116,9 +118,29 @@ public interface Catalog {
       int timeline,
       @JsonSetter(nulls = Nulls.AS_EMPTY) String server,
       long boot,
-      long provedPos) {
+      long provedPos,
+      History history) {
+    public Binding {
+      history = requireNonNullElse(history, History.UNBROKEN);
+    }
+
     public Binding(String address, String identity, int epoch) {
-      this(address, identity, epoch, 0, 0, "", 0, 0);
+      this(address, identity, epoch, 0, 0, "", 0, 0, History.UNBROKEN);
+    }
+
+    public Optional<Halt> halt() {
+      return Optional.ofNullable(history.halt());
+    }
+
+    /** The next revision. */
+    public Binding with(History next) {
+      return with(next, boot, provedPos);
+    }
+
+    /** The next revision, for this run of the source. */
+    public Binding with(History next, long nextBoot, long nextProvedPos) {
+      return new Binding(
+          address, identity, epoch, revision + 1, timeline, server, nextBoot, nextProvedPos, next);
     }
 
     /** Of two changes to the same binding, the first stands. */
@@ -133,7 +155,7 @@ public interface Catalog {
     /** After a failover to this primary, whose log no relay has compared yet. */
     public Binding failedOverTo(Primary next) {
       return new Binding(
-          address, identity, epoch, revision + 1, next.timeline(), next.server(), 0, 0);
+          address, identity, epoch, revision + 1, next.timeline(), next.server(), 0, 0, history);
     }
 
     /** Stands in for a binding that was lost. The next relay begins a new epoch above it. */

@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
@@ -203,7 +204,8 @@ final class RestoreDetector {
             tail.timeline().id(),
             tail.server(),
             tail.boot(),
-            0));
+            0,
+            History.UNBROKEN));
   }
 
   private Catalog.Binding revise(
@@ -218,7 +220,8 @@ final class RestoreDetector {
                 tail.timeline().id(),
                 tail.server(),
                 boot,
-                proved);
+                proved,
+                last.history());
     return next.apply(last.revision()).equals(last) ? last : bind(next.apply(last.revision() + 1));
   }
 

@@ -10,6 +10,7 @@ import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.follow.journal.Sequencer;
@@ -261,7 +262,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   /** The merger has passed over that run's batches, as late ones of the last had gone further. */
   @Test
   void norIsItIfTheHeadIsOfTheNewRun() {
-    binding = new Binding("address", "identity", 1, 1, 0, "", 2, 150);
+    binding = new Binding("address", "identity", 1, 1, 0, "", 2, 150, History.UNBROKEN);
     last = new Batch.Lineage(1, 2, 150, 150, 0);
     Batch.Lineage lineage = relay(Tail.withNewSlot(2, 0, Timeline.NONE));
     Batch next = new Batch(lineage, 250, Cursor.after(250), Cursor.after(270), 0, null, List.of());
@@ -316,11 +317,11 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @Test
   void aLateRepeatOfTheFirstRelayIsNoGapAfterARestart() {
     last = null;
-    binding = new Binding("address", "identity", 1, 0, 0, "", 1, 0);
+    binding = new Binding("address", "identity", 1, 0, 0, "", 1, 0, History.UNBROKEN);
     Batch.Lineage first = relay(Tail.withNewSlot(1, 0, Timeline.NONE));
     assertThat(gapsAtARepeat(first)).isEmpty();
 
-    binding = new Binding("address", "identity", 1, 1, 0, "", 3, 0);
+    binding = new Binding("address", "identity", 1, 1, 0, "", 3, 0, History.UNBROKEN);
     Batch.Lineage blind = relay(Tail.withNewSlot(3, 0, Timeline.NONE));
     assertThat(gapsAtARepeat(blind)).containsExactly(0L);
   }

@@ -1,0 +1,57 @@
+package dev.tidemark.follow.journal;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A history is lost, and what depends on it stands still until {@code tidemark new-epoch}.
+ *
+ * @param shards those that have lost their own history; empty if the whole pipeline has
+ * @param unproved present if nothing is known to be lost, so that an operator may accept a gap
+ */
+public record Halt(String reason, List<Integer> shards, @Nullable Unproved unproved) {
+  /** This run of the source is known to share the journal's log only up to {@code provedPos}. */
+  public record Unproved(long boot, long provedPos) {}
+
+  public static Halt ofAll(String reason) {
+    return new Halt(reason, List.of(), null);
+  }
+
+  public static Halt of(int shard, String reason) {
+    return new Halt(reason, List.of(shard), null);
+  }
+
+  public boolean isOfAll() {
+    return shards.isEmpty();
+  }
+
+  public boolean covers(int shard) {
+    return isOfAll() || shards.contains(shard);
+  }
+
+  /** A gap would not make up for a shard's loss, so two halts together never offer one. */
+  Halt and(Halt later) {
+    if (isOfAll() || later.isOfAll()) {
+      return equals(later) ? this : ofAll(isOfAll() ? reason : later.reason);
+    }
+    List<Integer> both =
+        Stream.concat(shards.stream(), later.shards.stream()).distinct().sorted().toList();
+    return new Halt(reason, both, null);
+  }
+
+  /** The reason and the remedy, for an operator. */
+  public String sentence() {
+    String what =
+        isOfAll()
+            ? "the pipeline has"
+            : shards.size() == 1
+                ? "shard " + shards.getFirst() + " has"
+                : "shards " + shards + " have";
+    return "%s stopped, as %s; run tidemark new-epoch%s"
+        .formatted(
+            what,
+            reason,
+            unproved == null ? "" : ", with --accept-gap if the source has not been restored");
+  }
+}
