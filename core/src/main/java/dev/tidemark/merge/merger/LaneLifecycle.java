@@ -192,7 +192,8 @@ final class LaneLifecycle {
             && !lane.hasWatched(start.relation(), start.describedAfter()))) {
       return;
     }
-    if (hasBaseFor(lane, start)) {
+    boolean rebased = hasBaseFor(lane, start);
+    if (rebased) {
       lane.assume(start.capture());
       LaneRestarter.rebase(lane, start.seqBase());
     }
@@ -245,7 +246,7 @@ final class LaneLifecycle {
       // So far it has counted the rows of a kept namesake, if any.
       lane.emitter.emptied();
     }
-    lane.follow(next, !start.late());
+    lane.follow(next, !start.late() && !rebased);
     lane.useApproval();
     lane.emitter.schema(lane.lane());
     if (inherited && lane.canTruncate()) {
@@ -396,7 +397,7 @@ final class LaneLifecycle {
   private static boolean hasBaseFor(LaneState lane, Mark.ForTable mark) {
     long base =
         switch (mark) {
-          case Mark.Start start -> start.seqBase();
+          case Mark.Start start -> lane.hasCapture() ? 0 : start.seqBase();
           case Mark.FreshCopy fresh -> fresh.seqBase();
           default -> 0;
         };

@@ -16,6 +16,7 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -114,9 +115,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
    *
    * @param soundPos their changes above this position may have no events
    */
-  public void damage(Predicate<Placement> tables, String reason, long soundPos) {
-    for (LaneState lane : lanes.all()) {
-      if (tables.test(lane.placement) && !lane.awaitsBase()) {
+  public void damage(Collection<Placement> tables, String reason, long soundPos) {
+    for (Placement table : tables) {
+      LaneState lane = lanes.of(table);
+      if (!lane.awaitsBase()) {
         TableState before = lane.state();
         lane.emitter.release(RecordFlags.LAST);
         lane.unfollowAbove(Math.min(soundPos, shard.pos()));

@@ -61,7 +61,7 @@ class SeqBaseTest {
     shard.mark(shard.startOf(JSON));
     shard.cover();
     shard.insert(JSON);
-    shard.merger.damage(TABLE::equals, "its topic has a hole", shard.pos);
+    shard.merger.damage(List.of(TABLE), "its topic has a hole", shard.pos);
     shard.reopen();
 
     shard.insert(JSON);
