@@ -34,6 +34,9 @@ final class FailoverMonitor {
     if (answered && System.nanoTime() - dueNanos >= 0) {
       dueNanos = System.nanoTime() + INTERVAL.toNanos();
       FailoverCheck check = FailoverCheck.of(primary, connector.primary(), connector.names());
+      if (latest.filter(found -> found.outcome() == Outcome.LOSSLESS).isEmpty()) {
+        check.helpCopiesAlong(primary);
+      }
       next = CompletableFuture.supplyAsync(() -> inspect(check), Thread::startVirtualThread);
     }
     return latest;

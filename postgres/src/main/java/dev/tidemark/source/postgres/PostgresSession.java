@@ -103,7 +103,7 @@ final class PostgresSession implements Session {
           c.reltuples::bigint, pg_stat_get_live_tuples(c.oid),
           pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid)
             + pg_stat_get_tuples_deleted(c.oid), c.relhassubclass,
-          (SELECT inhparent FROM pg_inherits WHERE c.relispartition AND inhrelid = c.oid)
+          (SELECT inhparent FROM pg_inherits WHERE c.relispartition AND inhrelid = c.oid), c.relpages
         %s AND c.relkind = 'r'
         """
             .formatted(Inventory.TABLES);
@@ -114,8 +114,13 @@ final class PostgresSession implements Session {
             row -> {
               long measuredBytes = row.getLong(4) * 8192;
               long measuredRows = row.getLong(5);
-              long rows = Math.max(0, Math.max(measuredRows, row.getLong(6)));
-              long rowBytes = measuredRows > 0 ? measuredBytes / measuredRows : 100;
+              // Only values out of line make a row larger than a page. Without this floor, a
+              // bloated
+              // table would pass for one of a few huge rows.
+              long pages = row.getLong(10);
+              long rows = Math.max(pages, Math.max(measuredRows, row.getLong(6)));
+              long rowBytes =
+                  measuredRows > 0 ? measuredBytes / Math.max(pages, measuredRows) : 100;
               TableName name = new TableName(row.getString(1), row.getString(2));
               long bytes = Math.max(measuredBytes, rows * rowBytes);
               return new Listing(
@@ -181,6 +186,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Token token() {
+    database.requireIdle();
     return Snapshots.parseToken(database.text("SELECT pg_current_snapshot()::text"));
   }
 
@@ -200,6 +206,7 @@ final class PostgresSession implements Session {
   }
 
   private MarkWriter markWriter() {
+    database.requireIdle();
     if (markWriter == null) {
       markWriter = new MarkWriter(database, names);
     }

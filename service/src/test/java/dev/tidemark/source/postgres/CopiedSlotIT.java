@@ -3,7 +3,6 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.Session;
@@ -14,6 +13,7 @@ import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,7 +87,6 @@ class CopiedSlotIT {
   }
 
   @Test
-  @KnownIssue("a synced slot is trusted if its saved snapshot cannot be looked for")
   void soItIsIfTheAdministratorMayNotListSnapshots() {
     forbidListing();
     syncAmidDdl();
@@ -103,12 +102,9 @@ class CopiedSlotIT {
   }
 
   @Test
-  void anEstablishedSyncedSlotLosesNothingThoughSnapshotsMayNotBeListed() {
-    forbidListing();
-    startSyncing();
-    String copied = database.query("SELECT pg_current_wal_insert_lsn()");
-    confirmUntilStandbyHas("NOT temporary AND restart_lsn > '" + copied + "'");
-    assertThat(check()).contains("a failover may lose events", "pg_monitor");
+  void anEstablishedSyncedSlotLosesNothing() {
+    establishCopy();
+    assertThat(check()).contains("a failover would lose no event");
     database.execute("INSERT INTO t VALUES (1)");
 
     Source promoted = switchOver();
@@ -120,16 +116,47 @@ class CopiedSlotIT {
   }
 
   @Test
-  @KnownIssue("beside overlapping writes, catalog_xmin stands still until the catalog changes")
+  void ifSnapshotsMayNotBeListedItGivesAGapAsCheckHasSaid() {
+    forbidListing();
+    establishCopy();
+    assertThat(check()).contains("a failover would lose events", "pg_monitor");
+    database.execute("INSERT INTO t VALUES (1)");
+    long inserted = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
+
+    try (LogRecorder log = new LogRecorder(switchOver().tail("relay"))) {
+      assertThat(log.tail().start()).isGreaterThanOrEqualTo(inserted);
+    }
+  }
+
+  @Test
+  void aNewTimelineIsKnownAtOnceOnAServerThatCannotNameItsLogFiles() {
+    database.execute("ALTER FUNCTION pg_walfile_name RENAME TO withdrawn");
+    // The checkpoint that follows a promotion is spread over minutes if it has pages to write.
+    database.execute("CREATE TABLE filler AS SELECT generate_series(1, 100000)");
+
+    Source promoted = switchOver();
+
+    assertThat(standby.query("SELECT timeline_id FROM pg_control_checkpoint()")).isEqualTo("1");
+    promoted.connect("node").close();
+    assertThat(promoted.latestPrimary().orElseThrow().timeline()).isEqualTo(2);
+    standby.execute("CHECKPOINT");
+    promoted.tail("relay").close();
+    assertThat(promoted.latestPrimary().orElseThrow().timeline()).isEqualTo(2);
+  }
+
+  @Test
   void theSlotCatchesUpWithANewCopyBesideOverlappingWrites() {
     Client open = overlap(database.client().execute("BEGIN", "INSERT INTO t VALUES (0)"));
     startSyncing();
     long wanted = Long.parseLong(standby.query(ofSlot("catalog_xmin")));
 
-    overlap(open);
-
-    assertThat(Long.parseLong(primary.query(ofSlot("catalog_xmin"))))
-        .isGreaterThanOrEqualTo(wanted);
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+    while (Long.parseLong(primary.query(ofSlot("catalog_xmin"))) < wanted) {
+      assertThat(System.nanoTime() - deadlineNanos).as("the slot is overdue").isNegative();
+      // As the coordinator does all the time.
+      database.session().protection().failoverReadiness();
+      open = overlap(open);
+    }
   }
 
   /** Each transaction writes before the last one commits. Returns the one that is still open. */
@@ -142,6 +169,12 @@ class CopiedSlotIT {
       confirmAll();
     }
     return open;
+  }
+
+  private void establishCopy() {
+    startSyncing();
+    String copied = database.query("SELECT pg_current_wal_insert_lsn()");
+    confirmUntilStandbyHas("NOT temporary AND restart_lsn > '" + copied + "'");
   }
 
   private void forbidListing() {

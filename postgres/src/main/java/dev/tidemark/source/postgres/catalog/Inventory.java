@@ -93,7 +93,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             PUBLISHED + " AS published",
             OTHER_OWNER + " AS owners",
             ConflictingPublication.sql(database) + " AS clash",
-            Subscriptions.NEED_INDEX + " AS subscribed",
+            Subscriptions.FILLER + " AS subscribed",
             "ARRAY(SELECT relid::oid::text FROM pg_partition_ancestors(c.oid)) AS line, c.oid",
             ExclusionLookup.PARENTS
                 + " AS parents"
@@ -145,11 +145,12 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
 
   /**
    * For a row with {@link #OTHER_OWNER} as "owners", a {@link ConflictingPublication} as "clash"
-   * and {@link Subscriptions#NEED_INDEX} as "subscribed".
+   * and {@link Subscriptions#FILLER} as "subscribed".
    */
   public static Optional<Problem> outsider(TableName name, ResultSet row) throws SQLException {
-    if (row.getBoolean("subscribed")) {
-      return Optional.of(Subscriptions.problem(name));
+    String filler = row.getString("subscribed");
+    if (filler != null) {
+      return Optional.of(Subscriptions.problem(name, filler));
     }
     Optional<Problem> clash =
         ConflictingPublication.parse(row.getString("clash")).map(found -> found.problem(name));

@@ -5,12 +5,21 @@ import dev.tidemark.source.SourceAdmin.Problem;
 
 /**
  * A subscription that fills a table finds rows by the table's replica identity. Under {@code FULL}
- * it falls back on the primary key, and then on the whole row, and stops if its publisher does not
- * send those columns. What the publisher sends cannot be seen from here.
+ * a native one falls back on the primary key, and then on the whole row, and stops if its publisher
+ * does not send those columns. What the publisher sends cannot be seen from here.
+ *
+ * <p>pglogical and its descendants have no fallback, and only their provider knows which tables it
+ * will send. So no table is altered in a database that one of them fills.
  */
 public final class Subscriptions {
-  /** Whether a subscription may need the index that the table {@code c} has as its identity. */
-  public static final String NEED_INDEX =
+  /** The extension that may be filling this database. A native origin's name begins with "pg_". */
+  private static final String EXTENSION =
+      """
+      (SELECT min(extname::text) FROM pg_extension WHERE extname IN ('pglogical', 'spock', 'pgactive', 'bdr')
+         AND EXISTS (SELECT FROM pg_replication_origin WHERE NOT starts_with(roname, 'pg_')))\
+      """;
+
+  private static final String NATIVE =
       """
       (c.relreplident = 'i' AND EXISTS (
             SELECT FROM pg_subscription_rel
@@ -21,13 +30,33 @@ public final class Subscriptions {
               AND pk.indkey[:pk.indnkeyatts - 1] <@ ri.indkey[:ri.indnkeyatts - 1]))\
       """;
 
+  /**
+   * What may need the table {@code c} to have an index as its identity: "subscription", the name of
+   * an extension, or null.
+   */
+  public static final String FILLER =
+      "CASE WHEN %s THEN 'subscription' WHEN c.relkind = 'r' AND c.relreplident <> 'f' THEN %s END"
+          .formatted(NATIVE, EXTENSION);
+
   private Subscriptions() {}
 
-  static Problem problem(TableName table) {
-    String cause =
-        " filled by a subscription that finds rows by an index, and REPLICA IDENTITY FULL, which Tidemark needs, could stop it";
-    String remedy =
-        "make that index the primary key, or set REPLICA IDENTITY FULL at the publisher and then here; or exclude ";
+  static Problem problem(TableName table, String filler) {
+    return filler.equals("subscription")
+        ? problem(
+            table,
+            " filled by a subscription that finds rows by an index",
+            "make that index the primary key, or set REPLICA IDENTITY FULL at the publisher and then here")
+        : problem(
+            table,
+            " in a database that " + filler + " fills, which finds rows by an index",
+            "set REPLICA IDENTITY FULL yourself where "
+                + filler
+                + " updates and deletes no rows, or capture its provider");
+  }
+
+  private static Problem problem(TableName table, String state, String cure) {
+    String cause = state + ", and REPLICA IDENTITY FULL, which Tidemark needs, could stop it";
+    String remedy = cure + "; or exclude ";
     return new Problem(table + " is" + cause, remedy + "the table", false)
         .grouped(table, "tables are each" + cause, remedy + "them");
   }

@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** One connection with pinned settings. Every failure becomes a {@link SourceException}. */
 public final class Database implements AutoCloseable {
@@ -161,6 +163,17 @@ public final class Database implements AutoCloseable {
 
   public boolean test(String sql, Object... parameters) {
     return query(sql, row -> row.getBoolean(1), parameters).contains(true);
+  }
+
+  /**
+   * Closes the connection and throws if the server has said that it is in a transaction. PostgreSQL
+   * only warns of a second BEGIN, and what followed would see the first one's snapshot.
+   */
+  public void requireIdle() {
+    if (((BaseConnection) connection).getTransactionState() != TransactionState.IDLE) {
+      close();
+      throw new SourceException("a connection to " + address + " was still in a transaction");
+    }
   }
 
   /** A pooler makes up the process id that it gives a client for cancelling its queries. */

@@ -24,10 +24,12 @@ import org.slf4j.LoggerFactory;
 public final class PrimaryFinder {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryFinder.class);
 
-  private static final String TIMELINE =
-      "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int";
-
-  private static final String REPLAYED_TIMELINE =
+  /**
+   * A promotion writes its timeline to the second of these, and the next checkpoint to the first.
+   * So this holds on any server, and needs no function of the log's files, which a managed service
+   * may lack.
+   */
+  public static final String TIMELINE =
       """
       SELECT greatest(timeline_id, min_recovery_end_timeline)
       FROM pg_control_checkpoint(), pg_control_recovery()
@@ -122,7 +124,7 @@ public final class PrimaryFinder {
   private static boolean lacks(PostgresUrl server, Primary later, String application) {
     try (Database other = Database.openAny(server, application)) {
       return !other.identity().equals(later.identity())
-          || other.number(other.isStandby() ? REPLAYED_TIMELINE : TIMELINE) < later.timeline();
+          || other.number(TIMELINE) < later.timeline();
     } catch (SourceException silent) {
       return false;
     }

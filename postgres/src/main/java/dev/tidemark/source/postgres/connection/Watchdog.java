@@ -68,6 +68,11 @@ public final class Watchdog {
     seenNanos = System.nanoTime();
   }
 
+  /** The process whose reads it protects. */
+  public Backend backend() {
+    return new Backend(database, connect);
+  }
+
   /** As {@link #ensure}, for one who does not read: it starts no loop where there was none. */
   public void wake() {
     if (anyLoop(OVERSLEEPS)) {

@@ -17,9 +17,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import javax.net.SocketFactory;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
+import org.postgresql.core.TransactionState;
 
 /**
  * PostgreSQL's protocol on the socket of an idle JDBC connection, for the two bulk paths: COPY and
@@ -45,11 +47,16 @@ public final class Wire {
   private static final int NAME_LIMIT_BYTES = 1024;
   private static final long CANCEL_NANOS = 2_000_000_000;
 
+  /** A server that has only just finished its work needs a moment to be heard. */
+  private static final int LAST_WAIT_MILLIS = 500;
+
+  private final QueryExecutorBase driver;
   private final Socket socket;
   private final SocketFactory sockets;
   private final Database database;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private final ByteBuffer numbers = ByteBuffer.wrap(buffer);
+  private @Nullable Backend awaited;
   private int position;
   private int limit;
   private int bodyBytesLeft;
@@ -59,8 +66,8 @@ public final class Wire {
     try {
       Field stream = QueryExecutorBase.class.getDeclaredField("pgStream");
       stream.setAccessible(true);
-      var opened =
-          (PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+      driver = (QueryExecutorBase) connection.unwrap(BaseConnection.class).getQueryExecutor();
+      var opened = (PGStream) stream.get(driver);
       socket = opened.getSocket();
       sockets = opened.getSocketFactory();
     } catch (SQLException e) {
@@ -78,6 +85,14 @@ public final class Wire {
     if (sockets instanceof BatchingSockets own) {
       own.pauseBy(micros);
     }
+  }
+
+  /**
+   * Lets an answer be silent for as long as this process is at work. A read finds no row in dead or
+   * empty pages, and would meet the same ones at every attempt.
+   */
+  public void waitWhile(Backend backend) {
+    awaited = backend;
   }
 
   /**
@@ -116,7 +131,7 @@ public final class Wire {
         throw readError();
       }
     }
-    skip(bodyBytesLeft);
+    readStatus();
   }
 
   /** May be called from any thread. */
@@ -251,7 +266,17 @@ public final class Wire {
         throw database.failure(new IOException("a request to cancel was lost"));
       }
     }
-    skip(bodyBytesLeft);
+    readStatus();
+  }
+
+  /** Tells the driver whether a transaction is open, so that one place knows. */
+  private void readStatus() {
+    driver.setTransactionState(
+        switch (readByte()) {
+          case 'I' -> TransactionState.IDLE;
+          case 'T' -> TransactionState.OPEN;
+          default -> TransactionState.FAILED;
+        });
   }
 
   private int take(int count) {
@@ -260,7 +285,7 @@ public final class Wire {
     }
     if (limit - position < count) {
       try {
-        fill(count);
+        fillPatiently(count);
       } catch (IOException e) {
         throw database.failure(e);
       }
@@ -268,6 +293,29 @@ public final class Wire {
     bodyBytesLeft -= count;
     position += count;
     return position - count;
+  }
+
+  private void fillPatiently(int count) throws IOException {
+    do {
+      try {
+        fill(count);
+        return;
+      } catch (SocketTimeoutException silent) {
+        // Only the server can say whether that is a failure.
+      }
+    } while (mayBeAtWork());
+    int silenceMillis = socket.getSoTimeout();
+    socket.setSoTimeout(LAST_WAIT_MILLIS);
+    fill(count);
+    socket.setSoTimeout(silenceMillis);
+  }
+
+  private boolean mayBeAtWork() {
+    try {
+      return awaited != null && awaited.isAtWork();
+    } catch (SourceException unanswered) {
+      return unanswered.isCrowded();
+    }
   }
 
   private void fill(int count) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.connection.Backend;
 import dev.tidemark.source.postgres.connection.Database;
 import java.util.function.Supplier;
 
@@ -12,18 +13,8 @@ import java.util.function.Supplier;
 final class Silence {
   private static final int FIRST_QUESTION_MILLIS = 5_000;
   private static final int NEXT_QUESTION_MILLIS = 2_000;
-  private static final int ANSWER_MILLIS = 5_000;
 
-  /** One that waits for its client or for more log would have answered. */
-  private static final String AT_WORK =
-      """
-      SELECT coalesce(wait_event_type NOT IN ('Client', 'Activity'), true)
-      FROM pg_stat_get_activity(?::int) WHERE backend_type = 'walsender'
-      """;
-
-  private final Supplier<Database> connect;
-  private final long boot;
-  private final long pid;
+  private final Backend sender;
 
   /** Counts only time that was spent listening, so a pause of this process is no silence. */
   private long silentMillis;
@@ -33,9 +24,7 @@ final class Silence {
   private boolean hopeless;
 
   Silence(Database replication, Supplier<Database> connect) {
-    this.connect = connect;
-    boot = replication.startMicros();
-    pid = replication.number("SELECT pg_backend_pid()");
+    sender = new Backend(replication, connect);
   }
 
   void broken() {
@@ -61,10 +50,10 @@ final class Silence {
 
   private boolean mayBeAtWork() {
     long askedNanos = System.nanoTime();
-    try (Database database = connect.get()) {
-      database.setSilenceMillis(ANSWER_MILLIS);
+    try {
+      boolean atWork = sender.isAtWork();
       explainedMillis = silentMillis;
-      return database.startMicros() == boot && database.test(AT_WORK, pid);
+      return atWork;
     } catch (SourceException unanswered) {
       silentMillis += (System.nanoTime() - askedNanos) / 1_000_000;
       return unanswered.isCrowded() || silentMillis - explainedMillis < Database.SILENCE_MILLIS;

@@ -34,6 +34,7 @@ public final class Copier {
     this.watchdog = watchdog;
     this.database = database;
     wire = database.wire();
+    wire.waitWhile(watchdog.backend());
     wire.pauseBy(() -> copiedBytes > STREAM_BYTES ? PAUSE_MICROS : 0);
   }
 

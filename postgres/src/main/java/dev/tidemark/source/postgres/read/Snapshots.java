@@ -42,6 +42,7 @@ public record Snapshots(
 
   /** {@code before} ends with a semicolon, and runs just ahead of the transaction. */
   public Snapshot begin(Shape shape, String before, String adopt) {
+    database.requireIdle();
     boolean byColumns = unlockable.contains(shape.relation());
     try {
       // LOCK takes no snapshot. One taken before the lock could see a rewritten table as empty.
@@ -95,7 +96,7 @@ public record Snapshots(
         case "42501" -> refusal(shape, false);
         default -> e;
       };
-    } catch (ShapeChangedException | TableException e) {
+    } catch (RuntimeException e) {
       PostgresSnapshot.rollBack(database);
       throw e;
     }

@@ -30,6 +30,7 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
 
   /** As {@link dev.tidemark.source.Session#readWhole}. */
   public void read(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    database.requireIdle();
     read(shapes, this::inOwnTransaction, images, ends);
   }
 

@@ -98,11 +98,22 @@ public record FailoverCheck(
               : new FailoverReadiness(
                   UNKNOWN,
                   "source.url names no standby that could be asked",
-                  "list every host that may be promoted in source.url"));
+                  "list every host that may be promoted in source.url, and see that the"
+                      + " administrator who ran the set-up script has pg_monitor"));
     }
     return others.stream()
         .map(server -> ask(server, names.application(owner)))
         .max(Comparator.comparing(FailoverReadiness::outcome));
+  }
+
+  /**
+   * A standby's new copy lasts only once the primary's slot has passed its {@code catalog_xmin}.
+   * Beside writes that always overlap, only a change of the catalog moves that.
+   */
+  public void helpCopiesAlong(Database primary) {
+    if (syncsSlots && hasStandbys) {
+      primary.execute(names.sql("SELECT @name@.touch_catalog()"));
+    }
   }
 
   /**
@@ -172,7 +183,7 @@ public record FailoverCheck(
             names.object());
     if (saved.isEmpty()) {
       return new FailoverReadiness(
-          UNKNOWN,
+          LOSES_EVENTS,
           "Tidemark may not look whether the slot's copy on %s is ready".formatted(address),
           "grant pg_monitor to the administrator who ran the set-up script");
     }

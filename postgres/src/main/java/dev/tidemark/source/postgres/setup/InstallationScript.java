@@ -9,6 +9,7 @@ import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.Subscriptions;
 import dev.tidemark.source.postgres.catalog.TypeParts;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.PrimaryFinder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -77,7 +78,8 @@ final class InstallationScript {
             .replace(
                 "@first_clash_version@", Integer.toString(ConflictingPublication.FIRST_VERSION))
             .replace("@parts_of_whole@", TypeParts.of("whole"))
-            .replace("@needed_by_subscription@", Subscriptions.NEED_INDEX)
+            .replace("@filler@", Subscriptions.FILLER)
+            .replace("@timeline@", PrimaryFinder.TIMELINE)
             .replace("@odd_money@", Inventory.ODD_MONEY)
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
     return installation

@@ -63,7 +63,7 @@ public record Publication(Database database, Installation installation, SourceOp
                 Inventory.READABLE,
                 Inventory.OTHER_OWNER,
                 Inventory.WITHHELD_COLUMNS,
-                Subscriptions.NEED_INDEX),
+                Subscriptions.FILLER),
         this::describe,
         installation.names().object(),
         array(relations(tables)));

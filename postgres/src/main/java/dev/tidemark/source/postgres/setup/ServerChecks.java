@@ -61,6 +61,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     encoding(problems);
     risks(problems);
     forgers(problems);
+    problems.addAll(otherReaders());
     return problems;
   }
 
@@ -226,6 +227,23 @@ public record ServerChecks(Database database, Names names, SourceOptions options
               "synchronous_standby_names matches Tidemark's relay, so commits could wait for it",
               "list the real standbys there by name"));
     }
+  }
+
+  /**
+   * Nothing here shows whether a connector has been cured. One that comes after Tidemark's objects
+   * gets only a note, as it must not stop a running pipeline.
+   */
+  List<Problem> otherReaders() {
+    boolean first = database.test("SELECT to_regnamespace(?) IS NULL", names.object());
+    return OtherReaders.find(database).stream()
+        .map(slot ->
+            first && slot.surely() && !options.acceptedRisks().contains("debezium")
+                ? new Problem(
+                    slot.cause(),
+                    OtherReaders.CURE + ", and then add \"debezium\" to source.accept_risks",
+                    true)
+                : Problem.note(slot.cause(), "unless you have done so, " + OtherReaders.CURE))
+        .toList();
   }
 
   /** Superusers and roles that may read the log are trusted, as they could drop the slot anyway. */

@@ -20,6 +20,14 @@ public final class SetUpScript {
     SetUpScript script = new SetUpScript();
     script.steps.add(
         "-- Sets this database up for Tidemark. Run it with psql, as an administrator.");
+    // The triggers log messages too, so this cannot wait for the first node.
+    for (Problem reader : server.otherReaders()) {
+      script.steps.add(
+          "DO $$ BEGIN RAISE %s USING MESSAGE = %s; END $$;"
+              .formatted(
+                  reader.fatal() ? "EXCEPTION" : "NOTICE",
+                  Names.literal(CaptureProblems.reason(reader))));
+    }
     script.undo.add(
         installation
             .names()
@@ -91,9 +99,10 @@ public final class SetUpScript {
     steps.add(
         """
         -- Each call grants SELECT and sets REPLICA IDENTITY FULL, if the table can still be captured.
-        -- That needs a moment of exclusive lock. If one times out, run the script again.\
+        -- That needs a moment of exclusive lock. The last call names the tables that were in use.\
         """);
     add("SET lock_timeout = '500ms';", "SET lock_timeout = '500ms';");
+    steps.add(names.sql("SET @name@.busy = '';"));
     for (InventoriedTable table : inventory.unprepared()) {
       String name = Names.quote(table.name());
       List<String> arguments =
@@ -116,6 +125,7 @@ public final class SetUpScript {
         undo.add("ALTER TABLE ONLY %s REPLICA IDENTITY %s;".formatted(name, table.identity()));
       }
     }
+    steps.add(names.sql("CALL @name@.report_busy();"));
   }
 
   private void add(String step, String reverse) {

@@ -38,7 +38,7 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN @name@.loggable(relation) AND @name@.clash(relation) IS NULL
     AND (SELECT pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
-           AND NOT @needed_by_subscription@
+           AND @filler@ IS NULL
          FROM pg_class c WHERE c.oid = relation);
 END $$;
 
@@ -52,6 +52,18 @@ BEGIN
             OR NOT relforcerowsecurity AND pg_has_role(reader, relowner, 'USAGE')
             OR (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE oid = reader)
           FROM pg_class WHERE oid = relation);
+END $$;
+
+-- Ends an autovacuum of the table, and keeps the next one out until the transaction ends. It gives
+-- way only to one who has waited for deadlock_timeout, which only a superuser may shorten. An
+-- exclusive lock must not be waited for so long, but no read or write queues behind this one.
+CREATE OR REPLACE FUNCTION @name@.oust_autovacuum(qualified text) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+BEGIN
+  PERFORM set_config('deadlock_timeout', '50ms', true) FROM pg_roles WHERE rolname = current_user AND rolsuper;
+  PERFORM set_config('lock_timeout', (setting::bigint + 450)::text, true)
+  FROM pg_settings WHERE name = 'deadlock_timeout';
+  EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', qualified);
 END $$;
 
 -- Lets Tidemark read a table and makes the log carry its old rows, unless it cannot be captured.
@@ -83,6 +95,7 @@ BEGIN
             HINT = 'Shorten the row, or exclude the table.';
       RETURN;
     END IF;
+    PERFORM @name@.oust_autovacuum(qualified) WHERE locked = 0;
     EXECUTE format(CASE locked WHEN 0 THEN 'LOCK TABLE ONLY %s'
                                ELSE 'ALTER TABLE ONLY %s REPLICA IDENTITY FULL' END, qualified);
   END LOOP;
@@ -92,5 +105,19 @@ BEGIN
   -- Whoever has granted single columns means to keep the others back.
   IF NOT has_any_column_privilege(reader, target.oid, 'SELECT') THEN
     EXECUTE format('GRANT SELECT ON %s TO %s', qualified, reader);
+  END IF;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+  -- The tables after it need not wait for another run.
+  PERFORM set_config('@name@.busy',
+    concat_ws(', ', nullif(current_setting('@name@.busy', true), ''), qualified), false);
+END $$;
+
+-- Fails if prepare() has passed over a table in this run of the script.
+CREATE OR REPLACE PROCEDURE @name@.report_busy() LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('@name@.busy', true) <> '' THEN
+    RAISE lock_not_available USING
+      MESSAGE = 'these tables are in use, and were left as they are: ' || current_setting('@name@.busy'),
+      HINT = 'All others are prepared. Run the script again once long transactions and vacuums have ended.';
   END IF;
 END $$;

@@ -84,6 +84,7 @@ BEGIN
         HINT = format('First run ALTER TABLE %s REPLICA IDENTITY %s. Tidemark then does not capture it.',
           relation, identity);
     END IF;
+    PERFORM @name@.oust_autovacuum(relation::text);
     PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity));
     -- The event triggers do this too, but may be off.
     PERFORM @name@.unpublish(relation);

@@ -76,7 +76,7 @@ CREATE SEQUENCE IF NOT EXISTS @name@.slot_timeline MINVALUE 0;
 
 CREATE OR REPLACE FUNCTION @name@.timeline() RETURNS bigint
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint $$;
+  @timeline@ $$;
 
 CREATE OR REPLACE FUNCTION @name@.keep_floor(pos bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -147,18 +147,15 @@ CREATE OR REPLACE FUNCTION @name@.adopt_slot() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   slot record;
-  saved boolean;
 BEGIN
   IF (SELECT last_value FROM @name@.slot_timeline) = @name@.timeline() THEN
     RETURN true;
   END IF;
   SELECT * INTO slot FROM pg_replication_slots WHERE slot_name = '@name@' AND database = current_database();
-  saved := @name@.has_saved_snapshot((slot.restart_lsn - '0/0')::bigint);
-  IF saved THEN
+  -- Even a synced slot, which skips no commit, can miss DDL until it has a saved snapshot.
+  IF @name@.has_saved_snapshot((slot.restart_lsn - '0/0')::bigint) THEN
     PERFORM @name@.keep_floor(coalesce(@name@.known_floor(), (slot.confirmed_flush_lsn - '0/0')::bigint));
-  -- A synced slot skips no commit, but can miss DDL until it has a saved snapshot. If that is
-  -- unknown, to replace it would make a gap of every failover.
-  ELSIF slot.slot_name IS NULL OR (saved IS NULL AND to_jsonb(slot) ->> 'synced' = 'true') THEN
+  ELSIF slot.slot_name IS NULL THEN
     PERFORM setval('@name@.slot_timeline', @name@.timeline());
   ELSE
     RETURN false;
