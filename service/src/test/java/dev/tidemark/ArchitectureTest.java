@@ -56,7 +56,7 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("dev.tidemark.kafka.*..")
-                .and(not(resideInAnyPackage(own("kafka.common")))))
+                .and(not(resideInAnyPackage(own("kafka.common", "kafka.upgrade")))))
         .check(CODE);
   }
 
@@ -85,6 +85,20 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("org.apache.kafka..").and(not(resideInAnyPackage(published))))
+        .check(CODE);
+  }
+
+  @Test
+  void onlyItsCommandUsesTheUpgrade() {
+    String[] upgrade = own("upgrade", "kafka.upgrade");
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(upgrade)
+        .and()
+        .doNotHaveSimpleName("UpgradeCommand")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(upgrade)
         .check(CODE);
   }
 

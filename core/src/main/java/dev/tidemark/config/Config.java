@@ -100,18 +100,13 @@ public record Config(
     }
   }
 
-  /**
-   * What consumers get.
-   *
-   * @param forgetDroppedTables empty if the file does not say
-   */
+  /** What consumers get. */
   public record Output(
       Format format,
       boolean sharedTopics,
       boolean debeziumSchemas,
       boolean tombstones,
-      boolean decimalStrings,
-      Optional<Boolean> forgetDroppedTables) {}
+      boolean decimalStrings) {}
 
   public record Copy(long chunkBytes, int addedLagMillis, boolean alwaysReplicate) {}
 

@@ -171,15 +171,17 @@ final class ConfigParser {
           "transactions",
           "can only be \"always\", as every record is written in a transaction. Remove the key; if nodes have run with \"auto\", stop them in order and run `tidemark upgrade`");
     }
+    if (!section.flag("forget_dropped_tables", true)) {
+      throw section.invalid(
+          "forget_dropped_tables",
+          "can only be true. Remove the key, once no consumer has a client library older than 0.4.0");
+    }
     return new Config.Output(
         format(section),
         section.choice("topics", "per-table", "shared").equals("shared"),
         section.flag("debezium_schemas", false),
         section.flag("tombstones", false),
-        section.flag("decimal_strings", false),
-        Optional.of("forget_dropped_tables")
-            .filter(section.keys()::contains)
-            .map(key -> section.flag(key, true)));
+        section.flag("decimal_strings", false));
   }
 
   private static Config.Node node(Section section, Path folder) {

@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PauseCommand.class,
       ResumeCommand.class,
       PurgeCommand.class,
+      UpgradeCommand.class,
       DestroyCommand.class,
       BrokerCommand.class,
       CompletionCommand.class,

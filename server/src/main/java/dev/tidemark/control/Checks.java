@@ -1,5 +1,6 @@
 package dev.tidemark.control;
 
+import dev.tidemark.bytes.UpgradeNeededException;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.config.Spelling;
@@ -147,6 +148,10 @@ public final class Checks {
     } catch (PipelineException e) {
       String remedy = "check kafka.bootstrap and [kafka.properties]";
       return List.of(new SourceAdmin.Problem(String.valueOf(e.getMessage()), remedy, true));
+    } catch (UpgradeNeededException e) {
+      return List.of(
+          new SourceAdmin.Problem(
+              UpgradeNeededException.CAUSE, UpgradeNeededException.REMEDY, true));
     }
   }
 

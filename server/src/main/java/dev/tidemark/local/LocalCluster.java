@@ -93,6 +93,14 @@ public final class LocalCluster {
     }
   }
 
+  /** As {@link #startBroker}, but never with new data, which a mistyped folder would get. */
+  public void startStoredBroker(Config config) {
+    if (config.kafka().embedded() && !Files.isDirectory(directory.resolve("broker"))) {
+      throw new ConfigException(directory + " holds no broker; --dir must name the folder of up");
+    }
+    startBroker(config);
+  }
+
   /** Stops the nodes, then the broker, and returns how many processes ran. Keeps the data. */
   public int down() {
     return down(false);

@@ -93,6 +93,9 @@ class ReplicasIT extends OnGuardedKafka {
     kafka.allow(
         new ResourcePattern(ResourceType.TOPIC, table, PatternType.LITERAL), AclOperation.ALL);
 
+    configure(ADMIN);
+    operator.ok("upgrade");
+
     try (Pipeline limited = open(NODE)) {
       assertThatThrownBy(limited::create).hasMessageContainingAll(table, "one replica");
       assertThat(limited.check().toString()).contains("fewer than 3 replicas");

@@ -15,8 +15,6 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,33 +100,6 @@ class CatalogArchiveIT extends OnOneBroker {
     assertThat(catalog.add(List.of(new Route(901, rival))).getFirst().placement().topic())
         .startsWith(first.topic() + "-");
     assertThat(catalog.add(List.of(new Route(902, first))).getFirst().placement()).isEqualTo(first);
-  }
-
-  /** The last of them is a route whose writer had not read the snapshot before it. */
-  @Test
-  void savedRecordsOfEachVersionAreRead() throws Exception {
-    Catalog catalog = pipeline.catalog();
-    TableName dropped = new TableName("public", "dropped");
-
-    write("catalog-2.bin");
-    assertThat(catalog.routes()).extracting(Route::relation).containsExactly(7L);
-    assertThat(catalog.tombstones().get(dropped).seqs()).containsExactly(5L);
-
-    write("catalog-3-snapshot.bin");
-    write("catalog-3-stale.bin");
-    assertThat(catalog.binding()).contains(BINDING);
-    assertThat(catalog.routes())
-        .singleElement()
-        .satisfies(route -> {
-          assertThat(route.relation()).isEqualTo(9);
-          assertThat(route.placement().parents()).containsExactly(new TableName("public", "scans"));
-        });
-    assertThat(catalog.tombstones().get(dropped).leavesRows()).isTrue();
-    assertThat(catalog.predatesTombstones()).isTrue();
-  }
-
-  private void write(String file) throws Exception {
-    send("_catalog", Files.readAllBytes(Path.of("src/test/resources/formats", file)));
   }
 
   private void send(String topic, byte[] value) throws Exception {

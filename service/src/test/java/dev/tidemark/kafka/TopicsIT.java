@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.KnownIssue;
-import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
@@ -38,7 +37,6 @@ import dev.tidemark.output.Samples;
 import dev.tidemark.status.Status;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.store.EmbeddedStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,41 +60,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog, and the making, checking and removing of topics. */
 class TopicsIT extends OnOneBroker {
-  @Test
-  void aSavedCatalogIsReadWhole() throws Exception {
-    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats/catalog-1.bin"));
-    var bytes = new ByteArraySerializer();
-    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
-      producer.send(new ProducerRecord<>(name + "._catalog", saved)).get();
-    }
-    assertThat(pipeline.catalog().binding()).contains(new Catalog.Binding("db:5432/d", "id", 3));
-    assertThat(pipeline.catalog().routes())
-        .containsExactly(new Catalog.Route(7, Samples.placement("p", "t", 0)));
-    assertThat(pipeline.catalog().predatesTombstones()).isTrue();
-  }
-
-  /** Up to 0.4.0, a table that kept its id through a restore got no second route. */
-  @Test
-  void routesOutlastARestoreThatAnEarlierReleaseHasFollowed() throws Exception {
-    Catalog.Route route = new Catalog.Route(7, Samples.placement("p", "t", 0));
-    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats/catalog-1.bin"));
-    byte[] restored =
-        Envelope.sealCompressedJson(
-            3, Map.of("binding", new Catalog.Binding("db:5432/d", "id", 4), "routes", List.of()));
-    var bytes = new ByteArraySerializer();
-    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
-      producer.send(new ProducerRecord<>(name + "._catalog", saved)).get();
-      producer.send(new ProducerRecord<>(name + "._catalog", restored)).get();
-    }
-
-    assertThat(pipeline.catalog().binding().orElseThrow().epoch()).isEqualTo(4);
-    assertThat(pipeline.catalog().routes()).containsExactly(route);
-
-    pipeline.catalog().bind(new Catalog.Binding("db:5432/d", "id", 5));
-
-    assertThat(pipeline.catalog().routes())
-        .containsExactly(new Catalog.Route(0, route.placement()));
-  }
 
   /** Their settings are more records than Kafka's controller takes in one request. */
   @Test
@@ -235,7 +198,6 @@ class TopicsIT extends OnOneBroker {
   void theFirstWordInTheCatalogStandsAndTopicsNeverCollide() {
     Catalog catalog = pipeline.catalog();
     Catalog.Binding first = catalog.bind(new Catalog.Binding("a", "x", 0));
-    assertThat(catalog.predatesTombstones()).isFalse();
     List<Catalog.Route> routes = new ArrayList<>();
     var naming =
         Config.parse(

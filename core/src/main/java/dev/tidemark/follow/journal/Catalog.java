@@ -90,11 +90,6 @@ public interface Catalog {
    */
   default void expect(long reach) {}
 
-  /** Whether a release before 0.4.0 began it. */
-  default boolean predatesTombstones() {
-    return false;
-  }
-
   /** Every route ever added, those that were taken back first. */
   default List<Route> history() {
     List<Route> live = routes();

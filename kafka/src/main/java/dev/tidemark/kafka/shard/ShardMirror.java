@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -33,21 +34,41 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardMirror implements ShardLog {
   private final TopicPartition checkpoints;
-  private final CommittedReads reads;
+  private final Supplier<Optional<Saved>> saved;
   private final Commits commits;
   private final KafkaOutput output;
   private final Prefetcher staging;
   private final WindowStore windowStore;
   private final JournalReader journal;
+  private long batchesRead;
 
   public ShardMirror(
       int shard, Clients clients, Topics topics, CommittedReads reads, KafkaStaging store) {
-    this.reads = reads;
+    this(
+        shard,
+        clients,
+        topics,
+        store,
+        () ->
+            Checkpoints.read(reads, topics.names().partition(Topic.CHECKPOINTS, shard))
+                .map(Checkpoints.Found::saved),
+        new DiscardingSender());
+  }
+
+  /** Goes on from this state, and gives its output and commits to this outlet. */
+  public ShardMirror(
+      int shard,
+      Clients clients,
+      Topics topics,
+      KafkaStaging store,
+      Supplier<Optional<Saved>> saved,
+      PendingBatches.Outlet outlet) {
+    this.saved = saved;
     TopicNames names = topics.names();
     checkpoints = names.partition(Topic.CHECKPOINTS, shard);
     PendingBatches pendingBatches =
         new PendingBatches(
-            new DiscardingSender(),
+            outlet,
             clients.settings().compression(),
             Runnable::run,
             clients.buffers().batchBytes());
@@ -74,7 +95,11 @@ public final class ShardMirror implements ShardLog {
 
   @Override
   public Optional<Saved> recover() {
-    return Checkpoints.read(reads, checkpoints).map(Checkpoints.Found::saved);
+    return saved.get();
+  }
+
+  public long batchesRead() {
+    return batchesRead;
   }
 
   @Override
@@ -99,7 +124,9 @@ public final class ShardMirror implements ShardLog {
 
   @Override
   public List<Stored> poll(int waitMillis) {
-    return journal.poll(waitMillis);
+    List<Stored> batches = journal.poll(waitMillis);
+    batchesRead += batches.size();
+    return batches;
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.model.table.TableName;
@@ -15,10 +16,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One record of the catalog's log. From version 3 on it is compressed.
+ * One record of the catalog's log.
  *
- * @param ownedTopics the ids of topics that the pipeline has taken, by name. Null in version 1 and
- *     after a loss, where the placements' topics may have been written to without one.
+ * @param ownedTopics the ids of topics that the pipeline has taken, by name. Null after a loss,
+ *     where the placements' topics may have been written to without one.
  * @param basis the offset up to which its writer had read; null if it holds whatever came before
  * @param snapshot present if the record replaces all before it
  */
@@ -30,9 +31,7 @@ record CatalogRecord(
     @Nullable Long basis,
     @Nullable Snapshot snapshot,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Withholding> withholdings) {
-  private static final int VERSION = 4;
-  private static final int FIRST_COMPRESSED_VERSION = 3;
-  private static final int FIRST_RENEWING_VERSION = 4;
+  private static final int VERSION = StateVersion.PRESENT;
 
   CatalogRecord(
       @Nullable Binding binding,
@@ -52,22 +51,11 @@ record CatalogRecord(
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Snapshot(
-      byte[] archived,
-      boolean predatesTombstones,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<List<TableName>> formerNames) {}
+      byte[] archived, @JsonSetter(nulls = Nulls.AS_EMPTY) List<List<TableName>> formerNames) {}
 
   static CatalogRecord decode(Slice bytes) {
-    return Envelope.isIntact(bytes) && Envelope.version(bytes) >= FIRST_COMPRESSED_VERSION
-        ? Envelope.openCompressedJson("the catalog", VERSION, bytes, CatalogRecord.class)
-        : Envelope.openJson("the catalog", VERSION, bytes, CatalogRecord.class);
-  }
-
-  /**
-   * Whether its writer routes each table again in a new history. Up to 0.4.0, one that kept its id
-   * went on by its old route.
-   */
-  static boolean renewsRoutes(Slice bytes) {
-    return Envelope.version(bytes) >= FIRST_RENEWING_VERSION;
+    return Envelope.openCompressedJson(
+        "the catalog", VERSION, StateVersion.require(bytes), CatalogRecord.class);
   }
 
   Slice encode() {

@@ -96,13 +96,10 @@ final class CatalogState {
     return !takenTopics.containsKey(topic) && archived.mayHold(topic);
   }
 
-  /** {@code renewsRoutes} is as in {@link CatalogRecord#renewsRoutes}. */
-  void apply(CatalogRecord record, boolean renewsRoutes) {
+  void apply(CatalogRecord record) {
     Binding offered = record.binding();
     if (offered != null && (binding == null || offered.supersedes(binding))) {
-      if (renewsRoutes
-          && binding != null
-          && !Epochs.shareHistory(binding.epoch(), offered.epoch())) {
+      if (binding != null && !Epochs.shareHistory(binding.epoch(), offered.epoch())) {
         forgetRelations();
       }
       binding = offered;
@@ -136,8 +133,7 @@ final class CatalogState {
    * This state without the oldest of these tombstones, and without their placements and topics.
    * Empty while that would save little.
    */
-  Optional<CatalogRecord> snapshot(
-      Set<Tombstone> forgotten, long basis, boolean predatesTombstones) {
+  Optional<CatalogRecord> snapshot(Set<Tombstone> forgotten, long basis) {
     Set<TableName> routed = new HashSet<>();
     routes.forEach(route -> routed.add(route.placement().table()));
     List<TableName> idle =
@@ -169,7 +165,7 @@ final class CatalogState {
             ids,
             List.copyOf(kept.values()),
             basis,
-            new CatalogRecord.Snapshot(names.save(), predatesTombstones, formerNames()),
+            new CatalogRecord.Snapshot(names.save(), formerNames()),
             withholdings.all()));
   }
 

@@ -3,8 +3,9 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.StateVersion;
+import dev.tidemark.bytes.UpgradeNeededException;
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
@@ -72,7 +73,8 @@ public final class KafkaCatalog implements Catalog {
   /** The highest reach that this node knows of. Negative in a command, which only follows nodes. */
   private long expectedReach = -1;
 
-  private boolean predatesTombstones;
+  /** Whether it has records of an earlier release that no snapshot has replaced. */
+  private boolean outdated;
 
   /** The last {@link #state} that was found to have every table that other topics tell of. */
   private @Nullable CatalogState compared;
@@ -191,7 +193,7 @@ public final class KafkaCatalog implements Catalog {
 
   @Override
   public synchronized void archive(Set<Tombstone> forgotten) {
-    catchUp().snapshot(forgotten, basis(), predatesTombstones).ifPresent(this::append);
+    catchUp().snapshot(forgotten, basis()).ifPresent(this::append);
     topics.trim(Map.of(partition, snapshotOffset));
   }
 
@@ -212,12 +214,6 @@ public final class KafkaCatalog implements Catalog {
     return catchUp().hasArchive()
         ? DroppedTables.read(topics, table -> state.mayBeArchived(table.table()))
         : Map.of();
-  }
-
-  @Override
-  public synchronized boolean predatesTombstones() {
-    catchUp();
-    return predatesTombstones;
   }
 
   @Override
@@ -413,6 +409,7 @@ public final class KafkaCatalog implements Catalog {
       state = new CatalogState(new byte[0]);
       snapshotOffset = -1;
       reachOffset = 0;
+      outdated = false;
       checksums.clear();
       last = null;
     }
@@ -431,11 +428,13 @@ public final class KafkaCatalog implements Catalog {
       }
       for (Fetches.Fetched record : records) {
         apply(record.value(), record.offset());
-        predatesTombstones |= Envelope.version(record.value()) == 1;
         checksums.put(record.offset(), CatalogReceipts.checksum(record.value()));
         last = record;
         offset = record.offset() + 1;
       }
+    }
+    if (outdated) {
+      throw new UpgradeNeededException();
     }
   }
 
@@ -451,6 +450,10 @@ public final class KafkaCatalog implements Catalog {
   }
 
   private void apply(Slice bytes, long offset) {
+    if (StateVersion.isEarlier(bytes)) {
+      outdated = true;
+      return;
+    }
     CatalogRecord record = CatalogRecord.decode(bytes);
     CatalogRecord.Snapshot snapshot = record.snapshot();
     long basis = requireNonNullElse(record.basis(), Long.MAX_VALUE);
@@ -461,12 +464,12 @@ public final class KafkaCatalog implements Catalog {
       state = new CatalogState(snapshot.archived());
       snapshotOffset = offset;
       checksums.clear();
-      predatesTombstones = snapshot.predatesTombstones();
+      outdated = false;
       lost = false;
     }
     Optional<Binding> before = state.binding();
     int epochBefore = epoch();
-    state.apply(record, CatalogRecord.renewsRoutes(bytes));
+    state.apply(record);
     if (snapshot != null || epoch() != epochBefore || !record.withholdings().isEmpty()) {
       reachOffset = offset;
     }

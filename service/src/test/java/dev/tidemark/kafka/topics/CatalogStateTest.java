@@ -2,7 +2,6 @@ package dev.tidemark.kafka.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Epochs;
@@ -11,9 +10,6 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,15 +81,8 @@ class CatalogStateTest {
     assertThat(state.withholdings.all()).isEmpty();
   }
 
-  @Test
-  void aSavedRecordIsRead() throws IOException {
-    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats/catalog-4.bin"));
-
-    assertThat(CatalogRecord.decode(Slice.of(saved)).withholdings()).containsExactly(PAN);
-  }
-
   private void apply(CatalogRecord record) {
-    state.apply(record, true);
+    state.apply(record);
   }
 
   private void bind(int epoch) {

@@ -2,6 +2,7 @@ package dev.tidemark.kafka.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.TableName;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class NameFilterTest {
   @Test
@@ -25,7 +27,11 @@ class NameFilterTest {
   @Test
   void aSavedFilterStillHoldsItsName() throws IOException {
     byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats/catalog-3-snapshot.bin"));
-    NameFilter filter = new NameFilter(CatalogRecord.decode(Slice.of(saved)).snapshot().archived());
+    NameFilter filter =
+        new NameFilter(
+            Envelope.openCompressedJson("it", 3, Slice.of(saved), JsonNode.class)
+                .at("/snapshot/archived")
+                .binaryValue());
 
     assertThat(filter.mayHold(name(1))).isTrue();
     assertThat(filter.mayHold(name(2))).isFalse();

@@ -50,7 +50,6 @@ public final class TableReconciler implements AutoCloseable {
   private final StartMarkGuard starts;
   private final DecisionWriter decisionWriter;
   private final DroppedTableCleaner droppedTableCleaner;
-  private final boolean forgetsDroppedTables;
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Set<Long> existing = Set.of();
   private Set<Long> releasedRelations = Set.of();
@@ -82,9 +81,6 @@ public final class TableReconciler implements AutoCloseable {
     decisionWriter =
         new DecisionWriter(session, placements, topics, fingerprintScanner, cooldowns, starts);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
-    // A consumer that was written before 0.4.0 knows of a table only while the reports list it.
-    forgetsDroppedTables =
-        config.output().forgetDroppedTables().orElseGet(() -> !catalog.predatesTombstones());
     exclusions = ExclusionGuard.among(config, List.of());
   }
 
@@ -142,9 +138,7 @@ public final class TableReconciler implements AutoCloseable {
     pending.removeIf(table -> sight.isBehind(table.lanes()));
     hear(inOrder(pending), betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
-    if (forgetsDroppedTables) {
-      droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
-    }
+    droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
   }
 
   /** Then the tables only seem to be the first, and the config was written before some came. */

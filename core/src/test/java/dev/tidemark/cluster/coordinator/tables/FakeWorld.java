@@ -53,7 +53,6 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final List<TableColumns> columns = new ArrayList<>();
   final Map<Long, Withholding> withholdings = new TreeMap<>();
   int layout = 1;
-  boolean upgraded;
   boolean locked;
   long boot;
   long reach;
@@ -265,11 +264,6 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public void bury(List<Tombstone> dead) {
     buried.addAll(dead);
-  }
-
-  @Override
-  public boolean predatesTombstones() {
-    return upgraded;
   }
 
   @Override

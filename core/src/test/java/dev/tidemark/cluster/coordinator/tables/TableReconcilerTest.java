@@ -15,8 +15,6 @@ import dev.tidemark.source.Description;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class TableReconcilerTest {
   private static final int SHARDS = 4;
@@ -195,26 +193,6 @@ class TableReconcilerTest {
     settle();
     keeper = keeper("[tables.'public.t']\non_drop = 'delete'");
     return name;
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "false, '', true",
-    "true, '', false",
-    "true, forget_dropped_tables = true, true",
-    "false, forget_dropped_tables = false, false"
-  })
-  void anUpgradedPipelineKeepsDroppedTablesInItsReportsUntilItIsTold(
-      boolean upgraded, String key, boolean forgets) {
-    world.upgraded = upgraded;
-    world.reports = true;
-    keeper = keeper("[output]\n" + key);
-    TableName dropped = world.create("dropped", 1);
-    settle();
-    world.tables.remove(dropped);
-    settle();
-    settle();
-    assertThat(!world.buried.isEmpty()).isEqualTo(forgets);
   }
 
   @Test

@@ -1,0 +1,33 @@
+package dev.tidemark.upgrade;
+
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.StateVersion;
+import dev.tidemark.merge.shard.ShardLog;
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A shard's last checkpoint, and the place of its last commit. Steps change both in place. */
+record OldShard(int index, ObjectNode state, ObjectNode place) {
+  static OldShard of(int index, ShardLog.Saved saved) {
+    return new OldShard(
+        index,
+        Trees.open("a checkpoint", saved.state()),
+        Envelope.openJson("a commit's place", Trees.LAST_VERSION, saved.place(), ObjectNode.class));
+  }
+
+  ObjectNode merger() {
+    return state.withObjectProperty("merger");
+  }
+
+  List<ObjectNode> lanes() {
+    return Trees.objects(merger().path("lanes"));
+  }
+
+  /** As nodes read it. */
+  ShardLog.Saved sealed() {
+    return new ShardLog.Saved(
+        Slice.of(Envelope.sealCompressedJson(StateVersion.PRESENT, state)),
+        Slice.of(Envelope.sealJson(StateVersion.PRESENT, place)));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tidemark.upgrade;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.merge.shard.ShardLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/** The topics of a pipeline whose nodes are stopped. */
+public interface OldStore {
+  /** Every record that the catalog holds, by offset. */
+  SortedMap<Long, Slice> catalog();
+
+  /** Returns the record's offset. */
+  long appendToCatalog(Slice record);
+
+  /** Best effort. */
+  void trimCatalog(long offset);
+
+  int shards();
+
+  /** Ends what the shard's last owner left open. Empty if the shard has never had a commit. */
+  Optional<Shard> open(int shard);
+
+  /** The committed values in the shard's partition of the topic of schemas. */
+  List<Slice> schemas(int shard);
+
+  /** One shard, which no node owns. */
+  interface Shard {
+    /** The last state and place that an earlier release has committed. */
+    ShardLog.Saved saved();
+
+    /** Whether a {@link Replay#commit} has followed them. */
+    boolean isUpgraded();
+
+    /** Writes nothing unless {@code writes} is set. */
+    Replay replay(ShardLog.Saved upgraded, boolean writes);
+  }
+
+  /**
+   * A merger's run from the upgraded state. Earlier releases could write records after their last
+   * commit that consumers saw at once. It leaves these <i>tails</i> out.
+   */
+  interface Replay extends AutoCloseable {
+    ShardLog log();
+
+    /** How many batches of the journal the merger has been given. */
+    long batchesRead();
+
+    /** Whether the merger's last commit has come past every tail. True if there is none. */
+    boolean isPastTails();
+
+    /** Stores the upgraded state and all that the merger has committed, in one transaction. */
+    void commit();
+
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,12 @@
+package dev.tidemark.upgrade;
+
+import java.util.List;
+
+/** The steps, in their order. Each finds the trees as those before it have left them. */
+final class Steps {
+  private Steps() {}
+
+  static List<Step> all() {
+    return List.of(new FilledFields());
+  }
+}

@@ -1,0 +1,122 @@
+package dev.tidemark.upgrade;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.StateVersion;
+import dev.tidemark.config.Config;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One run of {@code tidemark upgrade}. */
+public final class Upgrade {
+  /** A record of the present version that says nothing, and that no earlier release will read. */
+  private static final Slice BEGUN = seal(Trees.object().set("routes", Trees.of(List.of())));
+
+  private final OldStore store;
+  private final Map<Integer, OldStore.Shard> stored = new TreeMap<>();
+  private final OldData old;
+
+  /** Reads all and takes the steps, but writes nothing. No node may run. */
+  public Upgrade(Config config, OldStore store) {
+    this.store = store;
+    ObjectNode catalog = OldCatalog.fold(store.catalog());
+    for (int index = 0; index < store.shards(); index++) {
+      int shard = index;
+      store.open(shard).ifPresent(found -> stored.put(shard, found));
+    }
+    List<OldShard> shards =
+        stored.entrySet().stream()
+            .map(one -> OldShard.of(one.getKey(), one.getValue().saved()))
+            .toList();
+    List<ObjectNode> schemas =
+        IntStream.range(0, store.shards())
+            .boxed()
+            .flatMap(shard -> store.schemas(shard).stream())
+            .map(value -> (ObjectNode) JsonMapper.shared().readTree(value.toArray()))
+            .toList();
+    old = new OldData(config, catalog, shards, schemas);
+    Steps.all().forEach(step -> step.apply(old));
+  }
+
+  /** Whether the catalog has records of an earlier release that no snapshot has replaced. */
+  public static boolean isNeeded(OldStore store) {
+    boolean needed = false;
+    for (Map.Entry<Long, Slice> record : store.catalog().entrySet()) {
+      if (StateVersion.isEarlier(record.getValue())) {
+        needed = true;
+      } else if (needed) {
+        ObjectNode tree =
+            Envelope.openCompressedJson(
+                "the catalog", StateVersion.PRESENT, record.getValue(), ObjectNode.class);
+        if (tree.hasNonNull("snapshot") && tree.path("basis").asLong() == record.getKey() - 1) {
+          return false;
+        }
+      }
+    }
+    return needed;
+  }
+
+  /** What the operator must make sure of first. */
+  public List<String> risks() {
+    return old.risks();
+  }
+
+  public List<String> notes() {
+    return old.notes();
+  }
+
+  /** Throws if any shard cannot be upgraded. It writes nothing. */
+  public void rehearse() {
+    for (OldShard shard : due()) {
+      try {
+        replay(shard, false);
+      } catch (RuntimeException e) {
+        RefusedException refusal =
+            new RefusedException(
+                "the last seconds of shard %d cannot be made again as they were (%s); %s"
+                    .formatted(shard.index(), e.getMessage(), RefusedException.RUN_OLD_NODES));
+        refusal.initCause(e);
+        throw refusal;
+      }
+    }
+  }
+
+  /** Call after {@link #rehearse}. */
+  public void write() {
+    long begun = store.appendToCatalog(BEGUN);
+    due().forEach(shard -> replay(shard, true));
+    long offset = store.appendToCatalog(seal(old.catalog().put("basis", begun)));
+    if (offset != begun + 1) {
+      throw new IllegalStateException(
+          "another process has written to the catalog meanwhile; stop it, and upgrade again");
+    }
+    store.trimCatalog(offset);
+  }
+
+  private List<OldShard> due() {
+    return old.shards().stream().filter(shard -> !storedOf(shard).isUpgraded()).toList();
+  }
+
+  private void replay(OldShard shard, boolean writes) {
+    try (OldStore.Replay replay = storedOf(shard).replay(shard.sealed(), writes)) {
+      ShardReplay.run(shard.index(), replay, old.config().node().spillDirectory());
+      if (writes) {
+        replay.commit();
+      }
+    }
+  }
+
+  private OldStore.Shard storedOf(OldShard shard) {
+    return requireNonNull(stored.get(shard.index()));
+  }
+
+  private static Slice seal(ObjectNode record) {
+    return Slice.of(Envelope.sealCompressedJson(StateVersion.PRESENT, record));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.tidemark.kafka.upgrade;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.read.CommittedReads;
+import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.kafka.shard.ShardMirror;
+import dev.tidemark.kafka.staging.KafkaStaging;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.upgrade.OldStore;
+import dev.tidemark.upgrade.RefusedException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** A shard as an earlier release has left it. */
+final class KafkaOldShard implements OldStore.Shard {
+  private final int shard;
+  private final OldCheckpoint checkpoint;
+  private final Clients clients;
+  private final Topics topics;
+  private final CommittedReads reads;
+  private final OldTails tails = new OldTails();
+
+  KafkaOldShard(
+      int shard, OldCheckpoint checkpoint, Clients clients, Topics topics, CommittedReads reads) {
+    this.shard = shard;
+    this.checkpoint = checkpoint;
+    this.clients = clients;
+    this.topics = topics;
+    this.reads = reads;
+    if (!checkpoint.isUpgraded()) {
+      requireWhole(
+          topics.id(topics.names().of(Topic.JOURNAL)).equals(checkpoint.journal()), "the journal");
+      readTails();
+    }
+  }
+
+  @Override
+  public ShardLog.Saved saved() {
+    return checkpoint.saved();
+  }
+
+  @Override
+  public boolean isUpgraded() {
+    return checkpoint.isUpgraded();
+  }
+
+  @Override
+  public OldStore.Replay replay(ShardLog.Saved upgraded, boolean writes) {
+    TailOutlet outlet =
+        new TailOutlet(
+            tails.copy(),
+            writes ? new UpgradeWriter(clients, topics.names().transactionalId(shard)) : null);
+    KafkaStaging staging = new KafkaStaging(clients.brokerClients(), topics);
+    ShardMirror mirror =
+        new ShardMirror(shard, clients, topics, staging, () -> Optional.of(upgraded), outlet);
+    mirror.commit(upgraded.place().toArray(), upgraded.state().toArray(), null);
+    return new OldStore.Replay() {
+      @Override
+      public ShardLog log() {
+        return mirror;
+      }
+
+      @Override
+      public long batchesRead() {
+        return mirror.batchesRead();
+      }
+
+      @Override
+      public boolean isPastTails() {
+        return outlet.isPastTails();
+      }
+
+      @Override
+      public void commit() {
+        outlet.finish(offsets());
+      }
+
+      @Override
+      public void close() {
+        outlet.close();
+      }
+    };
+  }
+
+  private void readTails() {
+    SortedMap<Destination, Offsets.Next> saved = checkpoint.offsets().next();
+    Map<Destination, Offsets.Next> ends =
+        clients.brokerClients().use(client -> Destinations.ends(client, saved.keySet()));
+    ends.forEach((destination, end) -> {
+      Offsets.Next from = saved.getOrDefault(destination, end);
+      // Nothing has gone outside a transaction to a topic that no commit has named.
+      if (from.topicId() == end.topicId() && from.offset() != end.offset()) {
+        TopicPartition partition = new TopicPartition(destination.topic(), destination.partition());
+        requireWhole(from.offset() < end.offset(), partition);
+        requireWhole(
+            !checkpoint.offsets().plain() || topics.extent(partition).start() <= from.offset(),
+            partition);
+        tails.read(reads, partition, from.offset());
+      }
+    });
+  }
+
+  /** Nodes expect a commit's marker before each offset, so others are left to be found anew. */
+  private ProducerRecord<byte[], byte[]> offsets() {
+    boolean hold = !checkpoint.offsets().plain() && tails.arePassed();
+    Offsets offsets = new Offsets(hold ? checkpoint.offsets().next() : new TreeMap<>());
+    return new ProducerRecord<>(
+        topics.names().of(Topic.CHECKPOINTS),
+        shard,
+        Slice.utf8("offsets").toArray(),
+        offsets.encode());
+  }
+
+  private static void requireWhole(boolean whole, Object what) {
+    if (!whole) {
+      throw new RefusedException(
+          "Kafka has lost records of %s; %s".formatted(what, RefusedException.RUN_OLD_NODES));
+    }
+  }
+}

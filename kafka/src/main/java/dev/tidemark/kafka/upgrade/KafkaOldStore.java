@@ -1,0 +1,119 @@
+package dev.tidemark.kafka.upgrade;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.config.Config;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
+import dev.tidemark.kafka.protocol.read.CommittedReads;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.upgrade.OldStore;
+import dev.tidemark.upgrade.RefusedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+
+/** The topics of a pipeline whose nodes are stopped. */
+public final class KafkaOldStore implements OldStore, AutoCloseable {
+  private final Clients clients;
+  private final Topics topics;
+  private final CommittedReads reads;
+  private final TopicPartition catalog;
+
+  public KafkaOldStore(Config config) {
+    KafkaOptions options =
+        new KafkaOptions(
+            config.name(),
+            config.kafka().bootstrap(),
+            config.kafka().properties(),
+            config.shards(),
+            config.output().sharedTopics());
+    clients = new Clients(options);
+    topics = new Topics(options, clients);
+    reads = new CommittedReads(clients.brokerClients(), topics);
+    catalog = topics.names().partition(Topic.CATALOG, 0);
+  }
+
+  @Override
+  public SortedMap<Long, Slice> catalog() {
+    SortedMap<Long, Slice> records = new TreeMap<>();
+    reads.committed(
+        catalog,
+        0,
+        record -> {
+          records.put(record.offset(), Slice.of(record.value()));
+          return true;
+        });
+    return records;
+  }
+
+  @Override
+  public long appendToCatalog(Slice record) {
+    var batch = Map.of(catalog, EncodedBatch.of(record));
+    return clients
+        .brokerClients()
+        .use(on ->
+            requireNonNull(new Appends(on, null, () -> {}).appendUnnumbered(batch).get(catalog)));
+  }
+
+  @Override
+  public void trimCatalog(long offset) {
+    var below = Map.of(catalog, RecordsToDelete.beforeOffset(offset));
+    clients
+        .admin()
+        .deleteRecords(below)
+        .all()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .exceptionally(_ -> null)
+        .join();
+  }
+
+  @Override
+  public int shards() {
+    return topics.shards();
+  }
+
+  @Override
+  public Optional<Shard> open(int shard) {
+    UpgradeWriter.fence(clients, topics.names().transactionalId(shard));
+    TopicPartition checkpoints = topics.names().partition(Topic.CHECKPOINTS, shard);
+    Optional<OldCheckpoint> found =
+        topics.exists(checkpoints.topic())
+            ? OldCheckpoint.read(reads, checkpoints)
+            : Optional.empty();
+    if (found.isEmpty() && !schemas(shard).isEmpty()) {
+      throw new RefusedException(
+          "Kafka has lost the checkpoints of shard %d; %s"
+              .formatted(shard, RefusedException.RUN_OLD_NODES));
+    }
+    return found.map(checkpoint -> new KafkaOldShard(shard, checkpoint, clients, topics, reads));
+  }
+
+  @Override
+  public List<Slice> schemas(int shard) {
+    List<Slice> values = new ArrayList<>();
+    if (topics.exists(topics.names().of(Topic.SCHEMAS))) {
+      reads.committed(
+          topics.names().partition(Topic.SCHEMAS, shard),
+          0,
+          record -> !ForeignRecords.isOwn(record) || values.add(Slice.of(record.value())));
+    }
+    return values;
+  }
+
+  @Override
+  public void close() {
+    clients.close();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.tidemark.kafka.upgrade;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.protocol.send.BatchRecords;
+import dev.tidemark.kafka.protocol.send.PendingBatch;
+import dev.tidemark.kafka.protocol.send.PendingBatches;
+import java.util.Collection;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a merger's output up to its first commit past the tails, and writes what the topics lack of
+ * it. Tails end at different positions, so only then can a checkpoint stand for all of them.
+ */
+final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
+  private final OldTails tails;
+  private final @Nullable UpgradeWriter writer;
+  private boolean pastTails;
+
+  /** With no writer it only compares. */
+  TailOutlet(OldTails tails, @Nullable UpgradeWriter writer) {
+    this.tails = tails;
+    this.writer = writer;
+  }
+
+  boolean isPastTails() {
+    return pastTails;
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return false;
+  }
+
+  @Override
+  public void awaitRoom() {}
+
+  @Override
+  public void write(Collection<PendingBatch> pendingBatches) {
+    if (pastTails) {
+      return;
+    }
+    for (PendingBatch batch : pendingBatches) {
+      BatchRecords.forEach(
+          batch,
+          record -> {
+            TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+            Header[] headers = record.headers().toArray();
+            if (tails.lacks(partition, headers) && writer != null) {
+              writer.write(record);
+            }
+          });
+    }
+  }
+
+  /** {@code then} would trim what a second run of the upgrade must read. */
+  @Override
+  public void commit(Collection<PendingBatch> pendingBatches, Runnable then) {
+    write(pendingBatches);
+    pastTails = tails.arePassed();
+  }
+
+  void finish(ProducerRecord<byte[], byte[]> last) {
+    requireNonNull(writer).write(last);
+    writer.commit();
+  }
+
+  @Override
+  public void close() {
+    if (writer != null) {
+      writer.close();
+    }
+  }
+}
