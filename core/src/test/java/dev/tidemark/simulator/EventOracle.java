@@ -190,7 +190,7 @@ final class EventOracle {
   private static List<Database.Half> own(Database.Write write, Oracle.LaneId id, int lanes) {
     RowHasher hasher = new RowHasher(write.key());
     return write.halves().stream()
-        .filter(half -> RowHasher.lane(hasher.hash(half.image()), lanes) == id.lane())
+        .filter(half -> hasher.lane(half.image(), lanes) == id.lane())
         .toList();
   }
 

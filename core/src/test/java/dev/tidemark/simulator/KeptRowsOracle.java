@@ -63,7 +63,7 @@ final class KeptRowsOracle {
         .anyMatch(truth -> {
           RowHasher hasher = new RowHasher(truth.key());
           return truth.counts().keySet().stream()
-              .noneMatch(row -> RowHasher.lane(hasher.hash(row), sent.lanes()) == sent.id().lane());
+              .noneMatch(row -> hasher.lane(row, sent.lanes()) == sent.id().lane());
         });
   }
 

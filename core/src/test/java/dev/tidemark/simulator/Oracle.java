@@ -386,8 +386,7 @@ final class Oracle {
       expected
           .keySet()
           .removeIf(image ->
-              RowHasher.lane(hasher.hash(image), lanes) != id.lane()
-                  || !(whole || output.containsKey(image)));
+              hasher.lane(image, lanes) != id.lane() || !(whole || output.containsKey(image)));
       if (expected.equals(output)) {
         return;
       }

@@ -58,14 +58,14 @@ record StrayReader(Simulation simulation, Host host, Placement placement) {
                 new Chunk(Range.ALL, middle, RowHasher.LIMIT)));
     world.sleep(world.random.nextInt(world.chance(0.5) ? 10 : 1500));
     session.mark(List.of(new Mark.Low(placement, generation, read, Range.ALL).encode()));
-    try (RowMultiset multiset =
-        new RowMultiset(new RowHasher(shape.key()), 1 << 20, simulation.spills)) {
+    RowHasher hasher = new RowHasher(shape.key());
+    try (RowMultiset multiset = new RowMultiset(hasher, 1 << 20, simulation.spills)) {
       Token token;
       try (Snapshot snapshot = session.snapshot(shape)) {
         token = snapshot.token();
         snapshot.read(List.of(), Range.ALL, image -> multiset.add(image, 1));
       }
-      List<Staged> staged = staging.stage(placement, byLane(multiset, chunk));
+      List<Staged> staged = staging.stage(placement, byLane(multiset, hasher, chunk));
       world.sleep(world.random.nextInt(world.chance(0.5) ? 10 : 700));
       Mark high = new Mark.High(placement, generation, read, token, chunk, staged, false, true);
       session.mark(List.of(high.encode()));
@@ -73,14 +73,14 @@ record StrayReader(Simulation simulation, Host host, Placement placement) {
     }
   }
 
-  private List<List<Segment>> byLane(RowMultiset multiset, Chunk chunk) {
+  private List<List<Segment>> byLane(RowMultiset multiset, RowHasher hasher, Chunk chunk) {
     List<List<Segment>> lanes = new ArrayList<>();
     while (lanes.size() < placement.lanes()) {
       List<Segment> segments = new ArrayList<>();
       Segment.Builder builder = new Segment.Builder(segments::add);
       for (RowCursor rows = multiset.sorted(); rows.next(); ) {
         if (chunk.hasHash(rows.hash())
-            && RowHasher.lane(rows.hash(), placement.lanes()) == lanes.size()) {
+            && hasher.lane(rows.image(), placement.lanes()) == lanes.size()) {
           builder.add(rows.hash(), rows.image(), rows.count());
         }
         if (simulation.world.chance(0.3)) {

@@ -13,10 +13,12 @@ final class LaneSegments {
   private final List<List<Segment>> lanes = new ArrayList<>();
   private final Segment.Builder[] builders;
   private final boolean counts;
+  private final RowHasher hasher;
   private long bytes;
 
   LaneSegments(Capture capture, int laneCount) {
     counts = capture.settings().format().hasCounts();
+    hasher = capture.hasher();
     builders = new Segment.Builder[laneCount];
     for (int lane = 0; lane < laneCount; lane++) {
       lanes.add(new ArrayList<>());
@@ -28,8 +30,7 @@ final class LaneSegments {
   void add(RowCursor row) {
     long hash = row.hash();
     Slice image = row.image();
-    builders[builders.length == 1 ? 0 : RowHasher.lane(hash, builders.length)].add(
-        hash, image, row.count());
+    builders[hasher.lane(image, hash, builders.length)].add(hash, image, row.count());
     bytes += (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * (counts ? 1 : Math.abs(row.count()));
   }
 

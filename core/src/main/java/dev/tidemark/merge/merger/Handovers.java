@@ -3,6 +3,8 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.output.RecordFlags;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -146,7 +148,11 @@ final class Handovers {
     lane.capture()
         .shape()
         .key()
-        .forEach(column -> cells.writeSized(lane.hasher.cell(image, column)));
+        .forEach(column -> {
+          Slice cell = Image.cell(image, column);
+          boolean verbatim = cell == null || lane.capture().unrecordedVerbatim().contains(column);
+          cells.writeSized(verbatim ? cell : RowHasher.withoutTrailingZeros(cell));
+        });
     return new Key(lane.placement.topic(), cells.slice());
   }
 }

@@ -30,7 +30,8 @@ final class KeptRows {
               old.shape(),
               old.placement(),
               old.settings().withKeepOnDrop(named),
-              old.chunkColumns()));
+              old.chunkColumns(),
+              old.hashes()));
     }
     boolean keeps = lane.capture().settings().keepOnDrop();
     lane.standing.incomplete = keeps && lane.state() != TableState.LIVE;

@@ -320,8 +320,7 @@ final class LaneLifecycle {
         !imagesChanged
             && lane.next() == null
             && keepsRows(lane, shape)
-            && !Codecs.changesKeys(
-                old, new Capture(shape, lane.placement, old.settings(), List.of()));
+            && !Codecs.changesKeys(old, old.with(shape, List.of()));
     if (sameRows && lane.fingerprint != null) {
       lane.fingerprint = lane.fingerprint.retyped(old.shape(), shape);
     }
@@ -338,7 +337,7 @@ final class LaneLifecycle {
       goOnEarlyIn(lane, shape);
     } else if (hadNext || !shape.equals(old.shape())) {
       List<Integer> chunkColumns = lane.copy() == null ? List.of() : old.chunkColumns();
-      lane.setCapture(new Capture(shape, lane.placement, old.settings(), chunkColumns));
+      lane.setCapture(old.with(shape, chunkColumns));
       if (hadNext
           || !shape.columns().equals(old.shape().columns())
           || !shape.key().equals(old.shape().key())) {
@@ -384,7 +383,7 @@ final class LaneLifecycle {
     if (lane.isWritten()) {
       Capture old = lane.capture();
       lane.dropCopy();
-      lane.setCapture(new Capture(old.shape(), lane.placement, old.settings(), List.of()));
+      lane.setCapture(old.with(old.shape(), List.of()));
       if (lane.next() == null && lane.isFollowing()) {
         lane.unfollow();
       }

@@ -7,7 +7,6 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
-import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -97,8 +96,7 @@ final class LaneMerger {
   private record Half(Slice image, long hash, boolean covered) {}
 
   private static void early(LaneState lane, LaneState.Next next, Entry.Row row) {
-    Predicate<Slice> own =
-        image -> RowHasher.lane(next.hasher().hash(image), lane.placement.lanes()) == lane.index;
+    Predicate<Slice> own = image -> next.hasher().lane(image, lane.placement.lanes()) == lane.index;
     Slice before = Optional.ofNullable(row.before()).filter(own).orElse(null);
     Slice after = Optional.ofNullable(row.after()).filter(own).orElse(null);
     if (before != null || after != null) {
@@ -163,7 +161,7 @@ final class LaneMerger {
       return null;
     }
     long hash = lane.hasher.hash(image);
-    if (RowHasher.lane(hash, lane.placement.lanes()) != lane.index) {
+    if (lane.hasher.lane(image, hash, lane.placement.lanes()) != lane.index) {
       return null;
     }
     LaneCopy copy = lane.copy();

@@ -313,7 +313,7 @@ final class LaneState {
   }
 
   void setNext(Shape shape) {
-    Capture capture = new Capture(shape, placement, capture().settings(), List.of());
+    Capture capture = capture().with(shape, List.of());
     next = new Next(new Lane(capture, index), capture.hasher());
   }
 

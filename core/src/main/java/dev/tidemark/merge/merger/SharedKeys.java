@@ -114,7 +114,7 @@ final class SharedKeys {
   private static void beginRestating(LaneState lane) {
     Capture capture = lane.capture();
     lane.dropCopy();
-    lane.setCapture(new Capture(capture.shape(), lane.placement, capture.settings(), List.of()));
+    lane.setCapture(capture.with(capture.shape(), List.of()));
     lane.beginCopy(LaneCopy.Mode.RESTATE, 0, lane.emitter.save().digest().rows());
     Objects.requireNonNull(lane.copy()).windows.open(WINDOW, Range.ALL);
   }

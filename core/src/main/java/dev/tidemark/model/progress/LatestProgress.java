@@ -1,7 +1,6 @@
 package dev.tidemark.model.progress;
 
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +15,7 @@ public final class LatestProgress implements ProgressView {
   private final Map<Integer, Shard> shards = new HashMap<>();
   private final Set<Integer> skipped = new HashSet<>();
 
-  private record Shard(ShardProgress latest, Map<TableName, LaneProgress> lanes) {}
+  private record Shard(ShardProgress latest, Map<Placement.Id, LaneProgress> lanes) {}
 
   public synchronized void add(ShardProgress report) {
     Shard known = shards.get(report.shard());
@@ -27,7 +26,7 @@ public final class LatestProgress implements ProgressView {
       return;
     }
     for (LaneProgress lane : report.lanes()) {
-      known.lanes().put(lane.placement().table(), lane);
+      known.lanes().put(lane.placement().id(), lane);
     }
     shards.put(report.shard(), new Shard(report, known.lanes()));
   }
@@ -69,7 +68,7 @@ public final class LatestProgress implements ProgressView {
     List<LaneProgress> lanes = new ArrayList<>();
     for (int shard : placement.shards()) {
       Shard known = shards.get(shard);
-      LaneProgress lane = known == null ? null : known.lanes().get(placement.table());
+      LaneProgress lane = known == null ? null : known.lanes().get(placement.id());
       if (lane != null) {
         lanes.add(lane);
       }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
@@ -159,7 +160,11 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
       @Nullable String pipeline,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ParentReport> parents) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ParentReport> parents,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Integer> partitions,
+      @Nullable LaneKey laneKey) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -213,7 +218,11 @@ public final class ProgressJson {
           settings == null ? null : settings.pipeline(),
           placement.parents().stream()
               .map(one -> new ParentReport(one.schema(), one.table()))
-              .toList());
+              .toList(),
+          placement.version(),
+          placement.family(),
+          placement.partitions(),
+          placement.laneKey());
     }
 
     LaneProgress toModel() {
@@ -225,7 +234,11 @@ public final class ProgressJson {
               shards,
               parents == null
                   ? List.of()
-                  : parents.stream().map(one -> new TableName(one.schema(), one.name())).toList()),
+                  : parents.stream().map(one -> new TableName(one.schema(), one.name())).toList(),
+              placement,
+              family,
+              partitions == null ? List.of() : partitions,
+              laneKey),
           lane,
           state,
           relation,

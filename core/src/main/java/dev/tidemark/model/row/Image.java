@@ -43,6 +43,15 @@ public final class Image {
     return values;
   }
 
+  /** Without the trailing NULLs. */
+  static List<@Nullable Slice> cells(Slice image) {
+    List<@Nullable Slice> cells = new ArrayList<>();
+    for (ByteReader in = new ByteReader(image); in.hasMore(); ) {
+      cells.add(in.readSized());
+    }
+    return cells;
+  }
+
   public static @Nullable Slice cell(Slice image, int column) {
     ByteReader in = new ByteReader(image);
     for (int index = 0; in.hasMore(); index++) {

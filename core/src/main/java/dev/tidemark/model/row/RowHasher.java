@@ -2,17 +2,16 @@ package dev.tidemark.model.row;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places a row on the hash axis, by its key if the table has one and else by its whole image.
- * Hashes lie in {@code [0, LIMIT)}. They decide the order of a chunk's rows and each row's lane, so
- * this function is part of the stored format.
+ * Places a row on the hash axis, which orders a chunk's rows, and in a lane. Hashes lie in {@code
+ * [0, LIMIT)}. Both functions are part of the stored format.
  */
 public final class RowHasher {
   public static final int BITS = 62;
@@ -20,50 +19,127 @@ public final class RowHasher {
 
   private static final Hasher64 XXH3 = Hashing.xxh3_64();
 
-  private final int[] keyColumns;
+  private final Cells axis;
 
-  private final BitSet decimals = new BitSet();
+  /** Null if a row's hash on the axis also picks its lane. */
+  private final @Nullable Cells lane;
 
-  public RowHasher(List<Integer> keyColumns) {
-    this(keyColumns, _ -> false);
+  /** What is hashed of a row. Columns are named by their places in its image. */
+  public sealed interface Cells {
+    long hash(Slice image);
+
+    /** 1, 1.0 and 1.00 hash alike whatever their type, except in the {@code verbatim} columns. */
+    static Cells ofKey(List<Integer> places, Set<Integer> verbatim) {
+      return new Key(places, places.stream().map(verbatim::contains).toList());
+    }
+
+    /** As the image of a table that has only these of the {@code columns}. */
+    static Cells ofImage(List<Integer> places, int columns) {
+      return places.equals(IntStream.range(0, columns).boxed().toList())
+          ? new Whole()
+          : new Part(places);
+    }
   }
 
-  /** In the columns for which {@code isDecimal} holds, 1, 1.0 and 1.00 hash alike. */
-  public RowHasher(List<Integer> keyColumns, IntPredicate isDecimal) {
-    this.keyColumns = keyColumns.stream().mapToInt(Integer::intValue).toArray();
-    Arrays.stream(this.keyColumns).filter(isDecimal).forEach(decimals::set);
+  private record Key(List<Integer> places, List<Boolean> verbatim) implements Cells {
+    @Override
+    public long hash(Slice image) {
+      long hash = 0;
+      for (int index = 0; index < places.size(); index++) {
+        Slice cell = Image.cell(image, places.get(index));
+        hash *= 0x9E3779B97F4A7C15L;
+        if (cell != null) {
+          hash += hashOf(verbatim.get(index) ? cell : withoutTrailingZeros(cell));
+        }
+      }
+      return hash;
+    }
+  }
+
+  private record Whole() implements Cells {
+    @Override
+    public long hash(Slice image) {
+      return hashOf(image);
+    }
+  }
+
+  private record Part(List<Integer> places) implements Cells {
+    @Override
+    public long hash(Slice image) {
+      List<@Nullable Slice> cells = Image.cells(image);
+      ByteWriter part = new ByteWriter(image.length() + places.size());
+      int kept = 0;
+      for (int place : places) {
+        Slice cell = place < cells.size() ? cells.get(place) : null;
+        part.writeSized(cell);
+        kept = cell == null ? kept : part.length();
+      }
+      return hashOf(new Slice(part.array(), 0, kept));
+    }
+  }
+
+  public RowHasher(Cells axis, Cells lane) {
+    this.axis = axis;
+    this.lane = lane.equals(axis) ? null : lane;
+  }
+
+  /** By the very bytes of these columns, or of the whole image if there are none. */
+  public RowHasher(List<Integer> key) {
+    axis = key.isEmpty() ? new Whole() : Cells.ofKey(key, Set.copyOf(key));
+    lane = null;
   }
 
   public long hash(Slice image) {
-    long hash = keyColumns.length == 0 ? hashOf(image) : 0;
-    for (int column : keyColumns) {
-      Slice cell = cell(image, column);
-      hash = hash * 0x9E3779B97F4A7C15L + (cell == null ? 0 : hashOf(cell));
+    return axis.hash(image) >>> (Long.SIZE - BITS);
+  }
+
+  public int lane(Slice image, int lanes) {
+    return lanes == 1 ? 0 : lane(image, hash(image), lanes);
+  }
+
+  /**
+   * Uses the low bits, so that every bucket of the axis feeds all lanes evenly.
+   *
+   * @param hash the row's {@link #hash}
+   */
+  public int lane(Slice image, long hash, int lanes) {
+    if (lanes == 1) {
+      return 0;
     }
-    return hash >>> (Long.SIZE - BITS);
+    return (int) ((lane == null ? hash : lane.hash(image) >>> (Long.SIZE - BITS)) % lanes);
   }
 
-  /** A key's column as it is hashed. */
-  public @Nullable Slice cell(Slice image, int column) {
-    Slice cell = Image.cell(image, column);
-    return cell != null && decimals.get(column) ? withoutTrailingZeros(cell) : cell;
+  /** Whether both give the same lane to each row that has no more than this many columns. */
+  public boolean hasLanesOf(RowHasher other, int columns) {
+    return laneCells(columns).equals(other.laneCells(columns));
   }
 
-  /** Uses the low bits, so that every bucket of the hash axis feeds all lanes evenly. */
-  public static int lane(long hash, int lanes) {
-    return (int) (hash % lanes);
+  private Cells laneCells(int columns) {
+    Cells cells = lane == null ? axis : lane;
+    return cells instanceof Part(List<Integer> places)
+        ? Cells.ofImage(places.stream().filter(place -> place < columns).toList(), columns)
+        : cells;
   }
 
-  private static Slice withoutTrailingZeros(Slice number) {
-    int point = number.offset();
-    while (point < number.end() && number.array()[point] != '.') {
-      point++;
+  /** Text that is not digits around a point stays as it is. */
+  public static Slice withoutTrailingZeros(Slice text) {
+    byte[] bytes = text.array();
+    if (text.length() == 0 || bytes[text.end() - 1] != '0') {
+      return text;
     }
-    int end = number.end();
-    while (end > point && (end == point + 1 || number.array()[end - 1] == '0')) {
+    int point = -1;
+    for (int at = text.offset(); at < text.end(); at++) {
+      if (bytes[at] == '.' && point < 0) {
+        point = at;
+      } else if ((bytes[at] < '0' || bytes[at] > '9') && (bytes[at] != '-' || at > text.offset())) {
+        return text;
+      }
+    }
+    int end = text.end();
+    while (point >= 0 && end > point && (end == point + 1 || bytes[end - 1] == '0')) {
       end--;
     }
-    return new Slice(number.array(), number.offset(), end - number.offset());
+    return new Slice(bytes, text.offset(), end - text.offset());
   }
 
   private static long hashOf(Slice bytes) {

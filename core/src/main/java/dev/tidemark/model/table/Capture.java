@@ -1,38 +1,91 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.RowHasher;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that nodes must agree on to capture a table.
  *
  * @param chunkColumns the columns whose values bound chunks. Each has an order; if there are
  *     several, none is nullable. If there are none, the table is read in one scan.
+ * @param hashes null in what 0.5.0 and earlier wrote, and where no row is hashed
  */
 public record Capture(
-    Shape shape, Placement placement, Settings settings, List<Integer> chunkColumns) {
+    Shape shape,
+    Placement placement,
+    Settings settings,
+    List<Integer> chunkColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes) {
   /** The types of which the debezium format gives some unequal values alike. */
   private static final Pattern BLURRED =
       Pattern.compile("interval( .*|\\(.*)?|time(\\(\\d\\))? with time zone|.*\\[]");
+
+  /** With no recorded hashes. */
+  public Capture(Shape shape, Placement placement, Settings settings, List<Integer> chunkColumns) {
+    this(shape, placement, settings, chunkColumns, null);
+  }
 
   public TableName name() {
     return placement.table();
   }
 
-  /**
-   * The debezium format gives equal numbers one Kafka key. So they need one lane, and a repair must
-   * delete the one before it adds the other. A table that an earlier release began keeps its
-   * hashes. Decimal strings keep their zeros, and must not change lanes with their column's type.
-   */
+  /** After DDL. If rows mean the same under the new shape, they keep their hashes. */
+  public Capture with(Shape next, List<Integer> nextChunkColumns) {
+    boolean keepsHashes =
+        hashes == null
+            || (next.continues(shape)
+                && shape.columns().stream().allMatch(column -> next.placeOf(column.id()) >= 0));
+    return new Capture(
+        next,
+        placement,
+        settings,
+        nextChunkColumns,
+        keepsHashes ? hashes : RowHashes.choose(next, placement, List.of()));
+  }
+
   public RowHasher hasher() {
-    return new RowHasher(
-        shape.key(),
-        column ->
-            settings.format() == Format.DEBEZIUM
-                && !settings.hasFormerKeys()
-                && !settings.decimalStrings()
-                && shape.columns().get(column).type().equals("numeric"));
+    if (hashes != null) {
+      return hashes.hasher(shape);
+    }
+    if (shape.key().isEmpty()) {
+      return new RowHasher(List.of());
+    }
+    RowHasher.Cells key = RowHasher.Cells.ofKey(shape.key(), Set.copyOf(unrecordedVerbatim()));
+    return new RowHasher(key, key);
+  }
+
+  /** The columns of the key in which trailing zeros count if no hashes are recorded. */
+  public List<Integer> unrecordedVerbatim() {
+    boolean byValue =
+        settings.format() == Format.DEBEZIUM
+            && !settings.hasFormerKeys()
+            && !settings.decimalStrings();
+    return shape.key().stream()
+        .filter(column -> !byValue || !shape.columns().get(column).type().equals("numeric"))
+        .toList();
+  }
+
+  /** Whether the rows that were emitted under {@code old} are in the lanes that this gives them. */
+  public boolean hasLanesOf(Capture old) {
+    return placement.lanes() == 1
+        || (hashes == null && old.hashes == null)
+        || hasher().hasLanesOf(old.hasher(), old.shape.columns().size());
+  }
+
+  /** Whether it is a leaf of a family, and the table is no longer attached as it was. */
+  public boolean isLeftBy(Shape now) {
+    return placement.family() && !Objects.equals(shape.attachment(), now.attachment());
+  }
+
+  /** Whether it may get the keys of another leaf of its family as soon as that one goes. */
+  public boolean inheritsKeys() {
+    Attachment attachment = shape.attachment();
+    return placement.family() && (attachment == null || attachment.catchAll());
   }
 
   /** Whether a consumer that goes by key may take a sibling's records for this table's. */

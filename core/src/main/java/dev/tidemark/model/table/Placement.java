@@ -3,14 +3,21 @@ package dev.tidemark.model.table;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where a table lives, for good. Lane {@code n} is merged by shard {@code shards.get(n)}, and no
- * two lanes share a shard.
+ * Where a table lives. Lane {@code n} is merged by shard {@code shards.get(n)}. A table that moves
+ * gets the next version, whose lanes are new ones.
  *
  * @param shared whether {@code topic} holds many tables, in one partition per shard
  * @param parents the tables that it was a partition of when it was placed, the nearest first
+ * @param version zero until the table has moved
+ * @param family whether it is a debezium leaf in its partitioned table's topic. Keys can pass
+ *     between those, so all have the same shards and {@code laneKey}.
+ * @param partitions each lane's partition of the topic; empty if that is its shard in a shared
+ *     topic, and its index in any other
  */
 public record Placement(
     TableName table,
@@ -18,14 +25,55 @@ public record Placement(
     boolean shared,
     List<Integer> shards,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<TableName> parents) {
+        List<TableName> parents,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int version,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> partitions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LaneKey laneKey) {
+
+  /** With its index, this is a lane's identity. Two versions of a table can be in one shard. */
+  public record Id(TableName table, int version) implements Comparable<Id> {
+    private static final Comparator<Id> ORDER =
+        Comparator.comparing(Id::table).thenComparingInt(Id::version);
+
+    @Override
+    public int compareTo(Id other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  /** A table's first, outside any family. */
+  public Placement(
+      TableName table,
+      String topic,
+      boolean shared,
+      List<Integer> shards,
+      List<TableName> parents) {
+    this(table, topic, shared, shards, parents, 0, false, List.of(), null);
+  }
+
   /** For a table that is no partition. */
   public Placement(TableName table, String topic, boolean shared, List<Integer> shards) {
     this(table, topic, shared, shards, List.of());
   }
 
+  public Id id() {
+    return new Id(table, version);
+  }
+
   public Placement withTopic(String other) {
-    return new Placement(table, other, shared, shards, parents);
+    return new Placement(
+        table, other, shared, shards, parents, version, family, partitions, laneKey);
+  }
+
+  public Placement withVersion(int other) {
+    return new Placement(table, topic, shared, shards, parents, other, family, partitions, laneKey);
+  }
+
+  /** As a leaf of a family whose rows are dealt out like this. */
+  public Placement inFamily(List<Integer> common, @Nullable LaneKey key) {
+    return new Placement(table, topic, shared, common, parents, version, true, List.of(), key);
   }
 
   /**
@@ -74,10 +122,14 @@ public record Placement(
 
   /** As if the table had only the lane in this shard. */
   public Placement only(int shard) {
-    return new Placement(table, topic, shared, List.of(shard), parents);
+    return new Placement(
+        table, topic, shared, List.of(shard), parents, version, family, List.of(), laneKey);
   }
 
   public int partition(int lane) {
+    if (!partitions.isEmpty()) {
+      return partitions.get(lane);
+    }
     return shared ? shards.get(lane) : lane;
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param omitted the names of the columns that are left out; empty in what 0.4.0 and earlier stored
  * @param priorColumns where the log tells of DDL, how many of the columns the table had before it.
  *     Null elsewhere, and if the source does not say.
+ * @param attachment null if the source does not say, as in what 0.5.0 and earlier stored
  */
 public record Shape(
     TableName name,
@@ -31,7 +32,8 @@ public record Shape(
     List<List<Integer>> indexes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> omitted,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priorColumns) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priorColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Attachment attachment) {
 
   public Shape(
       TableName name,
@@ -41,7 +43,7 @@ public record Shape(
       List<Integer> key,
       List<List<Integer>> indexes,
       List<String> omitted) {
-    this(name, relation, layout, columns, key, indexes, omitted, null);
+    this(name, relation, layout, columns, key, indexes, omitted, null, null);
   }
 
   /** For a table that has no other columns. */
@@ -55,13 +57,21 @@ public record Shape(
     this(name, relation, layout, columns, key, indexes, List.of());
   }
 
+  public Shape withAttachment(@Nullable Attachment other) {
+    return new Shape(name, relation, layout, columns, key, indexes, omitted, priorColumns, other);
+  }
+
+  public List<String> names() {
+    return columns.stream().map(Column::name).toList();
+  }
+
   /** The place of the column with this id, or -1. */
   public int placeOf(int id) {
     return columns.stream().map(Column::id).toList().indexOf(id);
   }
 
   public Shape withPriorColumns(@Nullable Integer count) {
-    return new Shape(name, relation, layout, columns, key, indexes, omitted, count);
+    return new Shape(name, relation, layout, columns, key, indexes, omitted, count, attachment);
   }
 
   /**
@@ -110,7 +120,15 @@ public record Shape(
       }
     }
     return new Shape(
-        name, relation, layout, List.copyOf(merged), key, indexes, omitted, priorColumns);
+        name,
+        relation,
+        layout,
+        List.copyOf(merged),
+        key,
+        indexes,
+        omitted,
+        priorColumns,
+        attachment);
   }
 
   /** Whether an image under {@code older} means the same, and hashes the same, under this shape. */

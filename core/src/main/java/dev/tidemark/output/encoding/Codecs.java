@@ -35,6 +35,9 @@ public final class Codecs {
    * compacted.
    */
   public static boolean changesKeys(Capture old, Capture next) {
+    if (!next.hasLanesOf(old)) {
+      return true;
+    }
     if (old.isCompacted() || next.isCompacted()) {
       return !DebeziumCodec.haveSameKeys(old, next);
     }

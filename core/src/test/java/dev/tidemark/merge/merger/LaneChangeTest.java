@@ -9,7 +9,6 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -87,7 +86,7 @@ class LaneChangeTest implements Output {
   private static String idIn(int lane) {
     return IntStream.range(0, 100)
         .mapToObj(String::valueOf)
-        .filter(id -> RowHasher.lane(CAPTURE.hasher().hash(Samples.image(id)), 2) == lane)
+        .filter(id -> CAPTURE.hasher().lane(Samples.image(id), 2) == lane)
         .findFirst()
         .orElseThrow();
   }

@@ -187,7 +187,7 @@ class StoredFormatsTest {
     Slice row = Image.of(Arrays.asList("8", null, "x".repeat(300)));
     long hash = new RowHasher(List.of()).hash(row);
     assertThat(hash).isEqualTo(3427546712491304440L);
-    assertThat(RowHasher.lane(hash, 7)).isEqualTo(2);
+    assertThat(new RowHasher(List.of()).lane(row, hash, 7)).isEqualTo(2);
     assertThat(new RowHasher(List.of(0, 1)).hash(row)).isEqualTo(3891189980843926668L);
     assertThat(Digest.EMPTY.plus(row, 3).hex()).isEqualTo("3b03258b1cc58e5d3acd1ae6ad39c7a3");
     byte[] staged = new byte[100_000];

@@ -1,0 +1,61 @@
+package dev.tidemark.model.table;
+
+import dev.tidemark.model.row.RowHasher;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The columns of a table's two hashes, by id and in the order in which they are hashed. They are
+ * chosen at a start, so a column that is added later moves no row.
+ *
+ * @param lane those that pick a row's lane, for as long as the topic holds the row
+ * @param verbatim those of {@code lane} in which a decimal's trailing zeros count
+ * @param axis those that order a chunk's rows and cut chunks, for one generation
+ */
+public record RowHashes(List<Integer> lane, List<Integer> verbatim, List<Integer> axis) {
+  /**
+   * A key goes by the order of its columns' names, as the leaves of one table, and a table that is
+   * swapped in, number their columns differently.
+   *
+   * @param laneColumns as {@link TableRecord#laneColumns}
+   */
+  public static RowHashes choose(Shape shape, Placement placement, List<String> laneColumns) {
+    if (shape.key().isEmpty()) {
+      return new RowHashes(
+          ids(shape, laneColumns(shape, laneColumns)), List.of(), ids(shape, shape.names()));
+    }
+    List<String> key = shape.key().stream().map(shape.names()::get).sorted().toList();
+    LaneKey own = placement.laneKey();
+    return own != null && Set.copyOf(own.columns()).equals(Set.copyOf(key))
+        ? new RowHashes(ids(shape, own.columns()), ids(shape, own.verbatim()), ids(shape, key))
+        : new RowHashes(ids(shape, key), List.of(), ids(shape, key));
+  }
+
+  /** For a table with no key: the recorded ones for as long as it has them all. */
+  public static List<String> laneColumns(Shape shape, List<String> recorded) {
+    return !recorded.isEmpty() && Set.copyOf(shape.names()).containsAll(recorded)
+        ? recorded
+        : shape.names();
+  }
+
+  RowHasher hasher(Shape shape) {
+    return new RowHasher(cells(shape, axis, List.of()), cells(shape, lane, verbatim));
+  }
+
+  private static RowHasher.Cells cells(Shape shape, List<Integer> ids, List<Integer> verbatim) {
+    List<Integer> places = places(shape, ids);
+    return shape.key().isEmpty()
+        ? RowHasher.Cells.ofImage(places, shape.columns().size())
+        : RowHasher.Cells.ofKey(places, Set.copyOf(places(shape, verbatim)));
+  }
+
+  private static List<Integer> places(Shape shape, List<Integer> ids) {
+    List<Integer> all = shape.columns().stream().map(Column::id).toList();
+    return ids.stream().map(all::indexOf).toList();
+  }
+
+  private static List<Integer> ids(Shape shape, List<String> names) {
+    List<String> all = shape.names();
+    return names.stream().map(name -> shape.columns().get(all.indexOf(name)).id()).toList();
+  }
+}
