@@ -164,7 +164,7 @@ class CopiedSlotIT {
     Client open = first;
     for (int round = 0; round < 5; round++) {
       Client next = database.client().execute("BEGIN", "INSERT INTO t VALUES (0)");
-      open.execute("COMMIT");
+      open.execute("COMMIT").close();
       open = next;
       confirmAll();
     }
