@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Upgrades a pipeline on PostgreSQL under writes and in mid-copy or mid-repair, by the changelog's steps.
+# Upgrades a pipeline on PostgreSQL under writes and in mid-copy or mid-repair, by the manual's steps.
 # It passes if the output is exact and the upgrade started no table again. It needs kcat.
+# With STOP=kill the old nodes are killed, and so is a first run of the upgrade. EXTRA is added to [output].
 #
 #   upgrade.sh OLD_LAUNCHER NEW_LAUNCHER POSTGRES_BIN FIRST_OF_THREE_FREE_PORTS [FORMAT [copy|repair]]
 set -euo pipefail
@@ -52,7 +53,9 @@ tables=(--url "$admin" --tables 40 --rows 200000 --hard-cases 0.05)
 cat >config.toml <<END
 name = "upgraded"
 kafka = { bootstrap = "$kafka", embedded = true }
-output.format = "$format"
+[output]
+format = "$format"
+${EXTRA:-}
 [source]
 url = "postgresql://capture@127.0.0.1:$port/postgres"
 END
@@ -76,8 +79,19 @@ done
 echo "$state"
 [[ $state == *$during* ]] || { echo "no table was $during when the upgrade could begin"; exit 1; }
 
+if [[ ${STOP:-} == kill ]]; then
+  for node in run/node-*.pid; do kill -9 "$(grep -oE '[0-9]+' "$node" | head -n 1)"; done
+fi
 "$old" down --dir run --keep-broker
 generations >before
+"$old" down --dir run
+sed -i /^transactions/d config.toml
+if [[ ${STOP:-} == kill ]]; then
+  "$new" upgrade --config config.toml --dir run &
+  until kcat -C -q -e -b "$kafka" -t upgraded._catalog -o -1 2>/dev/null | head -c 1 | grep -q $'\x05'; do :; done
+  kill -9 $! || true
+fi
+"$new" upgrade --config config.toml --dir run
 "$new" check --config config.toml --sql | sql
 "$new" check --config config.toml
 sed -i /max_read_mb_s/d config.toml

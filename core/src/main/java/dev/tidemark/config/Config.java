@@ -208,7 +208,7 @@ public record Config(
   /**
    * A table for which the file has no {@code on_drop} keeps what its {@code lanes} have. A
    * partition is often detached just before it is dropped, and its parent's section then no longer
-   * reaches it. Lanes also keep the way in which they write keys, as consumers hold rows by those.
+   * reaches it. Lanes also keep the name that their records give, as a key's bytes can include it.
    */
   public Settings settings(TableName name, List<TableName> parents, List<LaneProgress> lanes) {
     Table table = table(name);
@@ -224,7 +224,13 @@ public record Config(
         keepOnDrop
             .of(name, parents)
             .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop)),
-        debezium && lanes.stream().noneMatch(LaneProgress::hasFormerKeys) ? this.name : null);
+        debezium
+            ? lanes.stream()
+                .flatMap(lane -> lane.sourceName().stream())
+                .findFirst()
+                .orElse(this.name)
+            : null,
+        false);
   }
 
   /**

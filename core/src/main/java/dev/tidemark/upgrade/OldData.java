@@ -12,10 +12,17 @@ final class OldData {
   private final ObjectNode catalog;
   private final List<OldShard> shards;
   private final List<ObjectNode> schemas;
+  private final OutputKeys outputKeys;
   private final List<String> risks = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
 
-  OldData(Config config, ObjectNode catalog, List<OldShard> shards, List<ObjectNode> schemas) {
+  OldData(
+      Config config,
+      ObjectNode catalog,
+      List<OldShard> shards,
+      List<ObjectNode> schemas,
+      OutputKeys outputKeys) {
+    this.outputKeys = outputKeys;
     this.config = config;
     this.catalog = catalog;
     this.shards = shards;
@@ -51,6 +58,10 @@ final class OldData {
   /** The records of the topic of schemas, each shard's in order. They are not written again. */
   List<ObjectNode> schemas() {
     return schemas;
+  }
+
+  OutputKeys outputKeys() {
+    return outputKeys;
   }
 
   /** Whether a release before 0.5.0 was the last to run, which left no primary on record. */

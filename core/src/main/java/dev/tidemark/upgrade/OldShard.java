@@ -5,6 +5,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.merge.shard.ShardLog;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A shard's last checkpoint, and the place of its last commit. Steps change both in place. */
@@ -22,6 +23,11 @@ record OldShard(int index, ObjectNode state, ObjectNode place) {
 
   List<ObjectNode> lanes() {
     return Trees.objects(merger().path("lanes"));
+  }
+
+  /** Which of its table's lanes this one of the shard's is. */
+  int indexOf(ObjectNode lane) {
+    return lane.at("/placement/shards").valueStream().map(JsonNode::asInt).toList().indexOf(index);
   }
 
   /** As nodes read it. */

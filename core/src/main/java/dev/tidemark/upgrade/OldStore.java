@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 
 /** The topics of a pipeline whose nodes are stopped. */
-public interface OldStore {
+public interface OldStore extends OutputKeys {
   /** Every record that the catalog holds, by offset. */
   SortedMap<Long, Slice> catalog();
 

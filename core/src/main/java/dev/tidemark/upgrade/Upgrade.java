@@ -40,7 +40,7 @@ public final class Upgrade {
             .flatMap(shard -> store.schemas(shard).stream())
             .map(value -> (ObjectNode) JsonMapper.shared().readTree(value.toArray()))
             .toList();
-    old = new OldData(config, catalog, shards, schemas);
+    old = new OldData(config, catalog, shards, schemas, store);
     Steps.all().forEach(step -> step.apply(old));
   }
 

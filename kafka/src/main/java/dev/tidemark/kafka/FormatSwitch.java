@@ -32,18 +32,8 @@ final class FormatSwitch {
             .filter(table -> config.table(table.table()).format() == Format.DEBEZIUM)
             .flatMap(table -> captured(table, pipeline.progress().lanes(table)).stream())
             .toList();
-    // A switch that a release before 0.5.0 has begun in a topic goes on.
-    List<String> begun =
-        wanted.stream()
-            .filter(table -> table.settings().hasFormerKeys())
-            .map(table -> table.placement().topic())
-            .distinct()
-            .toList();
     List<Captured> switching =
-        wanted.stream()
-            .filter(table -> table.settings().format() != Format.DEBEZIUM)
-            .filter(table -> !begun.contains(table.placement().topic()))
-            .toList();
+        wanted.stream().filter(table -> table.settings().format() != Format.DEBEZIUM).toList();
     Map<TableName, Shape> shapes = switching.isEmpty() ? Map.of() : pipeline.lastShapes();
     return switching.stream()
         .flatMap(one ->

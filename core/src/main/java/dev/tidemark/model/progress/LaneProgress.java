@@ -6,6 +6,7 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,8 +192,9 @@ public record LaneProgress(
         : raised.keeping(new Tombstone.Kept(lane, firstSeq, seq, digest));
   }
 
-  public boolean hasFormerKeys() {
-    return settings != null && settings.hasFormerKeys();
+  /** The name that its debezium records give. */
+  public Optional<String> sourceName() {
+    return Optional.ofNullable(settings).map(Settings::pipeline);
   }
 
   public boolean keepsOnDrop() {

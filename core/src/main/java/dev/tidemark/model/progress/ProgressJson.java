@@ -1,5 +1,7 @@
 package dev.tidemark.model.progress;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.model.row.Digest;
@@ -160,6 +162,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
       @Nullable String pipeline,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ParentReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
@@ -216,6 +219,7 @@ public final class ProgressJson {
           settings != null && settings.compact(),
           settings != null && settings.keepOnDrop(),
           settings == null ? null : settings.pipeline(),
+          settings != null && settings.plainKeys(),
           placement.parents().stream()
               .map(one -> new ParentReport(one.schema(), one.table()))
               .toList(),
@@ -253,7 +257,10 @@ public final class ProgressJson {
                   decimalStrings,
                   compact,
                   keepOnDrop,
-                  pipeline),
+                  format == Format.DEBEZIUM
+                      ? requireNonNullElse(pipeline, Settings.nameIn(topic))
+                      : null,
+                  plainKeys),
           generation,
           seq,
           earlySeq,

@@ -25,6 +25,10 @@ public record Capture(
   private static final Pattern BLURRED =
       Pattern.compile("interval( .*|\\(.*)?|time(\\(\\d\\))? with time zone|.*\\[]");
 
+  public Capture {
+    settings = settings.completedFor(placement.topic());
+  }
+
   /** With no recorded hashes. */
   public Capture(Shape shape, Placement placement, Settings settings, List<Integer> chunkColumns) {
     this(shape, placement, settings, chunkColumns, null);
@@ -62,9 +66,7 @@ public record Capture(
   /** The columns of the key in which trailing zeros count if no hashes are recorded. */
   public List<Integer> unrecordedVerbatim() {
     boolean byValue =
-        settings.format() == Format.DEBEZIUM
-            && !settings.hasFormerKeys()
-            && !settings.decimalStrings();
+        settings.format() == Format.DEBEZIUM && !settings.plainKeys() && !settings.decimalStrings();
     return shape.key().stream()
         .filter(column -> !byValue || !shape.columns().get(column).type().equals("numeric"))
         .toList();

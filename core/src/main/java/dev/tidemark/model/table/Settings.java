@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  * The part of the configuration that decides a table's output. It reaches mergers in a mark, never
  * from their own configuration, so nodes that disagree still emit the same bytes.
  *
- * @param pipeline the name that debezium records give. It is null in other formats, and for a table
- *     that a release before 0.5.0 began, whose keys and records stay as that release wrote them.
+ * @param pipeline the name that debezium records give; null in other formats
+ * @param plainKeys whether the topic's Kafka keys lack what keeps them distinct. No config asks for
+ *     that, so such a table is given new ones.
  */
 public record Settings(
     Format format,
@@ -18,7 +19,8 @@ public record Settings(
     boolean decimalStrings,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys) {
   /** For a topic that keeps every record, and is emptied when its table is dropped. */
   public Settings(
       Format format,
@@ -29,7 +31,7 @@ public record Settings(
     this(format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, false, false);
   }
 
-  /** As releases before 0.5.0 had them. */
+  /** With no name for debezium records. */
   public Settings(
       Format format,
       boolean stopOnSchemaChange,
@@ -46,7 +48,8 @@ public record Settings(
         decimalStrings,
         compact,
         keepOnDrop,
-        null);
+        null,
+        false);
   }
 
   public Settings withPipeline(String name) {
@@ -58,7 +61,8 @@ public record Settings(
         decimalStrings,
         compact,
         keepOnDrop,
-        name);
+        name,
+        plainKeys);
   }
 
   public Settings withKeepOnDrop(boolean keeps) {
@@ -70,11 +74,41 @@ public record Settings(
         decimalStrings,
         compact,
         keeps,
-        pipeline);
+        pipeline,
+        plainKeys);
   }
 
-  /** Whether it writes debezium records as releases before 0.5.0 did. */
-  public boolean hasFormerKeys() {
-    return format == Format.DEBEZIUM && pipeline == null;
+  public Settings withDistinctKeys() {
+    return new Settings(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        keepOnDrop,
+        pipeline,
+        false);
+  }
+
+  /** Debezium settings that have no name stand for the topic's first word, and for plain keys. */
+  public Settings completedFor(String topic) {
+    return format != Format.DEBEZIUM || pipeline != null
+        ? this
+        : new Settings(
+            format,
+            stopOnSchemaChange,
+            debeziumSchemas,
+            tombstones,
+            decimalStrings,
+            compact,
+            keepOnDrop,
+            nameIn(topic),
+            true);
+  }
+
+  /** The name that debezium records give if their settings have none. */
+  public static String nameIn(String topic) {
+    return topic.replaceFirst("\\..*", "");
   }
 }

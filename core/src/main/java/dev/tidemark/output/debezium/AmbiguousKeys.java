@@ -33,7 +33,7 @@ final class AmbiguousKeys {
   private final List<Member> members = new ArrayList<>();
 
   AmbiguousKeys(Shape shape, Settings settings) {
-    for (int index : settings.hasFormerKeys() ? List.<Integer>of() : shape.key()) {
+    for (int index : settings.plainKeys() ? List.<Integer>of() : shape.key()) {
       Column column = shape.columns().get(index);
       Pattern beginning = ambiguousIn(column, settings.decimalStrings());
       if (beginning != null) {
@@ -42,10 +42,9 @@ final class AmbiguousKeys {
     }
   }
 
-  /** Half of all strings of bits share their encoding. In other types few values do. */
-  static boolean areUsualIn(Shape shape) {
-    return shape.key().stream()
-        .anyMatch(index -> typeOf(shape.columns().get(index)).equals("bit varying"));
+  /** The columns whose text some key may have. */
+  List<Integer> columns() {
+    return members.stream().map(Member::column).toList();
   }
 
   boolean isEmpty() {

@@ -32,11 +32,11 @@ final class ConnectSchemas {
     shape = capture.shape();
     this.encodings = encodings;
     keyEncodings =
-        capture.settings().hasFormerKeys()
+        capture.settings().plainKeys()
             ? encodings
             : encodings.stream().map(Encoding::inKey).toList();
     prefix =
-        DebeziumCodec.pipelineOf(capture)
+        capture.settings().pipeline()
             + "."
             + capture.name().schema()
             + "."

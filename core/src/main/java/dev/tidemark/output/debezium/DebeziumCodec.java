@@ -77,15 +77,9 @@ public final class DebeziumCodec implements Codec {
                     + "\"schema\":%2$s,\"table\":%3$s,\"sequence\":null,\"xmin\":null,"
                     + "\"origin\":null,\"origin_lsn\":null")
                 .formatted(
-                    JsonText.quote(pipelineOf(capture)),
+                    JsonText.quote(Objects.requireNonNull(capture.settings().pipeline())),
                     JsonText.quote(capture.name().schema()),
                     JsonText.quote(capture.name().table())));
-  }
-
-  /** Releases before 0.5.0 took the topic's first word for the name. */
-  static String pipelineOf(Capture capture) {
-    return Objects.requireNonNullElse(
-        capture.settings().pipeline(), capture.placement().topic().replaceFirst("\\..*", ""));
   }
 
   @Override
@@ -132,17 +126,10 @@ public final class DebeziumCodec implements Codec {
     return new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
   }
 
-  /** Whether only one writes as releases before 0.5.0 did, and that can show in a record. */
-  public static boolean differByRelease(Capture one, Capture other) {
-    return one.settings().hasFormerKeys() != other.settings().hasFormerKeys()
-        && !(pipelineOf(one).equals(pipelineOf(other))
-            && new AmbiguousKeys(one.shape(), one.settings()).isEmpty()
-            && new AmbiguousKeys(other.shape(), other.settings()).isEmpty());
-  }
-
-  /** Whether ordinary rows of this shape could share a Kafka key in releases before 0.5.0. */
-  public static boolean hadSharedKeys(Shape shape) {
-    return AmbiguousKeys.areUsualIn(shape);
+  /** The types of the key's columns whose text a Kafka key may have as a further member. */
+  public static List<String> typesWithTextInKeys(Capture capture) {
+    return new AmbiguousKeys(capture.shape(), capture.settings())
+        .columns().stream().map(column -> capture.shape().columns().get(column).type()).toList();
   }
 
   /** Whether {@code decimal_strings} decides how any of its columns is written. */

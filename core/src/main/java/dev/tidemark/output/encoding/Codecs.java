@@ -23,16 +23,16 @@ public final class Codecs {
   /** Whether a row that was emitted under {@code old} would look otherwise under {@code next}. */
   public static boolean changesValues(Capture old, Capture next) {
     return old.settings().format() != next.settings().format()
-        || DebeziumCodec.differByRelease(old, next)
+        || (old.settings().plainKeys() != next.settings().plainKeys()
+            && !DebeziumCodec.typesWithTextInKeys(old)
+                .equals(DebeziumCodec.typesWithTextInKeys(next)))
         || (old.settings().decimalStrings() != next.settings().decimalStrings()
             && DebeziumCodec.hasDecimals(old.shape()));
   }
 
   /**
    * Whether records under {@code next} would fail to replace those under {@code old} by their keys,
-   * although the rows are the same. A key's bytes can include its schema. In a table that a release
-   * before 0.5.0 began, that changes with an enum's labels too, which counts only if it is
-   * compacted.
+   * although the rows are the same. A key's bytes can include its schema.
    */
   public static boolean changesKeys(Capture old, Capture next) {
     if (!next.hasLanesOf(old)) {
@@ -42,8 +42,6 @@ public final class Codecs {
       return !DebeziumCodec.haveSameKeys(old, next);
     }
     return old.settings().format() == Format.DEBEZIUM
-        && (!old.settings().hasFormerKeys()
-            || old.settings().debeziumSchemas() != next.settings().debeziumSchemas())
         && !old.shape().key().isEmpty()
         && !DebeziumCodec.haveSameKeySchemas(old, next);
   }

@@ -60,7 +60,7 @@ class ChangedSettingsTest {
     shard.settle();
 
     assertThat(shard.lane().retracting()).isTrue();
-    assertThat(shard.lane().settings()).isEqualTo(former);
+    assertThat(shard.lane().settings()).isEqualTo(former.completedFor(PLACEMENT.topic()));
   }
 
   @Test
@@ -79,7 +79,7 @@ class ChangedSettingsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void alsoInATableThatAnEarlierReleaseBegan(boolean hadSchemas) {
+  void alsoInATableWithPlainKeys(boolean hadSchemas) {
     List<Column> columns = table.capture.shape().columns();
     Settings old = new Settings(Format.DEBEZIUM, false, hadSchemas, false, false);
     Settings next = new Settings(Format.DEBEZIUM, false, !hadSchemas, false, false);
@@ -90,7 +90,7 @@ class ChangedSettingsTest {
     shard.settle();
 
     assertThat(shard.lane().retracting()).isTrue();
-    assertThat(shard.lane().settings()).isEqualTo(old);
+    assertThat(shard.lane().settings()).isEqualTo(old.completedFor(PLACEMENT.topic()));
   }
 
   @Test

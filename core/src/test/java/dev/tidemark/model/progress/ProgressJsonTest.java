@@ -26,7 +26,7 @@ class ProgressJsonTest {
       "relation":7,"layout":-9,"generation":300,"copied_rows":10,"copied_bytes":11,\
       "estimated_rows":13,"map":"09","shared":true,"paused":true,"waiting":true,"retry":true,\
       "stop_on_schema_change":true,"debezium_schemas":true,"tombstones":true,\
-      "decimal_strings":true}]}\
+      "decimal_strings":true,"pipeline":"p"}]}\
       """;
 
   @Test
@@ -38,7 +38,7 @@ class ProgressJsonTest {
             TableState.REPAIRING,
             7,
             -9,
-            new Settings(Format.DEBEZIUM, true, true, true, true),
+            new Settings(Format.DEBEZIUM, true, true, true, true).withPipeline("p"),
             300,
             40,
             3,

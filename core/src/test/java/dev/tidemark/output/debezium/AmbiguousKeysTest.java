@@ -2,7 +2,6 @@ package dev.tidemark.output.debezium;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
@@ -77,16 +76,9 @@ class AmbiguousKeysTest {
   }
 
   @Test
-  void aTableThatAnEarlierReleaseBeganKeepsItsKeys() {
+  void plainKeysStayAsTheyAreForTheirDeletes() {
     assertThat(key(FORMER, "bit varying", "01")).isEqualTo("{\"k\":\"AQ==\"}");
     assertThat(key(FORMER, "numeric", "Infinity")).isEqualTo("{\"k\":null}");
-  }
-
-  @Test
-  @KnownIssue("a table that an earlier release began keeps keys that can collide, or change")
-  void suchATableHasDistinctKeysToo() {
-    assertThat(key(FORMER, "numeric", "Infinity"))
-        .isNotEqualTo(key(FORMER, "numeric", "-Infinity"));
   }
 
   @Test

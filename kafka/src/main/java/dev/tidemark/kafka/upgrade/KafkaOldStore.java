@@ -7,6 +7,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 
@@ -110,6 +112,25 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
           record -> !ForeignRecords.isOwn(record) || values.add(Slice.of(record.value())));
     }
     return values;
+  }
+
+  @Override
+  public void read(String topic, int partition, BiConsumer<String, String> tableAndKey) {
+    if (topics.exists(topic)) {
+      reads
+          .skippingDeleted()
+          .committed(
+              new TopicPartition(topic, partition),
+              0,
+              record -> {
+                if (record.key() != null) {
+                  tableAndKey.accept(
+                      OldTails.text(record.headers().toArray(), Headers.TABLE),
+                      Slice.of(record.key()).text());
+                }
+                return true;
+              });
+    }
   }
 
   @Override

@@ -76,7 +76,7 @@ final class OldTails {
         Long.parseLong(text(headers, Headers.SEQ)), Long.parseLong(text(headers, Headers.POS)), 1);
   }
 
-  private static String text(Header[] headers, Slice name) {
+  static String text(Header[] headers, Slice name) {
     for (Header header : headers) {
       if (header.key().equals(name.text())) {
         return Slice.of(header.value()).text();

@@ -8,7 +8,6 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.TableException;
@@ -114,10 +113,7 @@ final class MarkChooser {
       return new Decision(table.placement(), null, 0);
     }
     Settings settings = config.settings(table.name(), table.listing().parents(), table.lanes());
-    // The start has the rows deleted under their former keys, and then copied under new ones.
-    boolean rekeys = settings.hasFormerKeys() && DebeziumCodec.hadSharedKeys(shape);
     if (table.need() == RequiredAction.AUDIT
-        && !rekeys
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
       audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
       suspicions.remove(table.name());
@@ -133,12 +129,7 @@ final class MarkChooser {
     } catch (TableException e) {
       return refuse(table, String.valueOf(e.getMessage()));
     }
-    Capture capture =
-        new Capture(
-            shape,
-            table.placement(),
-            rekeys ? settings.withPipeline(config.name()) : settings,
-            chunkColumns);
+    Capture capture = new Capture(shape, table.placement(), settings, chunkColumns);
     Mark start =
         new Mark.Start(
             capture,

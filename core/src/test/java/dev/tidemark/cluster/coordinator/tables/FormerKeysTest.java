@@ -14,7 +14,7 @@ import dev.tidemark.source.Session.Listing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What the coordinator does about a debezium table that 0.4.0 began. */
+/** What the coordinator does about a debezium table that has plain keys. */
 class FormerKeysTest {
   private static final Settings FORMER = new Settings(Format.DEBEZIUM, false, false, false, false);
   private static final Config CONFIG =
@@ -27,25 +27,24 @@ class FormerKeysTest {
           """);
 
   @Test
-  void aTableKeyedByBitsIsStartedWithNewKeys() {
-    assertThat(markFor("bit varying(8)"))
+  void itIsStartedWithDistinctKeys() {
+    assertThat(markFor(FORMER))
         .isInstanceOfSatisfying(
             Mark.Start.class,
             start -> assertThat(start.capture().settings()).isEqualTo(FORMER.withPipeline("p")));
   }
 
   @Test
-  void anyOtherGoesOnAsItIs() {
-    assertThat(markFor("numeric")).isNull();
-    assertThat(markFor("bigint")).isNull();
+  void anyOtherGoesOnUnderTheNameThatItHas() {
+    assertThat(markFor(FORMER.withPipeline("named-after-its-topic"))).isNull();
   }
 
-  private static Mark markFor(String keyType) {
+  private static Mark markFor(Settings settings) {
     Capture capture =
         Samples.capture(
             Samples.placement("p", "t", 0),
-            FORMER,
-            List.of(Samples.column("k", keyType)),
+            settings,
+            List.of(Samples.column("k", "numeric")),
             List.of(0));
     Listing listing = new Listing(capture.name(), capture.shape().relation(), 1, 1, 0);
     List<LaneProgress> lanes = List.of(Samples.live(capture, 1));
