@@ -7,6 +7,6 @@ final class Steps {
   private Steps() {}
 
   static List<Step> all() {
-    return List.of(new CountedKeptRows(), new DistinctKeys());
+    return List.of(new CountedKeptRows(), new DistinctKeys(), new OneRecordEach());
   }
 }

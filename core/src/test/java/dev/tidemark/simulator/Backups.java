@@ -2,6 +2,8 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,16 +16,14 @@ final class Backups {
 
   static Runnable of(Broker broker) {
     Catalog.Binding binding = broker.binding;
-    List<Catalog.Route> routes = List.copyOf(broker.routes);
+    Map<TableName, TableRecord> tables = broker.tables.all();
     List<Runnable> steps = new ArrayList<>();
     steps.add(broker.oracle.backUp());
-    steps.add(of(broker.tombstones, tombstone -> tombstone));
     steps.add(of(broker.expiredRecords, count -> count));
     broker.shards.forEach(shard -> steps.add(of(shard)));
     return () -> {
       broker.binding = binding;
-      broker.routes.clear();
-      broker.routes.addAll(routes);
+      broker.tables.restore(tables.values());
       steps.forEach(Runnable::run);
     };
   }

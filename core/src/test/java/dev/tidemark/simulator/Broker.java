@@ -2,13 +2,15 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.failure.Retryable;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.TableRecords;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.TableRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,8 +52,7 @@ final class Broker {
   final Oracle oracle;
   final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
-  final List<Catalog.Route> routes = new ArrayList<>();
-  final Map<TableName, Tombstone> tombstones = new HashMap<>();
+  final TableRecords tables = new TableRecords();
   Catalog.Binding binding;
   long downUntil;
 
@@ -110,5 +111,13 @@ final class Broker {
     if (!reachable(host) || world.glitch()) {
       throw new Unreachable("Kafka did not answer");
     }
+  }
+
+  /** Of the tables that are not buried. */
+  List<Placement> placements() {
+    return tables.all().values().stream()
+        .filter(table -> !table.isBuried())
+        .map(TableRecord::placement)
+        .toList();
   }
 }

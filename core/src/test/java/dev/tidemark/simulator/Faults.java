@@ -256,8 +256,8 @@ final class Faults {
   }
 
   private void withPlacement(Consumer<Placement> action) {
-    if (!broker.routes.isEmpty()) {
-      action.accept(world.pick(broker.routes).placement());
+    if (!broker.placements().isEmpty()) {
+      action.accept(world.pick(broker.placements()));
     }
   }
 

@@ -6,11 +6,11 @@ import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
-import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.LogListener;
@@ -64,7 +64,7 @@ class RereadCreationTest {
     relayOneRound();
 
     assertThat(readings).isGreaterThan(1);
-    assertThat(broker.routes).isEmpty();
+    assertThat(broker.placements()).isEmpty();
   }
 
   @Test
@@ -78,7 +78,7 @@ class RereadCreationTest {
         };
     create();
 
-    assertThat(broker.routes).isEmpty();
+    assertThat(broker.placements()).isEmpty();
   }
 
   @Test
@@ -91,7 +91,9 @@ class RereadCreationTest {
     relayOneRound();
     create();
 
-    assertThat(broker.routes).map(Route::relation).containsExactly(TABLE.relation());
+    assertThat(broker.tables.all().values())
+        .flatMap(TableRecord::relations)
+        .containsExactly(TABLE.relation());
   }
 
   private void create() {
@@ -104,9 +106,9 @@ class RereadCreationTest {
   }
 
   private void forget() {
-    Route route = List.copyOf(broker.routes).getFirst();
-    broker.routes.remove(route);
-    broker.tombstones.put(TABLE.name(), Tombstone.of(route.placement(), List.of(route.relation())));
+    TableRecord table = broker.tables.all().values().iterator().next();
+    Tombstone dead = Tombstone.of(table.placement(), table.relations());
+    broker.tables.write(table.buried(dead).withVersion(table.version() + 1));
   }
 
   private void relayOneRound() {

@@ -11,7 +11,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.OutputRow;
@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The rest of the simulated Kafka, as one host reaches it. */
 record SimulatedPipeline(Broker broker, Host host)
@@ -48,43 +47,18 @@ record SimulatedPipeline(Broker broker, Host host)
   }
 
   @Override
-  public List<Route> routes() {
-    return broker.call(host, () -> List.copyOf(broker.routes));
+  public Map<TableName, TableRecord> tables() {
+    return broker.call(host, broker.tables::all);
   }
 
   @Override
-  public List<Route> add(List<Route> routes) {
-    return broker.call(host, () -> routes.stream().map(this::addOne).toList());
-  }
-
-  @Override
-  public void bury(List<Tombstone> dead) {
-    broker.call(
+  public Map<TableName, TableRecord> write(List<TableRecord> records) {
+    return broker.call(
         host,
         () -> {
-          for (Tombstone each : dead) {
-            broker.routes.removeAll(Route.of(each).toList());
-            broker.tombstones.merge(each.placement().table(), each, Tombstone::and);
-          }
-          return true;
+          records.forEach(broker.tables::write);
+          return broker.tables.all();
         });
-  }
-
-  @Override
-  public Map<TableName, Tombstone> tombstones() {
-    return broker.call(host, () -> Map.copyOf(broker.tombstones));
-  }
-
-  private Route addOne(Route route) {
-    Placement placement =
-        Stream.concat(
-                broker.routes.stream(), broker.tombstones.values().stream().flatMap(Route::of))
-            .map(Route::placement)
-            .filter(first -> first.table().equals(route.placement().table()))
-            .findFirst()
-            .orElse(route.placement());
-    broker.routes.add(new Route(route.relation(), placement));
-    return broker.routes.getLast();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
@@ -131,10 +130,7 @@ public final class Simulation {
     }
     for (TableName name : setup.names()) {
       Optional<Placement> placement =
-          broker.routes.stream()
-              .map(Catalog.Route::placement)
-              .filter(p -> p.table().equals(name))
-              .findFirst();
+          broker.placements().stream().filter(p -> p.table().equals(name)).findFirst();
       List<LaneProgress> lanes = placement.map(pipeline::lanes).orElse(List.of());
       boolean settled =
           database.find(name).isPresent()

@@ -1,25 +1,34 @@
 package dev.tidemark.follow.journal;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.Primary;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The few facts that outlive every node: the source that the pipeline is bound to, and where each
- * table lives. The first word on anything stands, and only the routes of relations that no longer
- * exist are taken back, so writers need no fencing. Every call sees all that was added before it
- * began.
+ * table lives. A write stands only if it directly follows what it was based on, so writers need no
+ * fencing. Every call sees all that was written before it began.
  */
 public interface Catalog {
   Optional<Binding> binding();
@@ -30,14 +39,66 @@ public interface Catalog {
    */
   Binding bind(Binding binding);
 
+  /** Each name's record, in the order of their latest writes. Those that are archived lack. */
+  Map<TableName, TableRecord> tables();
+
+  /** Offers records, as to {@link TableRecords#write}, and returns {@link #tables} after that. */
+  Map<TableName, TableRecord> write(List<TableRecord> records);
+
   /**
-   * The routes that no tombstone has replaced. All routes of a table have the placement of its
-   * first.
+   * Changes these names' records until {@code change} has nothing left to do, and returns {@link
+   * #tables}. It is given null for a name that has none, and need not count versions.
    */
-  List<Route> routes();
+  default Map<TableName, TableRecord> update(
+      Collection<TableName> names,
+      BiFunction<TableName, @Nullable TableRecord, @Nullable TableRecord> change) {
+    Map<TableName, TableRecord> tables = tables();
+    while (true) {
+      List<TableRecord> changed = new ArrayList<>();
+      for (TableName name : names) {
+        TableRecord last = tables.get(name);
+        TableRecord next = change.apply(name, last);
+        if (next != null && !next.equals(last)) {
+          changed.add(next.withVersion(next.version() + 1));
+        }
+      }
+      if (changed.isEmpty()) {
+        return tables;
+      }
+      tables = write(changed);
+    }
+  }
+
+  /** What the relay must follow, by the records. */
+  default List<Route> routes() {
+    return tables().values().stream().flatMap(Route::of).toList();
+  }
 
   /** Adds routes, and returns them with the placements in force. */
-  List<Route> add(List<Route> routes);
+  default List<Route> add(List<Route> routes) {
+    return add(routes, false);
+  }
+
+  /** With {@code first}, those that have no record yet are the pipeline's first tables. */
+  default List<Route> add(List<Route> routes, boolean first) {
+    Map<TableName, List<Route>> byName =
+        routes.stream().collect(groupingBy(Route::table, LinkedHashMap::new, toList()));
+    Map<TableName, TableRecord> tables =
+        update(
+            byName.keySet(),
+            (name, last) -> {
+              List<Route> own = requireNonNull(byName.get(name));
+              TableRecord next =
+                  last == null ? TableRecord.of(own.getFirst().placement(), first) : last;
+              for (Route route : own) {
+                next = next.withRelation(route.relation());
+              }
+              return next;
+            });
+    return routes.stream()
+        .map(one -> new Route(one.relation(), requireNonNull(tables.get(one.table())).placement()))
+        .toList();
+  }
 
   /** For each table that had several names in an earlier history, those names; the latest last. */
   default List<List<TableName>> formerNames() {
@@ -55,10 +116,25 @@ public interface Catalog {
   }
 
   /** Takes back the routes of these tables' relations. Their placements stay in force. */
-  void bury(List<Tombstone> tombstones);
+  default void bury(List<Tombstone> tombstones) {
+    Map<TableName, Tombstone> dead = new LinkedHashMap<>();
+    tombstones.forEach(one -> dead.merge(one.placement().table(), one, Tombstone::and));
+    // One that has no record is in the archive, perhaps with higher seqs.
+    update(
+        dead.keySet(),
+        (name, last) -> last == null ? null : last.buried(requireNonNull(dead.get(name))));
+  }
 
   /** Of the names that were buried lately, and of those that have been given a route again. */
-  Map<TableName, Tombstone> tombstones();
+  default Map<TableName, Tombstone> tombstones() {
+    Map<TableName, Tombstone> found = new HashMap<>();
+    for (TableRecord table : tables().values()) {
+      if (table.tombstone() != null) {
+        found.put(table.name(), table.tombstone());
+      }
+    }
+    return found;
+  }
 
   /** Of every name that has been buried. This may take seconds, so it is for commands. */
   default Map<TableName, Tombstone> allTombstones() {
@@ -94,7 +170,11 @@ public interface Catalog {
   default List<Route> history() {
     List<Route> live = routes();
     Stream<Route> buried = allTombstones().values().stream().flatMap(Route::of);
-    return Stream.concat(buried, live.stream()).toList();
+    Stream<Route> left =
+        tables().values().stream()
+            .flatMap(table -> table.earlier().stream())
+            .map(placement -> new Route(0, placement));
+    return Stream.of(left, buried, live.stream()).flatMap(routes -> routes).toList();
   }
 
   /**
@@ -175,6 +255,16 @@ public interface Catalog {
    * as in all the routes of an earlier history of the source.
    */
   record Route(long relation, Placement placement) {
+    public TableName table() {
+      return placement.table();
+    }
+
+    /** The lanes of a placement that the table is leaving need its changes up to their mark. */
+    private static Stream<Route> of(TableRecord table) {
+      return table.placements().stream()
+          .flatMap(placement -> table.relations().stream().map(each -> new Route(each, placement)));
+    }
+
     /** Those that the tombstone replaces. */
     public static Stream<Route> of(Tombstone tombstone) {
       return tombstone.relations().stream().map(each -> new Route(each, tombstone.placement()));

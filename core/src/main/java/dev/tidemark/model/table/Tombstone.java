@@ -2,6 +2,7 @@ package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.Digest;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +58,16 @@ public record Tombstone(
   public static Tombstone of(Placement placement, List<Long> relations) {
     List<Long> zeros = placement.shards().stream().map(_ -> 0L).toList();
     return new Tombstone(placement, relations, zeros, zeros, false);
+  }
+
+  /** One from which every lane goes on at this seq, with a fresh copy. */
+  static Tombstone base(Placement placement, long seq) {
+    List<Long> seqs = Collections.nCopies(placement.lanes(), seq);
+    return new Tombstone(placement, List.of(), seqs, seqs, true);
+  }
+
+  Tombstone in(Placement other) {
+    return new Tombstone(other, relations, seqs, earlySeqs, leavesRows, epoch, kept);
   }
 
   /** As this, with one lane's seqs raised to these, and its rows counted if it leaves any. */
@@ -116,6 +127,9 @@ public record Tombstone(
 
   /** What this and another for the same name say together, in whichever order they were written. */
   public Tombstone and(Tombstone other) {
+    if (placement.version() != other.placement.version()) {
+      return placement.version() > other.placement.version() ? this : other;
+    }
     Tombstone both =
         new Tombstone(
             placement,

@@ -15,7 +15,7 @@ import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
@@ -411,20 +411,12 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Override
-  public List<Route> routes() {
-    return List.of();
+  public Map<TableName, TableRecord> tables() {
+    return Map.of();
   }
 
   @Override
-  public List<Route> add(List<Route> routes) {
-    return routes;
-  }
-
-  @Override
-  public void bury(List<Tombstone> tombstones) {}
-
-  @Override
-  public Map<TableName, Tombstone> tombstones() {
+  public Map<TableName, TableRecord> write(List<TableRecord> records) {
     return Map.of();
   }
 

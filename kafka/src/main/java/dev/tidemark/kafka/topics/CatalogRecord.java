@@ -7,9 +7,8 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.follow.journal.Catalog.Binding;
-import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Withholding;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 record CatalogRecord(
     @Nullable Binding binding,
-    List<Route> routes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableRecord> tables,
     @JsonProperty("claims") @Nullable Map<String, String> ownedTopics,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Tombstone> tombstones,
     @Nullable Long basis,
     @Nullable Snapshot snapshot,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Withholding> withholdings) {
@@ -35,12 +33,11 @@ record CatalogRecord(
 
   CatalogRecord(
       @Nullable Binding binding,
-      List<Route> routes,
+      List<TableRecord> tables,
       @Nullable Map<String, String> ownedTopics,
-      List<Tombstone> tombstones,
       @Nullable Long basis,
       @Nullable Snapshot snapshot) {
-    this(binding, routes, ownedTopics, tombstones, basis, snapshot, List.of());
+    this(binding, tables, ownedTopics, basis, snapshot, List.of());
   }
 
   /**

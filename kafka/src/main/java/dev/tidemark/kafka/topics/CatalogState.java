@@ -4,21 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog.Binding;
-import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.TableRecords;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +27,8 @@ final class CatalogState {
   /** Names that come back soon, as those of weekdays do, then need no search of the archive. */
   private static final int RECENT_TOMBSTONES = 100;
 
-  private final Map<TableName, Placement> placements = new HashMap<>();
-
-  /** The first placement in each topic, by the name that Kafka sees. */
-  private final Map<String, Placement> takenTopics = new HashMap<>();
-
-  private final Set<Route> routes = new LinkedHashSet<>();
+  private final TableRecords tables = new TableRecords();
   private final Map<String, Uuid> ownedTopics = new HashMap<>();
-
-  /** The one that was written last comes last. */
-  private final Map<TableName, Tombstone> tombstones = new LinkedHashMap<>();
-
   private final List<List<TableName>> formerNames = new ArrayList<>();
 
   final Withholdings withholdings = new Withholdings();
@@ -52,33 +43,20 @@ final class CatalogState {
     return Optional.ofNullable(binding);
   }
 
-  List<Route> routes() {
-    return List.copyOf(routes);
+  Map<TableName, TableRecord> tables() {
+    return tables.all();
   }
 
   List<List<TableName>> formerNames() {
     return List.copyOf(formerNames);
   }
 
-  Map<TableName, Tombstone> tombstones() {
-    return Map.copyOf(tombstones);
-  }
-
   Map<String, Uuid> ownedTopics() {
     return Map.copyOf(ownedTopics);
   }
 
-  Route inForce(Route route) {
-    return new Route(
-        route.relation(), placements.getOrDefault(route.placement().table(), route.placement()));
-  }
-
-  boolean has(Route route) {
-    return routes.contains(inForce(route));
-  }
-
   boolean isPlaced(TableName name) {
-    return placements.containsKey(name);
+    return tables.of(name) != null;
   }
 
   boolean hasArchive() {
@@ -93,7 +71,7 @@ final class CatalogState {
    * Whether an archived table may have left records in this topic, which is named as Kafka sees it.
    */
   boolean mayBeArchivedTopic(String topic) {
-    return !takenTopics.containsKey(topic) && archived.mayHold(topic);
+    return tables.holderOf(topic) == null && archived.mayHold(topic);
   }
 
   void apply(CatalogRecord record) {
@@ -109,23 +87,30 @@ final class CatalogState {
         .forEach(record.snapshot() == null ? withholdings::revise : withholdings::restore);
     if (record.snapshot() != null) {
       formerNames.addAll(record.snapshot().formerNames());
-    }
-    for (Route route : record.routes()) {
-      routes.add(new Route(route.relation(), place(route.placement(), record)));
-    }
-    for (Tombstone dead : record.tombstones()) {
-      Placement placement = place(dead.placement(), record);
-      if (record.snapshot() == null) {
-        Route.of(dead).map(this::inForce).forEach(routes::remove);
-        withholdings.bury(dead);
-      }
-      Tombstone earlier = tombstones.remove(placement.table());
-      tombstones.put(
-          placement.table(),
-          (earlier == null ? Tombstone.of(placement, List.of()) : earlier).and(dead));
+      tables.restore(record.tables());
+    } else {
+      record.tables().forEach(table -> write(table, record.ownedTopics() == null));
     }
     if (record.ownedTopics() != null) {
       record.ownedTopics().forEach((topic, id) -> ownedTopics.put(topic, Uuid.fromString(id)));
+    }
+  }
+
+  /** With {@code salvaged}, its topic may have been written to without a claim. */
+  private void write(TableRecord offered, boolean salvaged) {
+    TableRecord last = tables.of(offered.name());
+    tables.write(offered);
+    TableRecord now = tables.of(offered.name());
+    if (now == null) {
+      return;
+    }
+    if (salvaged) {
+      ownedTopics.putIfAbsent(now.placement().topic(), Uuid.ZERO_UUID);
+    }
+    if (last != null && !now.relations().containsAll(last.relations())) {
+      List<Long> gone = new ArrayList<>(last.relations());
+      gone.removeAll(now.relations());
+      withholdings.bury(Tombstone.of(now.placement(), gone));
     }
   }
 
@@ -134,19 +119,17 @@ final class CatalogState {
    * Empty while that would save little.
    */
   Optional<CatalogRecord> snapshot(Set<Tombstone> forgotten, long basis) {
-    Set<TableName> routed = new HashSet<>();
-    routes.forEach(route -> routed.add(route.placement().table()));
+    Map<TableName, TableRecord> kept = new LinkedHashMap<>(tables());
     List<TableName> idle =
-        tombstones.values().stream()
-            .filter(forgotten::contains)
-            .map(Tombstone::placement)
-            .filter(table -> !routed.contains(table.table()) && !holdsSharedTopic(table))
-            .map(Placement::table)
+        kept.values().stream()
+            .filter(table -> table.isBuried() && table.leaving() == null)
+            .filter(table -> table.tombstone() != null && forgotten.contains(table.tombstone()))
+            .filter(table -> !holdsSharedTopic(table))
+            .map(TableRecord::name)
             .toList();
     if (idle.size() < 2 * RECENT_TOMBSTONES) {
       return Optional.empty();
     }
-    Map<TableName, Tombstone> kept = new LinkedHashMap<>(tombstones);
     Map<String, String> ids = new TreeMap<>();
     ownedTopics.forEach((topic, id) -> ids.put(topic, id.toString()));
     NameFilter names = new NameFilter(archived.save());
@@ -161,9 +144,8 @@ final class CatalogState {
     return Optional.of(
         new CatalogRecord(
             binding,
-            routes(),
-            ids,
             List.copyOf(kept.values()),
+            ids,
             basis,
             new CatalogRecord.Snapshot(names.save(), formerNames()),
             withholdings.all()));
@@ -171,15 +153,13 @@ final class CatalogState {
 
   /** In another history of the source, a relation's id may be that of any other table. */
   private void forgetRelations() {
-    List<Route> earlier = routes();
-    routes.clear();
     Map<Long, List<TableName>> names = new TreeMap<>();
-    for (Route route : earlier) {
-      routes.add(new Route(0, route.placement()));
-      names
-          .computeIfAbsent(route.relation(), _ -> new ArrayList<>())
-          .add(route.placement().table());
+    for (TableRecord table : tables().values()) {
+      for (long relation : table.relations()) {
+        names.computeIfAbsent(relation, _ -> new ArrayList<>()).add(table.name());
+      }
     }
+    tables.forgetRelations();
     names.remove(0L);
     names.values().stream()
         .filter(own -> own.size() > 1)
@@ -191,33 +171,9 @@ final class CatalogState {
   /**
    * One tombstone stays for each shared topic, so that the topic's next table still finds it ours.
    */
-  private boolean holdsSharedTopic(Placement table) {
-    return table.shared()
-        && table.equals(takenTopics.get(TopicTemplate.asKafkaSees(table.topic())));
-  }
-
-  private Placement place(Placement wanted, CatalogRecord record) {
-    Placement placed = placements.computeIfAbsent(wanted.table(), _ -> reserveTopic(wanted));
-    if (record.ownedTopics() == null) {
-      ownedTopics.putIfAbsent(placed.topic(), Uuid.ZERO_UUID);
-    }
-    return placed;
-  }
-
-  /**
-   * Of two tables whose topics Kafka would confuse, the later one gets a suffix. Tables that mean
-   * to share a topic get the same suffix.
-   */
-  private Placement reserveTopic(Placement wanted) {
-    String owner = wanted.shared() ? wanted.topic() : wanted.table().toString();
-    Placement placed = wanted;
-    for (int attempt = 0; ; attempt++) {
-      Placement first = takenTopics.putIfAbsent(TopicTemplate.asKafkaSees(placed.topic()), placed);
-      if (first == null
-          || (first.shared() && placed.shared() && first.topic().equals(placed.topic()))) {
-        return placed;
-      }
-      placed = wanted.withTopic(TopicTemplate.withSuffix(wanted.topic(), owner, attempt));
-    }
+  private boolean holdsSharedTopic(TableRecord table) {
+    return Stream.concat(table.earlier().stream(), Stream.of(table.placement()))
+        .filter(Placement::shared)
+        .anyMatch(one -> one.equals(tables.holderOf(TopicTemplate.asKafkaSees(one.topic()))));
   }
 }

@@ -20,9 +20,11 @@ import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.kafka.topics.CatalogReceipts.Receipt;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +45,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Dropped tables would make the log and its fold grow for ever. So a snapshot now and then
  * leaves the older ones to {@link DroppedTables}, and the log is trimmed up to it. A snapshot
- * counts only if it directly follows what its writer had read, so it loses nothing. A route or a
- * tombstone counts only if its writer had read the latest snapshot, and so has looked in the
- * archive if it had to.
+ * counts only if it directly follows what its writer had read, so it loses nothing. A table's
+ * record counts only if its writer had read the latest snapshot, and so has looked in the archive
+ * if it had to.
  */
 public final class KafkaCatalog implements Catalog {
   private static final int FETCH_BYTES = 1 << 20;
-  private static final int ROUTES_PER_RECORD = 2_000;
+  private static final int TABLES_PER_RECORD = 1_000;
   private static final int WITHHOLDINGS_PER_RECORD = 200;
 
   private final BrokerClientPool brokerClients;
@@ -95,23 +98,25 @@ public final class KafkaCatalog implements Catalog {
   public synchronized Binding bind(Binding wanted) {
     catchUp();
     // Also if it changes nothing: a deposed leader still answers reads, but can take no write.
-    append(new CatalogRecord(wanted, List.of(), Map.of(), List.of(), null, null));
+    append(new CatalogRecord(wanted, List.of(), Map.of(), null, null));
     return state.binding().orElseThrow();
   }
 
   @Override
-  public synchronized List<Route> routes() {
-    return catchUp().routes();
+  public synchronized Map<TableName, TableRecord> tables() {
+    return catchUp().tables();
   }
 
   @Override
-  public List<Route> add(List<Route> wanted) {
-    while (true) {
-      Optional<List<Route>> added = addIfCompared(wanted);
-      if (added.isPresent()) {
-        return added.get();
+  public Map<TableName, TableRecord> write(List<TableRecord> records) {
+    for (List<TableRecord> some :
+        records.stream().gather(Gatherers.windowFixed(TABLES_PER_RECORD)).toList()) {
+      while (!writeIfCompared(some)) {
+        compareWithOutput();
       }
-      compareWithOutput();
+    }
+    synchronized (this) {
+      return state.tables();
     }
   }
 
@@ -136,23 +141,16 @@ public final class KafkaCatalog implements Catalog {
     }
   }
 
-  /** Empty if a table is new, and the log has not been compared since it was last read anew. */
-  private synchronized Optional<List<Route>> addIfCompared(List<Route> wanted) {
+  /** False if a table is new, and the log has not been compared since it was last read anew. */
+  private synchronized boolean writeIfCompared(List<TableRecord> records) {
     catchUp();
-    while (true) {
-      List<Route> fresh =
-          wanted.stream().filter(route -> !state.has(route)).limit(ROUTES_PER_RECORD).toList();
-      if (fresh.isEmpty()) {
-        return Optional.of(wanted.stream().map(state::inForce).toList());
-      }
-      if (!state.equals(compared)
-          && !fresh.stream().allMatch(route -> state.isPlaced(route.placement().table()))) {
-        return Optional.empty();
-      }
-      append(
-          namesakes(fresh)
-              .orElseGet(() -> new CatalogRecord(null, fresh, Map.of(), List.of(), basis(), null)));
+    if (!state.equals(compared) && !records.stream().allMatch(one -> state.isPlaced(one.name()))) {
+      return false;
     }
+    append(
+        namesakes(records)
+            .orElseGet(() -> new CatalogRecord(null, records, Map.of(), basis(), null)));
+    return true;
   }
 
   @Override
@@ -170,36 +168,15 @@ public final class KafkaCatalog implements Catalog {
     catchUp();
     for (List<Withholding> some :
         records.stream().gather(Gatherers.windowFixed(WITHHOLDINGS_PER_RECORD)).toList()) {
-      append(new CatalogRecord(null, List.of(), Map.of(), List.of(), null, null, some));
+      append(new CatalogRecord(null, List.of(), Map.of(), null, null, some));
     }
     return records.stream().allMatch(state.withholdings::has);
-  }
-
-  @Override
-  public synchronized void bury(List<Tombstone> dead) {
-    catchUp();
-    for (List<Tombstone> some :
-        dead.stream().gather(Gatherers.windowFixed(ROUTES_PER_RECORD)).toList()) {
-      long basis;
-      do {
-        basis = basis();
-        // One that is not placed is in the archive, perhaps with higher seqs.
-        List<Tombstone> placed =
-            some.stream().filter(one -> state.isPlaced(one.placement().table())).toList();
-        append(new CatalogRecord(null, List.of(), Map.of(), placed, basis, null));
-      } while (basis < snapshotOffset);
-    }
   }
 
   @Override
   public synchronized void archive(Set<Tombstone> forgotten) {
     catchUp().snapshot(forgotten, basis()).ifPresent(this::append);
     topics.trim(Map.of(partition, snapshotOffset));
-  }
-
-  @Override
-  public synchronized Map<TableName, Tombstone> tombstones() {
-    return catchUp().tombstones();
   }
 
   @Override
@@ -241,30 +218,29 @@ public final class KafkaCatalog implements Catalog {
     Map<String, Uuid> known = state.ownedTopics();
     ids.entrySet().stream()
         .filter(id -> !id.getValue().equals(known.get(id.getKey())))
-        .gather(Gatherers.windowFixed(ROUTES_PER_RECORD))
+        .gather(Gatherers.windowFixed(TABLES_PER_RECORD))
         .toList()
         .forEach(some -> {
           Map<String, String> texts = new TreeMap<>();
           some.forEach(id -> texts.put(id.getKey(), id.getValue().toString()));
           catchUp();
-          append(new CatalogRecord(null, List.of(), texts, List.of(), null, null));
+          append(new CatalogRecord(null, List.of(), texts, null, null));
         });
   }
 
   /**
-   * The record that brings back the archived tables with these routes' names or topics, if there
+   * The record that brings back the archived tables with these records' names or topics, if there
    * are any. One that is back holds its topic again, so that another table gets a suffix.
    */
-  private Optional<CatalogRecord> namesakes(List<Route> fresh) {
+  private Optional<CatalogRecord> namesakes(List<TableRecord> fresh) {
     Set<TableName> names =
         fresh.stream()
-            .map(route -> route.placement().table())
+            .map(TableRecord::name)
             .filter(state::mayBeArchived)
             .collect(Collectors.toSet());
     Set<String> topicNames =
         fresh.stream()
-            .map(Route::placement)
-            .filter(table -> !state.isPlaced(table.table()))
+            .map(TableRecord::placement)
             .map(table -> TopicTemplate.asKafkaSees(table.topic()))
             .filter(state::mayBeArchivedTopic)
             .collect(Collectors.toSet());
@@ -289,7 +265,17 @@ public final class KafkaCatalog implements Catalog {
     written.keySet().removeAll(state.ownedTopics().keySet());
     return found.isEmpty()
         ? Optional.empty()
-        : Optional.of(new CatalogRecord(null, List.of(), written, found, basis(), null));
+        : Optional.of(
+            new CatalogRecord(
+                null,
+                found.stream().map(KafkaCatalog::unarchived).toList(),
+                written,
+                basis(),
+                null));
+  }
+
+  private static TableRecord unarchived(Tombstone dead) {
+    return TableRecord.of(dead.placement(), false).buried(dead).withVersion(1);
   }
 
   private long basis() {
@@ -351,9 +337,27 @@ public final class KafkaCatalog implements Catalog {
         unmatched.stream()
             .mapToInt(Receipt::epoch)
             .reduce(Math.max(highestEpoch, epoch()), Math::max);
-    append(
-        new CatalogRecord(
-            Binding.unknown(Epochs.renewed(epoch)), salvaged, null, dead, null, null));
+    Binding unknown = Binding.unknown(Epochs.renewed(epoch));
+    append(new CatalogRecord(unknown, salvage(salvaged, dead), null, null, null));
+  }
+
+  /** The records that add these to what is left. A table's latest placement counts. */
+  private List<TableRecord> salvage(List<Route> routes, List<Tombstone> dead) {
+    Map<TableName, TableRecord> found = new LinkedHashMap<>(state.tables());
+    Stream.concat(routes.stream().map(Route::placement), dead.stream().map(Tombstone::placement))
+        .forEach(placement ->
+            found.merge(
+                placement.table(),
+                TableRecord.of(placement, false),
+                (known, other) ->
+                    placement.version() > known.placement().version()
+                        ? other.withVersion(known.version())
+                        : known));
+    routes.forEach(one ->
+        found.computeIfPresent(one.table(), (_, table) -> table.withRelation(one.relation())));
+    dead.forEach(
+        one -> found.computeIfPresent(one.placement().table(), (_, table) -> table.buried(one)));
+    return found.values().stream().map(table -> table.withVersion(table.version() + 1)).toList();
   }
 
   private void append(CatalogRecord record) {
@@ -390,8 +394,7 @@ public final class KafkaCatalog implements Catalog {
    * matches. It writes first, as a deposed leader would only seem to lack the end.
    */
   private boolean reportUnless(BooleanSupplier whole, int epoch) {
-    long offset =
-        write(new CatalogRecord(null, List.of(), Map.of(), List.of(), null, null).encode());
+    long offset = write(new CatalogRecord(null, List.of(), Map.of(), null, null).encode());
     readOn();
     if (basis() < offset) {
       throw new PipelineException("a broker that is behind answered for " + partition);

@@ -3,10 +3,10 @@ package dev.tidemark.kafka.topics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.follow.journal.Catalog.Binding;
-import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 class CatalogStateTest {
   private static final TableName CARDS = new TableName("public", "cards");
   private static final Placement PLACEMENT = new Placement(CARDS, "p.cards", false, List.of(0));
+  private static final TableRecord CAPTURED =
+      TableRecord.of(PLACEMENT, false).withRelation(7).withVersion(1);
   private static final Withholding PAN =
       new Withholding(
           7,
@@ -31,22 +33,15 @@ class CatalogStateTest {
 
   @BeforeEach
   void captureCards() {
-    apply(
-        new CatalogRecord(
-            binding(1),
-            List.of(new Route(7, PLACEMENT)),
-            Map.of(),
-            List.of(),
-            null,
-            null,
-            List.of(PAN)));
+    apply(new CatalogRecord(binding(1), List.of(CAPTURED), Map.of(), null, null, List.of(PAN)));
   }
 
   @Test
   void anotherHistoryKeepsNamesAndPlacementsButNoRelation() {
     bind(2);
 
-    assertThat(state.routes()).containsExactly(new Route(0, PLACEMENT));
+    assertThat(state.tables().values())
+        .containsExactly(TableRecord.of(PLACEMENT, false).withRelation(0).withVersion(2));
     assertThat(state.withholdings.all()).containsExactly(PAN.withoutRelation());
   }
 
@@ -54,7 +49,7 @@ class CatalogStateTest {
   void aLaterEpochOfTheSameHistoryKeepsRelations() {
     bind(Epochs.renewed(1));
 
-    assertThat(state.routes()).containsExactly(new Route(7, PLACEMENT));
+    assertThat(state.tables().values()).containsExactly(CAPTURED);
     assertThat(state.withholdings.all()).containsExactly(PAN);
   }
 
@@ -63,9 +58,7 @@ class CatalogStateTest {
     Withholding first = PAN.with(List.of(), PAN.columns()).next();
     Withholding second = PAN.with(List.of(), List.of()).next();
 
-    apply(
-        new CatalogRecord(
-            null, List.of(), Map.of(), List.of(), null, null, List.of(first, second)));
+    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(first, second)));
 
     assertThat(state.withholdings.all()).containsExactly(first);
   }
@@ -73,10 +66,14 @@ class CatalogStateTest {
   @Test
   void aBuriedTableWithNoRenamedColumnLeavesNothing() {
     Withholding plain = PAN.with(PAN.formerNames(), PAN.columns().subList(0, 1)).next();
-    apply(new CatalogRecord(null, List.of(), Map.of(), List.of(), null, null, List.of(plain)));
+    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(plain)));
     apply(
         new CatalogRecord(
-            null, List.of(), Map.of(), List.of(Tombstone.of(PLACEMENT, List.of(7L))), null, null));
+            null,
+            List.of(CAPTURED.buried(Tombstone.of(PLACEMENT, List.of(7L))).withVersion(2)),
+            Map.of(),
+            null,
+            null));
 
     assertThat(state.withholdings.all()).isEmpty();
   }
@@ -86,7 +83,7 @@ class CatalogStateTest {
   }
 
   private void bind(int epoch) {
-    apply(new CatalogRecord(binding(epoch), List.of(), Map.of(), List.of(), null, null));
+    apply(new CatalogRecord(binding(epoch), List.of(), Map.of(), null, null));
   }
 
   private static Binding binding(int epoch) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.journal.TableRecords;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
@@ -18,6 +19,7 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.Description;
@@ -47,7 +49,6 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
   final Set<String> forbiddenTopics = new HashSet<>();
   final List<Tombstone> buried = new ArrayList<>();
-  final Map<TableName, Tombstone> tombstones = new HashMap<>();
   final List<List<Mark>> transactions = new ArrayList<>();
   final List<Long> openTransactions = new ArrayList<>();
   final List<TableColumns> columns = new ArrayList<>();
@@ -65,7 +66,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   /** Whether the first shard's report lists every lane. Otherwise no shard has one. */
   boolean reports;
 
-  private final List<Route> routes = new ArrayList<>();
+  private final TableRecords records = new TableRecords();
   private final Set<String> topics = new HashSet<>();
   private final List<Mark.ForTable> unmerged = new ArrayList<>();
   private long logPos;
@@ -226,7 +227,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
         unmerged.add(mark);
         if (mark instanceof Mark.Start start) {
           assertThat(topics).contains(start.placement().topic());
-          assertThat(routes)
+          assertThat(routes())
               .contains(new Route(start.capture().shape().relation(), start.placement()));
         }
       }
@@ -251,24 +252,20 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   }
 
   @Override
-  public List<Route> routes() {
-    return List.copyOf(routes);
+  public Map<TableName, TableRecord> tables() {
+    return records.all();
   }
 
   @Override
-  public List<Route> add(List<Route> added) {
-    routes.addAll(added);
-    return added;
+  public Map<TableName, TableRecord> write(List<TableRecord> offered) {
+    offered.forEach(records::write);
+    return tables();
   }
 
   @Override
   public void bury(List<Tombstone> dead) {
     buried.addAll(dead);
-  }
-
-  @Override
-  public Map<TableName, Tombstone> tombstones() {
-    return tombstones;
+    Catalog.super.bury(dead);
   }
 
   @Override

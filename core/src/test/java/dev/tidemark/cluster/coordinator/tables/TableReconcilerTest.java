@@ -203,7 +203,6 @@ class TableReconcilerTest {
     world.tables.remove(name);
     settle();
     settle();
-    world.tombstones.put(name, world.buried.getFirst());
     world.transactions.clear();
 
     world.create("t", 1);

@@ -1,0 +1,84 @@
+package dev.tidemark.follow.journal;
+
+import dev.tidemark.config.TopicTemplate;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the writes of tables' records add up to. All who meet them in one order agree. */
+public final class TableRecords {
+  /** The one that was written last comes last. */
+  private final Map<TableName, TableRecord> records = new LinkedHashMap<>();
+
+  /** The first placement in each topic, by the name that Kafka sees. */
+  private final Map<String, Placement> takenTopics = new HashMap<>();
+
+  /** A copy, in the order of the latest writes. */
+  public Map<TableName, TableRecord> all() {
+    return Collections.unmodifiableMap(new LinkedHashMap<>(records));
+  }
+
+  public @Nullable TableRecord of(TableName name) {
+    return records.get(name);
+  }
+
+  /** The first placement in the topic, which is named as Kafka sees it. */
+  public @Nullable Placement holderOf(String topic) {
+    return takenTopics.get(topic);
+  }
+
+  /** The record stands if it directly follows the one in force. Its topic may get a suffix. */
+  public void write(TableRecord record) {
+    TableRecord last = records.get(record.name());
+    if (record.version() == (last == null ? 0 : last.version()) + 1) {
+      boolean placed = last != null && last.placement().version() == record.placement().version();
+      records.remove(record.name());
+      records.put(record.name(), placed ? record : record.withTopic(reserve(record.placement())));
+    }
+  }
+
+  /** Replaces everything with what {@link #all} once gave. */
+  public void restore(Collection<TableRecord> saved) {
+    records.clear();
+    takenTopics.clear();
+    for (TableRecord record : saved) {
+      records.put(record.name(), record);
+      record.earlier().forEach(this::reserve);
+      reserve(record.placement());
+    }
+  }
+
+  /** For a new history of the source. A write that was based on the old one no longer stands. */
+  public void forgetRelations() {
+    records.replaceAll((_, record) -> record.withoutRelations().withVersion(record.version() + 1));
+  }
+
+  /**
+   * Of two tables whose topics Kafka would confuse, the later one gets a suffix. Tables that mean
+   * to share a topic get the same suffix.
+   */
+  private String reserve(Placement wanted) {
+    String owner = wanted.shared() ? wanted.topic() : wanted.table().toString();
+    Placement placed = wanted;
+    for (int attempt = 0; ; attempt++) {
+      Placement first = takenTopics.putIfAbsent(TopicTemplate.asKafkaSees(placed.topic()), placed);
+      if (first == null || mayShare(first, placed)) {
+        return placed.topic();
+      }
+      placed = wanted.withTopic(TopicTemplate.withSuffix(wanted.topic(), owner, attempt));
+    }
+  }
+
+  private static boolean mayShare(Placement first, Placement later) {
+    return first.topic().equals(later.topic())
+        && first.shared() == later.shared()
+        && (first.shared()
+            || (first.table().equals(later.table()) && first.lanes() == later.lanes()));
+  }
+}

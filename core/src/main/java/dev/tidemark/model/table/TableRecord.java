@@ -1,0 +1,153 @@
+package dev.tidemark.model.table;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the catalog knows of one table's name. It is stored first, and a mark then carries what
+ * mergers need of it.
+ *
+ * @param version a write stands only if it directly follows the one in force; the first is 1
+ * @param relations those that have had the name, or are about to, and may still exist; the latest
+ *     last. Zero stands for one that is not to be followed. Empty once the name is buried.
+ * @param parents the tables that it was last listed as a partition of, the nearest first
+ * @param first whether it was among the pipeline's first tables
+ * @param admission what its latest start was based on; null if this placement has had none
+ * @param earlier the placements that it has left, one for each topic; the latest last
+ * @param leaving what becomes of the rows of the latest of those, while it may still have lanes
+ * @param tombstone where the name's next lanes go on from
+ */
+public record TableRecord(
+    int version,
+    Placement placement,
+    List<Long> relations,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableName> parents,
+    boolean first,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Admission admission,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Placement> earlier,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Leaving leaving,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone tombstone) {
+
+  /**
+   * The rows in the table's topic are of this relation, attached like this.
+   *
+   * @param relation zero if it is not known, as in another epoch
+   * @param attachment null if it is not known
+   * @param laneColumns the columns that pick the lane of a table with several and no key. They are
+   *     kept by name, as a table that is swapped in has other ids.
+   */
+  public record Admission(
+      long relation, @Nullable Attachment attachment, List<String> laneColumns) {}
+
+  /** What a table that moves does with the rows in its old topic. */
+  public enum Leaving {
+    DELETE,
+    KEEP
+  }
+
+  /** For a name that has none yet. */
+  public static TableRecord of(Placement placement, boolean first) {
+    return new TableRecord(
+        0, placement, List.of(), placement.parents(), first, null, List.of(), null, null);
+  }
+
+  public TableName name() {
+    return placement.table();
+  }
+
+  public boolean isBuried() {
+    return relations.isEmpty();
+  }
+
+  /** The placements that may have lanes, the present one last. */
+  public List<Placement> placements() {
+    return leaving == null ? List.of(placement) : List.of(earlier.getLast(), placement);
+  }
+
+  public TableRecord withVersion(int other) {
+    return new TableRecord(
+        other, placement, relations, parents, first, admission, earlier, leaving, tombstone);
+  }
+
+  public TableRecord withTopic(String topic) {
+    Placement other = placement.withTopic(topic);
+    Tombstone dead = tombstone == null ? null : tombstone.in(other);
+    return new TableRecord(
+        version, other, relations, parents, first, admission, earlier, leaving, dead);
+  }
+
+  public TableRecord withRelation(long relation) {
+    return with(Stream.concat(relations.stream(), Stream.of(relation)).distinct().toList());
+  }
+
+  public TableRecord withParents(List<TableName> latest) {
+    return new TableRecord(
+        version, placement, relations, latest, first, admission, earlier, leaving, tombstone);
+  }
+
+  public TableRecord with(@Nullable Admission latest) {
+    return new TableRecord(
+        version, placement, relations, parents, first, latest, earlier, leaving, tombstone);
+  }
+
+  /** In another history of the source, ids may be those of any other table. */
+  public TableRecord withoutRelations() {
+    return with(isBuried() ? List.of() : List.of(0L))
+        .with(admission == null ? null : new Admission(0, null, admission.laneColumns()));
+  }
+
+  /** Without the tombstone's relations. One of a placement that it has left changes nothing. */
+  public TableRecord buried(Tombstone dead) {
+    if (dead.placement().version() != placement.version()) {
+      return this;
+    }
+    return new TableRecord(
+        version,
+        placement,
+        relations.stream().filter(relation -> !dead.relations().contains(relation)).toList(),
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead));
+  }
+
+  /**
+   * In its next placement. The old lanes emit until a mark stops them, so the new ones count from a
+   * base that those cannot reach, as if they followed a namesake whose rows were kept.
+   */
+  public TableRecord movedTo(Placement wanted, Leaving rows, long seqBase) {
+    Placement next = wanted.withVersion(placement.version() + 1);
+    List<Placement> left =
+        Stream.concat(
+                earlier.stream().filter(one -> !one.topic().equals(placement.topic())),
+                Stream.of(placement))
+            .toList();
+    return new TableRecord(
+        version,
+        next,
+        relations,
+        next.parents(),
+        false,
+        null,
+        left,
+        rows,
+        Tombstone.base(next, seqBase));
+  }
+
+  /** The lanes of the placement that it left are gone. */
+  public TableRecord arrived() {
+    return new TableRecord(
+        version, placement, relations, parents, first, admission, earlier, null, tombstone);
+  }
+
+  private TableRecord with(List<Long> others) {
+    return new TableRecord(
+        version, placement, others, parents, first, admission, earlier, leaving, tombstone);
+  }
+}
