@@ -22,7 +22,10 @@ import org.apache.kafka.common.TopicPartition;
  * </pre>
  */
 public final class Bookmark {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** Its lanes name no placement. It serves until a table has moved. */
+  private static final int FIRST_VERSION = 1;
 
   private final String pipelineId;
   final Selection selection;
@@ -53,12 +56,12 @@ public final class Bookmark {
     if (length < 1 || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)) {
       throw Json.damaged("the bookmark");
     }
-    if (bytes[0] != VERSION) {
+    if (bytes[0] < FIRST_VERSION || bytes[0] > VERSION) {
       throw new SubscriptionException(
           "the bookmark has version " + bytes[0] + "; upgrade the client");
     }
     try {
-      return read(new DataInputStream(new ByteArrayInputStream(bytes, 1, length - 1)));
+      return read(new DataInputStream(new ByteArrayInputStream(bytes, 1, length - 1)), bytes[0]);
     } catch (IOException e) {
       throw Json.damaged("the bookmark");
     }
@@ -68,8 +71,9 @@ public final class Bookmark {
   public byte[] toBytes() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out = new DataOutputStream(bytes)) {
-      out.writeByte(VERSION);
-      write(out);
+      boolean moved = lanes.keySet().stream().anyMatch(lane -> lane.placement() > 0);
+      out.writeByte(moved ? VERSION : FIRST_VERSION);
+      write(out, moved);
       out.writeInt(checksum(bytes.toByteArray(), bytes.size()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -89,7 +93,7 @@ public final class Bookmark {
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private void write(DataOutputStream out) throws IOException {
+  private void write(DataOutputStream out, boolean withPlacements) throws IOException {
     out.writeUTF(pipelineId);
     out.writeBoolean(selection.wantsEvents());
     out.writeInt(selection.tables().size());
@@ -108,6 +112,9 @@ public final class Bookmark {
     for (Map.Entry<LaneId, Cursor.Saved> lane : lanes.entrySet()) {
       Cursor.Saved saved = lane.getValue();
       out.writeUTF(lane.getKey().table());
+      if (withPlacements) {
+        out.writeInt(lane.getKey().placement());
+      }
       out.writeInt(lane.getKey().lane());
       out.writeLong(saved.seq());
       out.writeLong(saved.earlySeq());
@@ -117,7 +124,7 @@ public final class Bookmark {
     }
   }
 
-  private static Bookmark read(DataInputStream in) throws IOException {
+  private static Bookmark read(DataInputStream in, int version) throws IOException {
     String pipelineId = in.readUTF();
     Selection.Mode mode = in.readBoolean() ? Selection.Mode.EVENTS : Selection.Mode.ROWS;
     Set<String> tables = new HashSet<>();
@@ -131,7 +138,9 @@ public final class Bookmark {
     }
     Map<LaneId, Cursor.Saved> lanes = new HashMap<>();
     for (int left = in.readInt(); left > 0; left--) {
-      lanes.put(new LaneId(in.readUTF(), in.readInt()), readLane(in));
+      String table = in.readUTF();
+      int placement = version == FIRST_VERSION ? 0 : in.readInt();
+      lanes.put(new LaneId(table, placement, in.readInt()), readLane(in));
     }
     return new Bookmark(pipelineId, new Selection(tables, mode), place, offsets, lanes);
   }

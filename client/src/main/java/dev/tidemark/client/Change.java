@@ -51,6 +51,11 @@ public record Change(
     REPAIR
   }
 
+  /** One that stands in for records which are not delivered. */
+  static Change truncate(Schema schema, int lane, long seq, long pos) {
+    return new Change(schema, lane, seq, pos, Op.TRUNCATE, 1, null, null, 0, 0, Origin.REPAIR);
+  }
+
   /** As {@code schema.table}. */
   public String table() {
     return schema.table();

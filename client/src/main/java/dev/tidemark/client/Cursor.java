@@ -97,7 +97,8 @@ final class Cursor {
 
   /** Whether no report names the record, and the lane has not begun or has ended. */
   boolean disowns(LaneRecord laneRecord, boolean early) {
-    return laneRecord.seq() > reported(early) && (reported(early) == 0 || laneReport.isRetired());
+    return laneRecord.seq() > reported(early)
+        && (reported(early) <= laneReport.baseSeq() || laneReport.isRetired());
   }
 
   /** Whether records before this one are missing, which no truncate makes up for. */
@@ -248,19 +249,8 @@ final class Cursor {
   }
 
   private void truncate(long lastSeq, long pos, List<Change> changes) {
-    changes.add(
-        new Change(
-            schemas.of(laneReport.id(), lastSeq),
-            laneReport.id().lane(),
-            lastSeq,
-            pos,
-            Change.Op.TRUNCATE,
-            1,
-            null,
-            null,
-            0,
-            0,
-            Change.Origin.REPAIR));
+    LaneId id = laneReport.id();
+    changes.add(Change.truncate(schemas.of(id, lastSeq), id.lane(), lastSeq, pos));
     seq = lastSeq;
   }
 

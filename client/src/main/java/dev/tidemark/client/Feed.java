@@ -64,6 +64,12 @@ final class Feed {
     }
   }
 
+  /** What is left of the lane's records is then passed over. */
+  void leave(Cursor cursor) {
+    cursors.remove(cursor.laneReport.id());
+    passedOver.remove(cursor);
+  }
+
   /** All lanes have joined, with reports that count whatever was passed over. */
   void settle() {
     movedTo = 0;

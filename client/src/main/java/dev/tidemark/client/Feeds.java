@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,7 @@ final class Feeds {
   /** Such a partition is fetched again only once delivery has made room in it. */
   private final Set<TopicPartition> cutShort = new HashSet<>();
 
+  private final Set<LaneId> left = new LinkedHashSet<>();
   private SourcePosition deliveredTo;
   private long spareBytes;
 
@@ -83,15 +85,18 @@ final class Feeds {
             laneReport.id().table() + " has the debezium format; this client reads json and arrow");
       }
     }
+    if (!selection.wantsEvents()) {
+      leaveFormerLanes(LaneReport.latestPlacements(target.laneReports()));
+    }
     for (LaneReport laneReport : target.laneReports()) {
       Cursor cursor = cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport));
       cursor.laneReport = laneReport;
       // A topic may not exist before its first record.
-      if (laneReport.seq() > 0 || feeds.containsKey(laneReport.partition())) {
+      if (laneReport.seq() > laneReport.baseSeq() || feeds.containsKey(laneReport.partition())) {
         open(laneReport.partition(), false, opened).join(cursor);
       }
       cursor.settleDoubt();
-      if (selection.wantsEvents() && laneReport.earlySeq() > 0) {
+      if (selection.wantsEvents() && laneReport.earlySeq() > laneReport.baseSeq()) {
         int shard = laneReport.shards().get(laneReport.id().lane());
         open(new TopicPartition(earlyTopic, shard), true, opened).join(cursor);
       }
@@ -108,6 +113,33 @@ final class Feeds {
       feed.head();
     }
     return feeds.values().stream().filter(Feed::owes).toList();
+  }
+
+  /** Stops reading the lanes of tables that have moved. They stay in the bookmark until emptied. */
+  private void leaveFormerLanes(Map<String, Integer> latest) {
+    if (latest.isEmpty()) {
+      return;
+    }
+    for (LaneId lane : List.copyOf(cursors.keySet())) {
+      if (lane.isBefore(latest)) {
+        Cursor cursor = requireNonNull(cursors.remove(lane));
+        savedLanes.put(lane, cursor.save());
+        feeds.values().forEach(feed -> feed.leave(cursor));
+      }
+    }
+    savedLanes.keySet().stream().filter(lane -> lane.isBefore(latest)).forEach(left::add);
+  }
+
+  /** A table that has moved is copied again, whether or not its former topic keeps its rows. */
+  void emptyFormerLanes(List<Change> changes) {
+    for (LaneId lane : left) {
+      long seq = requireNonNull(savedLanes.remove(lane)).seq();
+      schemas
+          .find(lane, seq, Long.MAX_VALUE)
+          .ifPresent(
+              schema -> changes.add(Change.truncate(schema, lane.lane(), seq, deliveredTo.pos())));
+    }
+    left.clear();
   }
 
   /**
@@ -211,8 +243,8 @@ final class Feeds {
             && laneReport.seq() >= laneReport.firstSeq();
     Cursor.Saved start =
         Cursor.Saved.at(
-            selection.wantsEvents() ? 0 : laneReport.firstSeq() - 1,
-            0,
+            selection.wantsEvents() ? laneReport.baseSeq() : laneReport.firstSeq() - 1,
+            laneReport.baseSeq(),
             optional ? Cursor.Rows.OPTIONAL : Cursor.Rows.OWED);
     return new Cursor(
         laneReport,
@@ -223,11 +255,11 @@ final class Feeds {
   }
 
   private Supplier<List<Cursor>> lanesOf(LaneReport laneReport) {
-    String table = laneReport.id().table();
+    LaneId id = laneReport.id();
     int lanes = laneReport.shards().size();
     return () ->
         IntStream.range(0, lanes)
-            .mapToObj(lane -> new LaneId(table, lane))
+            .mapToObj(lane -> new LaneId(id.table(), id.placement(), lane))
             .filter(cursors::containsKey)
             .map(this::of)
             .toList();

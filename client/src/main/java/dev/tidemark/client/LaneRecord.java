@@ -35,6 +35,7 @@ record LaneRecord(
   static Optional<LaneRecord> of(ConsumerRecord<byte[], byte[]> record, int unnamedEpoch) {
     String table = header(record, "table");
     String lane = header(record, "lane");
+    String placement = header(record, "placement");
     String seq = header(record, "seq");
     String lastSeq = header(record, "last_seq");
     String epoch = header(record, "epoch");
@@ -42,7 +43,10 @@ record LaneRecord(
     try {
       return Optional.of(
           new LaneRecord(
-              new LaneId(table, lane.isEmpty() ? 0 : Integer.parseInt(lane)),
+              new LaneId(
+                  table,
+                  placement.isEmpty() ? 0 : Integer.parseInt(placement),
+                  lane.isEmpty() ? 0 : Integer.parseInt(lane)),
               record.offset(),
               Long.parseLong(seq),
               Long.parseLong(lastSeq.isEmpty() ? seq : lastSeq),

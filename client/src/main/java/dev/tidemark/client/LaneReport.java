@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the reports have said of one lane.
  *
+ * @param baseSeq what its seqs count from
  * @param sincePos the position of the first report with these seqs
  * @param stateSincePos the position of the first report since which it has had this state without a
  *     break
@@ -22,6 +25,7 @@ record LaneReport(
     List<Integer> shards,
     TablePosition.State state,
     long generation,
+    long baseSeq,
     long seq,
     long earlySeq,
     long firstSeq,
@@ -47,6 +51,7 @@ record LaneReport(
         lane.list("shards", Long.class).stream().map(Long::intValue).toList(),
         state,
         generation,
+        lane.has("base_seq") ? lane.number("base_seq") : 0,
         seq,
         earlySeq,
         lane.number("first_seq"),
@@ -80,6 +85,7 @@ record LaneReport(
         later.shards,
         later.state,
         later.generation,
+        baseSeq,
         later.seq,
         later.earlySeq,
         counting.firstSeq,
@@ -101,6 +107,7 @@ record LaneReport(
         shards,
         state,
         generation,
+        baseSeq,
         seq,
         earlySeq,
         firstSeq,
@@ -123,6 +130,17 @@ record LaneReport(
   /** A table that has not started claims none of its lane's records, or else all of them. */
   private boolean countsRowsBetterThan(LaneReport other) {
     return firstSeq <= seq && (other.firstSeq > seq || firstSeq >= other.firstSeq);
+  }
+
+  /** By name, for the tables that have moved. */
+  static Map<String, Integer> latestPlacements(List<LaneReport> lanes) {
+    Map<String, Integer> latest = new HashMap<>();
+    for (LaneReport lane : lanes) {
+      if (lane.id.placement() > 0) {
+        latest.merge(lane.id.table(), lane.id.placement(), Math::max);
+      }
+    }
+    return latest;
   }
 
   /** Takes a lane's report or its schema. */

@@ -30,7 +30,7 @@ final class Progress {
   private record Ending(Json report, Optional<LaneReport> earlier) {
     LaneReport at(long pos, boolean settled) {
       Json lane = report.objects("lanes").get(0);
-      LaneReport last = LaneReport.of(idOf(lane), lane, pos, settled, null);
+      LaneReport last = LaneReport.of(LaneId.of(lane), lane, pos, settled, null);
       return earlier.map(last::with).orElse(last);
     }
 
@@ -97,7 +97,7 @@ final class Progress {
       shard.laneReports.values().removeIf(laneReport -> !laneReport.isRetired());
     }
     for (Json lane : report.objects("lanes")) {
-      LaneId id = idOf(lane);
+      LaneId id = LaneId.of(lane);
       if (selection.includes(id.table())) {
         shard.laneReports.put(id, LaneReport.of(id, lane, shard.pos, opensEpoch, earlier.get(id)));
       }
@@ -106,7 +106,7 @@ final class Progress {
 
   /** Takes the record with which a dropped table's lane ends. */
   void ended(Json report) {
-    LaneId id = idOf(report.objects("lanes").get(0));
+    LaneId id = LaneId.of(report.objects("lanes").get(0));
     if (selection.includes(id.table())) {
       shards
           .get((int) report.number("shard"))
@@ -130,10 +130,6 @@ final class Progress {
         shard.laneReports.merge(last.id(), last, LaneReport::with);
       }
     }
-  }
-
-  private static LaneId idOf(Json lane) {
-    return new LaneId(lane.text("table"), (int) lane.number("lane"));
   }
 
   /** Reports were missed. What was known stays true of its own position. */
@@ -161,10 +157,16 @@ final class Progress {
     return shards.get(index).whole;
   }
 
-  /** The latest of each selected lane. */
+  /** The latest of each selected lane. Rows need only those that a table has now. */
   List<LaneReport> laneReports() {
     shards.forEach(Progress::reportEnded);
-    return shards.stream().flatMap(shard -> shard.laneReports.values().stream()).toList();
+    List<LaneReport> all =
+        shards.stream().flatMap(shard -> shard.laneReports.values().stream()).toList();
+    if (selection.wantsEvents()) {
+      return all;
+    }
+    Map<String, Integer> latest = LaneReport.latestPlacements(all);
+    return all.stream().filter(lane -> !lane.id().isBefore(latest)).toList();
   }
 
   /** The furthest place that all the selected tables have reached, if there is one. */
@@ -230,10 +232,12 @@ final class Progress {
     return laneReports.map(laneReport -> laneReport.id().table()).collect(Collectors.toSet());
   }
 
-  /** A table that is not placed yet may turn up in any shard. */
+  /** A table that is not placed yet, or has left its lanes, may turn up in any shard. */
   private Set<Integer> neededShards(List<LaneReport> laneReports) {
     int placed = names(laneReports.stream()).size();
-    return selection.tables().isEmpty() || placed < selection.tables().size()
+    return selection.tables().isEmpty()
+            || placed < selection.tables().size()
+            || laneReports.stream().anyMatch(LaneReport::isRetired)
         ? IntStream.range(0, shardCount).boxed().collect(Collectors.toSet())
         : laneReports.stream()
             .flatMap(laneReport -> laneReport.shards().stream())

@@ -59,6 +59,7 @@ final class Round {
 
   /** Adds about a batch of changes. Returns the cut if they are the last, and none may be lost. */
   Optional<Cut> advance(List<Change> changes) {
+    feeds.emptyFormerLanes(changes);
     starved.removeIf(this::place);
     awaitsEarly = false;
     long bytes = 0;
@@ -241,7 +242,11 @@ final class Round {
   }
 
   private static TablePosition position(
-      long pos, List<Cursor> lanes, Map<Cursor, LaneRecord> next, boolean unsure) {
+      long pos, List<Cursor> ever, Map<Cursor, LaneRecord> next, boolean unsure) {
+    Map<String, Integer> latest =
+        LaneReport.latestPlacements(ever.stream().map(lane -> lane.laneReport).toList());
+    List<Cursor> lanes =
+        ever.stream().filter(lane -> !lane.laneReport.id().isBefore(latest)).toList();
     boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).laneReport.shards().size();
     TablePosition.State state =
         lanes.stream()
@@ -258,7 +263,7 @@ final class Round {
             .sorted(Comparator.comparing((Cursor lane) -> lane.laneReport.state()).reversed())
             .flatMap(lane -> lane.schemaAt(pos).stream())
             .findFirst(),
-        lanes.stream().mapToLong(Cursor::gapPos).filter(gapPos -> gapPos > 0).max(),
+        ever.stream().mapToLong(Cursor::gapPos).filter(gapPos -> gapPos > 0).max(),
         lanes.stream().flatMap(lane -> lane.error().stream()).findFirst());
   }
 }

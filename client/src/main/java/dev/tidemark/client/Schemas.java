@@ -49,8 +49,7 @@ final class Schemas {
             schema,
             json.has("early") ? schema(json, json.object("early")) : schema);
     Deque<Version> versions =
-        newestFirst.computeIfAbsent(
-            new LaneId(schema.table(), (int) json.number("lane")), unused -> new ArrayDeque<>());
+        newestFirst.computeIfAbsent(LaneId.of(json), unused -> new ArrayDeque<>());
     if (versions.isEmpty() || !version.repeats(versions.getFirst())) {
       versions.addFirst(version);
     }

@@ -42,17 +42,24 @@ final class Script {
 
     private final int lane;
     private final int lanes;
+    private final int placement;
 
     Table(String name) {
-      this(name, 0, 1);
+      this(name, 0, 1, 0);
     }
 
-    private Table(String name, int lane, int lanes) {
+    private Table(String name, int lane, int lanes, int placement) {
+      this.placement = placement;
+      seq = baseSeq();
+      earlySeq = seq;
+      firstSeq = seq + 1;
       this.name = name;
       this.lane = lane;
       this.lanes = lanes;
       partition =
-          shared ? new TopicPartition("p.tables", 0) : new TopicPartition("p." + name, lane);
+          shared
+              ? new TopicPartition("p.tables", 0)
+              : new TopicPartition(placement == 0 ? "p." + name : "p.root", lane);
       describe("n", "json");
     }
 
@@ -60,8 +67,8 @@ final class Script {
       topics.append(
           new TopicPartition("p.schemas", 0),
           json(
-              "{'version':1,'table':'%s','schema':'s','name':'t','lane':%d,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
-              name, lane, seq + 1, earlySeq + 1, pos, format, column),
+              "{'version':1,'table':'%s','schema':'s','name':'t','placement':%d,'lane':%d,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
+              name, placement, lane, seq + 1, earlySeq + 1, pos, format, column),
           FakeTopics.OWN);
     }
 
@@ -108,7 +115,19 @@ final class Script {
 
     Map<String, Object> headers(long id) {
       return new HashMap<>(
-          Map.of("table", name, "lane", lane, "seq", id, "pos", pos, "epoch", epoch));
+          Map.of(
+              "table",
+              name,
+              "placement",
+              placement,
+              "lane",
+              lane,
+              "seq",
+              id,
+              "pos",
+              pos,
+              "epoch",
+              epoch));
     }
 
     /** As the pipeline forgets a dropped table. */
@@ -121,6 +140,19 @@ final class Script {
               epoch, pos, report()),
           FakeTopics.OWN);
       loseReports();
+    }
+
+    /** Returns its next lane, which is pending in another topic. */
+    Table move() {
+      state = "retired";
+      Table next = new Table(name, lane, lanes, placement + 1);
+      next.state = "pending";
+      tables.put(name + "@" + next.placement, next);
+      return next;
+    }
+
+    private long baseSeq() {
+      return placement * 5_000_000_000L;
     }
 
     void revive() {
@@ -140,8 +172,10 @@ final class Script {
 
     private String report() {
       return json(
-          "{'table':'%s','lane':%d,'topic':'%s','partition':%d,'shards':%s,'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
+          "{'table':'%s','placement':%d,'base_seq':%d,'lane':%d,'topic':'%s','partition':%d,'shards':%s,'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
           name,
+          placement,
+          baseSeq(),
           lane,
           partition.topic(),
           partition.partition(),
@@ -161,7 +195,7 @@ final class Script {
 
   /** One lane of a table that has several. */
   Table lane(String name, int lane, int lanes) {
-    return tables.computeIfAbsent(name + "/" + lane, _ -> new Table(name, lane, lanes));
+    return tables.computeIfAbsent(name + "/" + lane, _ -> new Table(name, lane, lanes, 0));
   }
 
   /** Ends the present transaction. */

@@ -41,6 +41,9 @@ public final class SchemaJson {
         .put("seq", seq)
         .put("pos", pos)
         .put("format", lowerCase(capture.settings().format()));
+    if (capture.placement().version() > 0) {
+      json.put("placement", capture.placement().version());
+    }
     if (lane.earlySeq() > 0) {
       json.put("early_seq", lane.earlySeq());
     }

@@ -6,9 +6,11 @@ import dev.tidemark.model.progress.RollCall;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ public final class RollCaller {
 
   /** The list has every table, so with thousands it is read less often. */
   private static final int TABLES_PER_MILLI = 2;
+
+  private static final BinaryOperator<LaneProgress> LATEST =
+      BinaryOperator.maxBy(Comparator.comparingInt(lane -> lane.placement().version()));
 
   private final Predicate<TableName> included;
   private final ProgressView progress;
@@ -46,8 +51,8 @@ public final class RollCaller {
     for (int shard = 0; shard < shards; shard++) {
       progress
           .shard(shard)
-          .ifPresent(
-              report -> report.lanes().forEach(lane -> lanes.put(lane.placement().table(), lane)));
+          .ifPresent(report ->
+              report.lanes().forEach(lane -> lanes.merge(lane.placement().table(), lane, LATEST)));
     }
     return tables.stream()
         .filter(table -> !accountsFor(lanes.get(table.name()), table))

@@ -165,6 +165,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ParentReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Integer> partitions,
       @Nullable LaneKey laneKey) {
@@ -224,6 +225,7 @@ public final class ProgressJson {
               .map(one -> new ParentReport(one.schema(), one.table()))
               .toList(),
           placement.version(),
+          placement.baseSeq(),
           placement.family(),
           placement.partitions(),
           placement.laneKey());
@@ -240,6 +242,7 @@ public final class ProgressJson {
                   ? List.of()
                   : parents.stream().map(one -> new TableName(one.schema(), one.name())).toList(),
               placement,
+              baseSeq,
               family,
               partitions == null ? List.of() : partitions,
               laneKey),

@@ -84,6 +84,12 @@ public record Capture(
     return placement.family() && !Objects.equals(shape.attachment(), now.attachment());
   }
 
+  /** Whether its keys name it, as only the leaves of its table have keys, which may be equal. */
+  public boolean qualifiesKeys() {
+    Attachment attachment = shape.attachment();
+    return placement.family() && attachment != null && !attachment.keyed();
+  }
+
   /** Whether it may get the keys of another leaf of its family as soon as that one goes. */
   public boolean inheritsKeys() {
     Attachment attachment = shape.attachment();

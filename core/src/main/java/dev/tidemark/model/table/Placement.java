@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param shared whether {@code topic} holds many tables, in one partition per shard
  * @param parents the tables that it was a partition of when it was placed, the nearest first
  * @param version zero until the table has moved
+ * @param baseSeq what its lanes count from, which those of earlier versions cannot reach
  * @param family whether it is a debezium leaf in its partitioned table's topic. Keys can pass
  *     between those, so all have the same shards and {@code laneKey}.
  * @param partitions each lane's partition of the topic; empty if that is its shard in a shared
@@ -27,6 +28,7 @@ public record Placement(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<TableName> parents,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int version,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Integer> partitions,
@@ -50,7 +52,7 @@ public record Placement(
       boolean shared,
       List<Integer> shards,
       List<TableName> parents) {
-    this(table, topic, shared, shards, parents, 0, false, List.of(), null);
+    this(table, topic, shared, shards, parents, 0, 0, false, List.of(), null);
   }
 
   /** For a table that is no partition. */
@@ -64,16 +66,18 @@ public record Placement(
 
   public Placement withTopic(String other) {
     return new Placement(
-        table, other, shared, shards, parents, version, family, partitions, laneKey);
+        table, other, shared, shards, parents, version, baseSeq, family, partitions, laneKey);
   }
 
-  public Placement withVersion(int other) {
-    return new Placement(table, topic, shared, shards, parents, other, family, partitions, laneKey);
+  public Placement withVersion(int other, long base) {
+    return new Placement(
+        table, topic, shared, shards, parents, other, base, family, partitions, laneKey);
   }
 
   /** As a leaf of a family whose rows are dealt out like this. */
   public Placement inFamily(List<Integer> common, @Nullable LaneKey key) {
-    return new Placement(table, topic, shared, common, parents, version, true, List.of(), key);
+    return new Placement(
+        table, topic, shared, common, parents, version, baseSeq, true, List.of(), key);
   }
 
   /**
@@ -123,7 +127,16 @@ public record Placement(
   /** As if the table had only the lane in this shard. */
   public Placement only(int shard) {
     return new Placement(
-        table, topic, shared, List.of(shard), parents, version, family, List.of(), laneKey);
+        table,
+        topic,
+        shared,
+        List.of(shard),
+        parents,
+        version,
+        baseSeq,
+        family,
+        List.of(),
+        laneKey);
   }
 
   public int partition(int lane) {

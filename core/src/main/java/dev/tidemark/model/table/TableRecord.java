@@ -122,7 +122,7 @@ public record TableRecord(
    * base that those cannot reach, as if they followed a namesake whose rows were kept.
    */
   public TableRecord movedTo(Placement wanted, Leaving rows, long seqBase) {
-    Placement next = wanted.withVersion(placement.version() + 1);
+    Placement next = wanted.withVersion(placement.version() + 1, seqBase);
     List<Placement> left =
         Stream.concat(
                 earlier.stream().filter(one -> !one.topic().equals(placement.topic())),

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** The schemas that Kafka Connect's JSON converter wants beside each key and value. */
 final class ConnectSchemas {
+  /** The member with which Debezium's topic router keeps keys of several tables apart. */
+  static final String PHYSICAL_TABLE = "__dbz__physicalTableIdentifier";
+
   private static final String TEXTS =
       "\"type\":\"map\",\"keys\":{\"type\":\"string\",\"optional\":false},"
           + "\"values\":{\"type\":\"string\",\"optional\":false}";
@@ -27,9 +30,11 @@ final class ConnectSchemas {
   private final List<Encoding> encodings;
   private final List<Encoding> keyEncodings;
   private final String prefix;
+  private final boolean qualified;
 
   ConnectSchemas(Capture capture, List<Encoding> encodings) {
     shape = capture.shape();
+    qualified = capture.qualifiesKeys();
     this.encodings = encodings;
     keyEncodings =
         capture.settings().plainKeys()
@@ -43,15 +48,22 @@ final class ConnectSchemas {
             + capture.name().table();
   }
 
+  /** What follows a key's columns in its object: nothing, or the table's own name. */
+  String qualifier() {
+    return qualified ? "," + JsonText.quote(PHYSICAL_TABLE) + ":" + JsonText.quote(prefix) : "";
+  }
+
   /**
    * Kafka Connect drops a member that the schema lacks. Only a key that has one of the {@code
    * texts} declares it, as a sink may make each field a column of its primary key.
    */
   String key(List<AmbiguousKeys.Member> texts) {
     Stream<String> fields =
-        Stream.concat(
-            columns(keyEncodings, shape.key().stream()),
-            texts.stream().map(text -> field(text.name(), "string", false)));
+        Stream.of(
+                columns(keyEncodings, shape.key().stream()),
+                fields("string", false, PHYSICAL_TABLE).filter(_ -> qualified),
+                texts.stream().map(text -> field(text.name(), "string", false)))
+            .flatMap(Function.identity());
     return struct(prefix + ".Key", false, fields) + "}";
   }
 

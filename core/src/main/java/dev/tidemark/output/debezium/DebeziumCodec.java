@@ -50,6 +50,7 @@ public final class DebeziumCodec implements Codec {
   private final boolean tombstones;
   private final ConnectSchemas schemas;
   private final Slice keyOpening;
+  private final Slice keyQualifier;
   private final Slice valueOpening;
   private final Slice laneChangeOpening;
   private final Slice sourceOpening;
@@ -69,6 +70,7 @@ public final class DebeziumCodec implements Codec {
     tombstones = compacted || (settings.tombstones() && !key.isEmpty());
     schemas = new ConnectSchemas(capture, encodings);
     keyOpening = settings.debeziumSchemas() ? opening(schemas.key(List.of())) : EMPTY;
+    keyQualifier = Slice.utf8(schemas.qualifier());
     valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(false)) : EMPTY;
     laneChangeOpening = settings.debeziumSchemas() ? opening(schemas.envelope(true)) : EMPTY;
     sourceOpening =
@@ -123,7 +125,8 @@ public final class DebeziumCodec implements Codec {
   }
 
   public static boolean haveSameKeySchemas(Capture one, Capture other) {
-    return new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
+    return one.qualifiesKeys() == other.qualifiesKeys()
+        && new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
   }
 
   /** The types of the key's columns whose text a Kafka key may have as a further member. */
@@ -153,6 +156,9 @@ public final class DebeziumCodec implements Codec {
       out.write(
           texts.isEmpty() || keyOpening.length() == 0 ? keyOpening : opening(schemas.key(texts)));
       key.write(out, cells);
+      out.setLength(out.length() - 1);
+      out.write(keyQualifier);
+      out.writeByte('}');
       for (AmbiguousKeys.Member text : texts) {
         AmbiguousKeys.add(out, text, cells);
       }

@@ -9,6 +9,7 @@ import dev.tidemark.output.Lane;
 public final class Headers {
   public static final Slice TABLE = Slice.utf8("table");
   static final Slice LANE = Slice.utf8("lane");
+  private static final Slice PLACEMENT = Slice.utf8("placement");
   private static final Slice FRESH_SEQ = Slice.utf8("fresh_seq");
   private static final Slice EPOCH = Slice.utf8("epoch");
   public static final Slice SEQ = Slice.utf8("seq");
@@ -27,6 +28,10 @@ public final class Headers {
     int count = 1;
     if (lane.capture().placement().lanes() > 1) {
       write(out, LANE, lane.index());
+      count++;
+    }
+    if (lane.capture().placement().version() > 0) {
+      write(out, PLACEMENT, lane.capture().placement().version());
       count++;
     }
     if (lane.freshSeq() > 0) {
