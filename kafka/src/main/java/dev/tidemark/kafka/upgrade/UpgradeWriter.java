@@ -57,6 +57,6 @@ final class UpgradeWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    producer.close(Duration.ofSeconds(5));
+    producer.close(Duration.ZERO);
   }
 }
