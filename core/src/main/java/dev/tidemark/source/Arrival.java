@@ -12,11 +12,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parents the tables that it is a partition of, the nearest first
  * @param sibling the relation of a logged table under the same root, or zero
- * @param late whether it may have had changes under this name that the log lacks
  * @param refusal why it cannot be followed, and the remedy
  */
 public record Arrival(
-    Shape shape, List<TableName> parents, long sibling, boolean late, @Nullable String refusal) {
+    Shape shape, List<TableName> parents, long sibling, Past past, @Nullable String refusal) {
+
+  /** What the table has been through before. */
+  public enum Past {
+    /** It has never had a row. */
+    NONE,
+    /** It has just been renamed, so any changes were another name's. */
+    ELSEWHERE,
+    /** It may have had changes under this name that the log lacks. */
+    UNLOGGED
+  }
+
+  public Arrival(
+      Shape shape, List<TableName> parents, long sibling, boolean late, @Nullable String refusal) {
+    this(shape, parents, sibling, late ? Past.UNLOGGED : Past.NONE, refusal);
+  }
+
+  public boolean late() {
+    return past != Past.NONE;
+  }
 
   public Description description() {
     return refusal == null

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
-import dev.tidemark.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +19,7 @@ public final class LogRecorder implements LogListener, AutoCloseable {
 
   private final LogTail tail;
   private final List<Commit> commits = new ArrayList<>();
-  private final List<TableName> latecomers = new ArrayList<>();
+  private final List<Arrival> arrivals = new ArrayList<>();
   private Commit open;
   private long lastPos;
 
@@ -45,9 +44,8 @@ public final class LogRecorder implements LogListener, AutoCloseable {
     return tail;
   }
 
-  /** The new tables that may have had changes before the source began to log them. */
-  public List<TableName> latecomers() {
-    return List.copyOf(latecomers);
+  public List<Arrival> arrivals() {
+    return List.copyOf(arrivals);
   }
 
   /** Writes a mark and returns the commits that were delivered before it, since the last call. */
@@ -128,9 +126,7 @@ public final class LogRecorder implements LogListener, AutoCloseable {
 
   @Override
   public void arrived(Arrival table) {
-    if (table.late()) {
-      latecomers.add(table.shape().name());
-    }
+    arrivals.add(table);
     LogListener.super.arrived(table);
   }
 

@@ -43,7 +43,6 @@ class OpenBugsOfOutputIT {
   }
 
   @Test
-  @KnownIssue("a new table has no events until it has full identity")
   void aNewTableHasEventsFromItsFirstRow() {
     server.execute(
         "CREATE TABLE late (id int PRIMARY KEY)",

@@ -65,9 +65,19 @@ public sealed interface Mark {
    * own word of it.
    *
    * @param late whether it may have had changes under this name that the log lacks
+   * @param renamed whether it comes from another name. With neither, it has never had a row.
    * @param namesake what is left of an earlier table of this name
    */
-  record Created(Capture capture, boolean late, @Nullable Tombstone namesake) implements ForTable {
+  record Created(
+      Capture capture,
+      boolean late,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed,
+      @Nullable Tombstone namesake)
+      implements ForTable {
+    public Created(Capture capture, boolean late, @Nullable Tombstone namesake) {
+      this(capture, late, false, namesake);
+    }
+
     @Override
     public Placement placement() {
       return capture.placement();

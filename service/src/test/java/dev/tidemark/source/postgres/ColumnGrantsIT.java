@@ -389,8 +389,7 @@ class ColumnGrantsIT {
 
   private List<Slice> rowsOfALateTableThatIsRevokedAndDropped(String isolation) {
     database.execute(
-        "CREATE TABLE u (id int); ALTER TABLE u REPLICA IDENTITY FULL",
-        "GRANT SELECT ON u TO " + administrator.role());
+        "CREATE TABLE u AS SELECT 1 AS id", "GRANT SELECT ON u TO " + administrator.role());
     LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
     log.events(session);
     TestDatabase.Client migration =

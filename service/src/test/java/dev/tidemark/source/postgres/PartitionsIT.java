@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -151,7 +152,8 @@ class PartitionsIT {
 
     database.execute(WHOLE, partition("secret", 1));
 
-    assertThat(identityAndGrants("secret")).isEqualTo("d");
+    assertThat(identityAndGrants("secret")).isEqualTo("f");
+    assertThat(published()).isNull();
   }
 
   @Test
@@ -169,7 +171,8 @@ class PartitionsIT {
         "ALTER TABLE whole ATTACH PARTITION guarded FOR VALUES IN (2)",
         partition("plain", 3));
 
-    assertThat(identityAndGrants("guarded")).isEqualTo("d");
+    assertThat(identityAndGrants("guarded")).isEqualTo("f");
+    assertThat(published()).isEqualTo("plain");
     assertThat(identityAndGrants("plain")).startsWith("f").contains(role);
   }
 
@@ -252,7 +255,9 @@ class PartitionsIT {
     database.events();
 
     assertThat(published()).isEqualTo("unused used");
-    assertThat(database.log().latecomers()).containsExactly(new TableName("public", "used"));
+    assertThat(database.log().arrivals())
+        .map(Arrival::past)
+        .containsExactly(Arrival.Past.UNLOGGED, Arrival.Past.NONE);
   }
 
   @Test
@@ -275,11 +280,14 @@ class PartitionsIT {
   @Test
   void ddlNeitherWaitsForABusyPublicationNorLeavesATableUnwritable() {
     assumeTrue(SERVER.majorVersion() >= 15, "version 14 does not lock a publication");
-    database.execute("CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless (id int)");
+    database.execute(
+        "CREATE TABLE keyed (id int PRIMARY KEY)",
+        "CREATE TABLE keyless (id int)",
+        "CREATE TABLE one ()");
     Shape keyed = database.capture("keyed");
     database.capture("keyless");
     String add = Names.of(database.name).sql("ALTER PUBLICATION @name@ ADD TABLE one");
-    TestDatabase.Client backfill = database.client().execute("BEGIN", "CREATE TABLE one ()", add);
+    TestDatabase.Client backfill = database.client().execute("BEGIN", add);
     TestDatabase.Client migration = database.client().execute("SET statement_timeout = '20s'");
 
     migration.execute("ALTER TABLE keyed REPLICA IDENTITY DEFAULT");

@@ -1,6 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.TablePatterns;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -109,10 +110,16 @@ record ExclusionGuard(
     return neverStarted ? objection(shape, stray) : Optional.empty();
   }
 
+  private static boolean holdsRowsOf(Column column, String section) {
+    String[] type = column.type().replaceAll("[\"\\[\\]]", "").split("\\.", 2);
+    return type.length == 2
+        && new TablePatterns(List.of(section)).matches(new TableName(type[0], type[1]));
+  }
+
   private static Optional<String> objection(Shape shape, Map<String, Set<String>> sections) {
     for (Map.Entry<String, Set<String>> section : sections.entrySet()) {
       for (Column column : shape.columns()) {
-        if (section.getValue().contains(column.name())) {
+        if (section.getValue().contains(column.name()) || holdsRowsOf(column, section.getKey())) {
           return Optional.of(
               ("%s has the column %s, which [tables.\"%s\"] excludes, and may be a copy or a part"
                       + " of that table, or the one that was meant; give it a section with"

@@ -1,5 +1,7 @@
 package dev.tidemark.source.postgres.catalog;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Layout;
 import dev.tidemark.model.table.Shape;
@@ -22,6 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  * A table as {@code describe} in describe.sql gives it, and what that means for capture.
  *
  * @param oddMoney whether the describing session's currency lacks two decimals
+ * @param parents the tables that it is a partition of, the nearest first
  */
 public record Definition(
     long relation,
@@ -33,6 +36,7 @@ public record Definition(
     boolean logsGenerated,
     String encoding,
     boolean oddMoney,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableName> parents,
     List<Attribute> attributes,
     List<Index> indexes) {
 

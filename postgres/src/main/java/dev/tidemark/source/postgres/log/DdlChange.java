@@ -17,12 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition null if the table was dropped, or the cause is unknown
  */
-record DdlChange(
-    long relation,
-    Cause cause,
-    @Nullable Definition definition,
-    List<TableName> parents,
-    long sibling) {
+record DdlChange(long relation, Cause cause, @Nullable Definition definition, long sibling) {
 
   enum Cause {
     /** Nothing is known to have touched stored values, though a new column may have a default. */
@@ -31,24 +26,41 @@ record DdlChange(
     VALUES,
     /** A default was dropped, which is also how a generated column becomes an ordinary one. */
     DEFAULT_DROPPED,
-    /** The table has taken its name, and has had no change under it that the log lacks. */
+    /** The table has taken its name, or has just been published, and has never had a row. */
     CREATED,
-    /** The same, but it may have had some. */
+    /** The same, but it may have had changes that the log lacks. */
     ATTACHED,
+    /** The same, but any that it has had were under another name. */
+    RENAMED,
     /** Only the grants count, which are those that the transaction ends with. */
     GRANTS,
     /** The trigger failed. */
     UNKNOWN
   }
 
+  /** Null unless the table has just taken its name. */
+  private Arrival.@Nullable Past past() {
+    return switch (cause) {
+      case CREATED -> Arrival.Past.NONE;
+      case RENAMED -> Arrival.Past.ELSEWHERE;
+      case ATTACHED -> Arrival.Past.UNLOGGED;
+      default -> null;
+    };
+  }
+
+  /** Whether it only says that a table is there, of which the log has no rows. */
+  boolean isOfUnloggedArrival() {
+    return past() != null && definition != null && !definition.published();
+  }
+
   void deliver(LogListener listener, SourceOptions options) {
     if (definition != null) {
       Description now = definition.describe(options);
-      if (cause == Cause.CREATED || cause == Cause.ATTACHED) {
+      Arrival.Past past = past();
+      if (past != null) {
         String refusal = now instanceof Description.Refused refused ? refused.reason() : null;
         listener.arrived(
-            new Arrival(
-                definition.shape(options), parents, sibling, cause == Cause.ATTACHED, refusal));
+            new Arrival(definition.shape(options), definition.parents(), sibling, past, refusal));
       } else {
         int prior = definition.captured(options).size() - added(definition, options).size();
         listener.altered(

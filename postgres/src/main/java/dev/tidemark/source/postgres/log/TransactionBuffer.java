@@ -89,7 +89,8 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   void addAnnouncement(TriggerMessage announcement, Slice json) {
-    List<DdlChange> alterations = announcement.alterations();
+    List<DdlChange> alterations =
+        announcement.alterations().stream().filter(one -> !one.isOfUnloggedArrival()).toList();
     relations.noteGrants(alterations);
     alterations.stream().filter(Relations::isDrop).forEach(one -> dropped.add(one.relation()));
     if (announcement.cause() != DdlChange.Cause.GRANTS) {

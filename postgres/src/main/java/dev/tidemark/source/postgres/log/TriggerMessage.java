@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param relation the only table, in messages up to 0.3.0, which have no {@code relations}
  * @param definition the first table's; null if the tables were dropped, or the cause is unknown
  * @param names by relation, without the schema
- * @param parents of a new partition, the nearest first; otherwise null
+ * @param parents of a new partition, in messages up to 0.5.0, whose definitions have none
  * @param sibling a published table under the same root as a new partition, if there is one
  */
 record TriggerMessage(
@@ -32,13 +32,12 @@ record TriggerMessage(
   }
 
   List<DdlChange> alterations() {
-    List<TableName> above = parents == null ? List.of() : parents;
     long beside = sibling == null ? 0 : sibling;
     if (relations == null) {
-      return List.of(new DdlChange(relation, cause, definition, above, beside));
+      return List.of(new DdlChange(relation, cause, definition, beside));
     }
     return relations.stream()
-        .map(each -> new DdlChange(each, cause, definitionOf(each), above, beside))
+        .map(each -> new DdlChange(each, cause, definitionOf(each), beside))
         .toList();
   }
 
@@ -57,6 +56,7 @@ record TriggerMessage(
         definition.logsGenerated(),
         definition.encoding(),
         definition.oddMoney(),
+        parents == null ? definition.parents() : parents,
         definition.attributes(),
         definition.indexes());
   }

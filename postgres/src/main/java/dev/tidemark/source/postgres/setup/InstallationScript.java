@@ -20,7 +20,7 @@ final class InstallationScript {
   /**
    * Rises whenever nodes need something that earlier scripts did not make. Up to 0.3.0 it was 1.
    */
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   private static final List<String> PARTS =
       List.of(
@@ -36,7 +36,10 @@ final class InstallationScript {
           "identity.sql",
           "protection.sql",
           "spares.sql",
+          "selection.sql",
           "partitions.sql",
+          "moves.sql",
+          "arrivals.sql",
           "unlogged.sql",
           "lost_grants.sql",
           "triggers.sql",
@@ -80,6 +83,7 @@ final class InstallationScript {
             .replace("@parts_of_whole@", TypeParts.of("whole"))
             .replace("@filler@", Subscriptions.FILLER)
             .replace("@timeline@", PrimaryFinder.TIMELINE)
+            .replace("@user_tables@", Inventory.TABLES)
             .replace("@odd_money@", Inventory.ODD_MONEY)
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
     return installation
@@ -90,7 +94,7 @@ final class InstallationScript {
         + selection(installation);
   }
 
-  /** Tells the event triggers which new partitions are wanted. */
+  /** Tells the event triggers which new tables are wanted. */
   static String selection(Installation installation) {
     return installation.names().sql("SELECT @name@.select_tables")
         + "(%s, %s);\n"

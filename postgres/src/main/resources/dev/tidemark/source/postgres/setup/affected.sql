@@ -135,10 +135,10 @@ BEGIN
                WHERE length(note) BETWEEN 1 AND 10 AND ltrim(note, '0123456789') = '');
 END $$;
 
--- Each table that was noted, or that one of these objects is part of, and why it is announced.
+-- Each table that was noted or moved, or that one of these objects is part of, and why it is announced.
 -- "labels" are the own_labels() from before the command.
 CREATE OR REPLACE FUNCTION @name@.affected(
-  tag text, catalogs oid[], objects oid[], labels jsonb, claims jsonb)
+  tag text, catalogs oid[], objects oid[], moved oid[], labels jsonb, claims jsonb)
 RETURNS TABLE (cause text, relations oid[]) LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_sort = off AS $$
 DECLARE
@@ -196,7 +196,7 @@ BEGIN
                           WHEN bool_or(kind = 'undefaulted') THEN 'DEFAULT_DROPPED'
                           ELSE 'DEFINITION' END AS reason
     FROM (SELECT unnest(differing), 'differing' UNION ALL SELECT unnest(altered), 'altered'
-          UNION ALL SELECT unnest(described), 'described' UNION ALL SELECT unnest(shortened), 'shortened'
+          UNION ALL SELECT unnest(described || moved), 'described' UNION ALL SELECT unnest(shortened), 'shortened'
           UNION ALL SELECT unnest(undefaulted), 'undefaulted') reached (relation, kind)
     GROUP BY relation) reasons
   WHERE reason IS NOT NULL GROUP BY reason;

@@ -28,6 +28,9 @@ BEGIN
     UNION ALL
     SELECT tables FROM columns
     UNION ALL
+    SELECT array_agg(inhrelid) FROM pg_inherits
+    WHERE inhrelid = ANY ((SELECT ids FROM present)::oid[]) GROUP BY inhparent
+    UNION ALL
     SELECT expression.* FROM columns, LATERAL (
       SELECT array_agg(adrelid) FROM pg_attrdef WHERE adrelid = ANY (tables) AND adnum = place
       GROUP BY adbin::text) expression
@@ -72,11 +75,6 @@ BEGIN
     'cause', cause,
     'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe_since(relations[1], older) END,
     'relations', relations::bigint[],
-    'parents', CASE WHEN cause IN ('CREATED', 'ATTACHED') THEN ARRAY(
-      SELECT json_build_object('schema', nspname, 'table', relname)
-      FROM pg_partition_ancestors(relations[1]) WITH ORDINALITY above
-      JOIN pg_class c ON c.oid = relid JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE ordinality > 1 ORDER BY ordinality) END,
     'sibling', CASE WHEN cause IN ('CREATED', 'ATTACHED') THEN (
       WITH RECURSIVE below (id) AS (
         SELECT pg_partition_root(relations[1])::oid
@@ -101,7 +99,8 @@ BEGIN
     -- the next row would tie with this message, and across subtransactions it could be sent first.
     PERFORM pg_logical_emit_message(true, '@name@', ''::text);
   END IF;
-  IF cause <> 'GRANTS' AND message::jsonb #> '{definition, attributes}' @> '[{"ungranted": true}]' THEN
+  IF cause <> 'GRANTS' AND (cause NOT IN ('CREATED', 'ATTACHED', 'RENAMED') OR message::json #>> '{definition, published}' = 'true')
+     AND message::jsonb #> '{definition, attributes}' @> '[{"ungranted": true}]' THEN
     PERFORM @name@.note_grants(relations);
   END IF;
 END $$;

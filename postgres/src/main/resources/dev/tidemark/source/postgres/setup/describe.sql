@@ -45,6 +45,11 @@ BEGIN
     'published', coalesce(@name@.published(c.oid), false),
     'logsGenerated', current_setting('server_version_num')::int >= 180000,
     'encoding', getdatabaseencoding(), 'oddMoney', @name@.odd_money(),
+    'parents', CASE WHEN NOT c.relispartition THEN '{}' ELSE ARRAY(
+      SELECT json_build_object('schema', s.nspname, 'table', p.relname)
+      FROM pg_partition_ancestors(c.oid) WITH ORDINALITY above
+      JOIN pg_class p ON p.oid = relid JOIN pg_namespace s ON s.oid = p.relnamespace
+      WHERE ordinality > 1 ORDER BY ordinality) END,
     'attributes', (
       SELECT coalesce(json_agg(json_build_object(
         'name', a.attname, 'type', format_type(b.oid, CASE WHEN t.typtype <> 'd' THEN a.atttypmod ELSE (

@@ -1,6 +1,7 @@
 -- What is in order is left untouched, so that running this script again costs no new copy. Triggers
--- fire in the order of their names: "clash" must see a table while it is still published, and
--- "unlogged" needs "path". The log is whole without those and "partition", so guard() leaves them out.
+-- fire in the order of their names: "clash" must see a table while it is still published, "end" must
+-- have told that it has left its name before "new", and "unlogged" needs "path". A published table's
+-- log is whole without all but "end", so guard() leaves them out.
 DO $$
 DECLARE
   missing text;
@@ -16,7 +17,8 @@ BEGIN
        'ALTER EXTENSION, ALTER INDEX, ALTER SEQUENCE, ALTER VIEW, CREATE VIEW, '
        'ALTER MATERIALIZED VIEW, ALTER FOREIGN TABLE, REVOKE', 'on_ddl'),
     ('@name@_clash', 'ddl_command_end', 'CREATE PUBLICATION, ALTER PUBLICATION, ALTER TABLE', 'on_clash'),
-    ('@name@_partition', 'ddl_command_end', 'CREATE TABLE, ALTER TABLE, CREATE SCHEMA', 'on_partition'),
+    ('@name@_new', 'ddl_command_end', 'CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE SCHEMA, '
+       'ALTER TABLE, ALTER SCHEMA, GRANT', 'on_arrival'),
     ('@name@_path', 'ddl_command_start', 'ALTER TABLE', 'note_path'),
     ('@name@_unlogged', 'ddl_command_start', 'ALTER TABLE', 'make_way')
   ) wanted (name, event, tags, handler)

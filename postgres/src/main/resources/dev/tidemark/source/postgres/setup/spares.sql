@@ -1,5 +1,5 @@
 -- From PostgreSQL 15 on, a transaction that adds a table to a publication keeps that publication
--- locked until it ends. A new partition must be added by the transaction that makes it, which must
+-- locked until it ends. A new table must be added by the transaction that makes it, which must
 -- not wait for another. So there are spare publications, named with "$" and a number, and the relay
 -- reads them all. Nodes add to the main one, which a long migration therefore leaves free.
 
@@ -26,7 +26,7 @@ BEGIN
                WHERE pubname = ANY ('{@publications@}') AND pubname <> '@name@');
 END $$;
 
--- False if no spare is free. A transaction with many partitions keeps to the one that it holds.
+-- False if no spare is free. A transaction with many tables keeps to the one that it holds.
 CREATE OR REPLACE FUNCTION @name@.add_to_spare(relation regclass) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 DECLARE

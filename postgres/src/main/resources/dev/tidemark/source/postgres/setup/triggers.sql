@@ -1,11 +1,11 @@
 -- The published tables that a command has affected, in groups that are alike.
 CREATE OR REPLACE FUNCTION @name@.groups(
-  tag text, catalogs oid[], objects oid[], labels jsonb, claims jsonb) RETURNS json
+  tag text, catalogs oid[], objects oid[], moved oid[], labels jsonb, claims jsonb) RETURNS json
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
   RETURN (SELECT json_agg(json_build_object(
       'cause', cause, 'tables', tables, 'publishable', @name@.publishable(tables[1])))
-    FROM @name@.affected(tag, catalogs, objects, labels, claims),
+    FROM @name@.affected(tag, catalogs, objects, moved, labels, claims),
       @name@.alike(@name@.followed(relations)) tables);
 END $$;
 
@@ -17,8 +17,12 @@ SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off 
 DECLARE
   labels jsonb;
   claims jsonb;
+  moved oid[];
   found record;
 BEGIN
+  IF tag = 'ALTER TABLE' THEN
+    moved := @name@.moved(objects);
+  END IF;
   IF tag = 'ALTER TYPE' THEN
     labels := nullif(current_setting('@name@.own_labels', true), '');
   END IF;
@@ -27,8 +31,8 @@ BEGIN
      OR tag = 'ALTER TYPE' OR objects IS NULL THEN
     claims := @name@.claims();
   END IF;
-  FOR found IN SELECT * FROM json_to_recordset(@name@.latest('@name@.groups(%L, %L, %L, %L, %L)',
-    tag, catalogs::text, objects::text, labels::text, claims::text)::json)
+  FOR found IN SELECT * FROM json_to_recordset(@name@.latest('@name@.groups(%L, %L, %L, %L, %L, %L)',
+    tag, catalogs::text, objects::text, moved::text, labels::text, claims::text)::json)
     AS groups (cause text, tables oid[], publishable boolean)
   LOOP
     -- A generated column whose expression was dropped may come into view as if it were new.
@@ -207,5 +211,6 @@ DROP FUNCTION IF EXISTS @name@.spread(oid, oid, boolean), @name@.spread(oid[], o
   @name@.spread(text, oid[], oid[], boolean[]), @name@.affected(text, oid[], oid[], boolean[]),
   @name@.note(text, int, text), @name@.touched(oid, boolean), @name@.dependants(oid, oid[]),
   @name@.locked_tables(), @name@.announce_alike(oid[], text), @name@.grant_like(regclass, oid),
+  @name@.groups(text, oid[], oid[], jsonb, jsonb), @name@.affected(text, oid[], oid[], jsonb, jsonb),
   @name@.subtransaction(), @name@.give_way(oid[]);
 DROP TABLE IF EXISTS @name@.tidemark_scratch;

@@ -60,6 +60,9 @@ DECLARE
   stack text;
   relation regclass;
 BEGIN
+  IF @name@.own_command() THEN
+    RETURN;
+  END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
   IF strpos(lower(concat(stack, current_query()) COLLATE "C"), 'unlogged') = 0 THEN
     RETURN;

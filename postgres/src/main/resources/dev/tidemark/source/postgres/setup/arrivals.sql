@@ -1,0 +1,245 @@
+-- A table that takes a name which the patterns select is announced in that very transaction, and is
+-- logged from there on if Tidemark's role may read it. The command has its exclusive lock, so no
+-- other transaction can have written to it unlogged and commit later. Whatever goes wrong here, the
+-- command goes through: a node then finds the table, and announces a gap.
+
+-- Whether the patterns select it, and it is a table of the user's.
+CREATE OR REPLACE FUNCTION @name@.wanted(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN EXISTS (SELECT @user_tables@ AND c.oid = relation AND c.relkind = 'r')
+    AND @name@.has_secret() AND @name@.selected(relation);
+END $$;
+
+-- A vacuum can leave a table that had rows with no page, but then it has counted them.
+CREATE OR REPLACE FUNCTION @name@.never_written(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN (SELECT relfilenode = oid AND reltuples < 0 AND pg_relation_size(oid) = 0
+          FROM pg_class WHERE oid = relation);
+END $$;
+
+-- Whether a lock on it can hold up no work: this transaction has made or renamed it, or nobody has used it.
+CREATE OR REPLACE FUNCTION @name@.unused(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN (SELECT CASE WHEN @name@.mine(t.xmin) THEN true ELSE @name@.never_written(relation) END
+          FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = relation);
+END $$;
+
+-- What the set-up script would run for it, under a lock that is not waited for. Null if nothing is
+-- to be done. Only a partition is given a grant, as the operator has decided that for its table.
+CREATE OR REPLACE FUNCTION @name@.preparation(relation regclass) RETURNS text
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  IF @name@.published(relation) IS NOT NULL
+     OR NOT (@name@.capturable(relation) AND @name@.shows_every_row(relation)) THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT concat(
+      format('LOCK TABLE ONLY %s IN %s MODE NOWAIT;', relation,
+             CASE relreplident WHEN 'f' THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END),
+      CASE WHEN relispartition THEN @name@.grants_for(relation) END,
+      CASE WHEN relreplident <> 'f' THEN format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', relation) END)
+    FROM pg_class WHERE oid = relation);
+END $$;
+
+-- Writers may be queued behind this transaction, so with no spare free it waits only briefly for
+-- the main publication.
+CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
+BEGIN
+  IF current_setting('@name@.publication_busy', true) = 'yes' THEN
+    RETURN;
+  END IF;
+  IF NOT @name@.add_to_spare(relation) THEN
+    EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', relation);
+  END IF;
+EXCEPTION WHEN lock_not_available THEN
+  -- The transaction's other tables need not wait in turn.
+  PERFORM set_config('@name@.publication_busy', 'yes', true);
+END $$;
+
+-- Has the table logged if it can be, and returns the cause with which to announce it. "reason" is
+-- "new", "renamed", "attached" or "granted". Null if the table does not concern Tidemark.
+CREATE OR REPLACE FUNCTION @name@.adopt(relation regclass, reason text) RETURNS text
+LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
+DECLARE
+  id CONSTANT text := relation::oid;
+  steps text;
+BEGIN
+  IF NOT @name@.latest('@name@.wanted(%s)', id)::boolean THEN
+    RETURN NULL;
+  END IF;
+  BEGIN
+    -- These two keep their names, so a node knows of them already, and takes over where this gives up.
+    IF reason = 'granted' AND NOT @name@.latest('@name@.unused(%s)', id)::boolean
+       OR reason = 'attached' AND @name@.latest('@name@.grants_for(%s)', id) IS NULL THEN
+      RETURN NULL;
+    END IF;
+    steps := @name@.latest('@name@.preparation(%s)', id);
+    IF steps IS NOT NULL THEN
+      EXECUTE steps;
+      -- Asked again, as the lock may be new.
+      IF @name@.latest('@name@.may_read(@name@.capture_role(), %1$s) AND @name@.publishable(%1$s)', id)::boolean THEN
+        PERFORM @name@.publish_new(relation);
+      END IF;
+    ELSIF reason IN ('granted', 'attached') THEN
+      RETURN NULL;
+    END IF;
+    RETURN CASE WHEN reason = 'renamed' THEN 'RENAMED'
+                WHEN @name@.latest('@name@.never_written(%s)', id)::boolean THEN 'CREATED'
+                ELSE 'ATTACHED' END;
+  EXCEPTION WHEN OTHERS THEN
+    IF reason = 'granted' THEN
+      RETURN NULL;
+    END IF;
+    RAISE WARNING 'Tidemark could not capture % (%); run tidemark check', relation, SQLERRM;
+    RETURN 'ATTACHED';
+  END;
+END $$;
+
+-- True if any was announced.
+CREATE OR REPLACE FUNCTION @name@.adopt_all(relations oid[], reason text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  cause text;
+  tables oid[];
+BEGIN
+  FOR cause, tables IN
+    WITH adopted AS MATERIALIZED (
+      SELECT relation, @name@.adopt(relation, reason) AS outcome FROM unnest(relations) relation)
+    SELECT outcome, array_agg(relation) FROM adopted WHERE outcome IS NOT NULL GROUP BY outcome
+  LOOP
+    PERFORM @name@.latest('@name@.announce(%L, %L)', tables::text, cause);
+  END LOOP;
+  RETURN FOUND;
+END $$;
+
+-- Of the 500 relations with the highest ids up to this one: the lowest id, and then the tables that
+-- lack nothing but to be published, and whose grants this transaction may have changed.
+CREATE OR REPLACE FUNCTION @name@.waiting(highest oid) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_sort = off SET enable_hashjoin = off SET enable_mergejoin = off AS $$
+DECLARE
+  reader CONSTANT oid := @name@.capture_role();
+  lowest oid;
+  tables oid[];
+BEGIN
+  SELECT min(oid), array_agg(oid) FILTER (WHERE relkind = 'r' AND relreplident = 'f') INTO lowest, tables
+  FROM (SELECT oid, relkind, relreplident FROM pg_class WHERE oid <= highest ORDER BY oid DESC LIMIT 500) latest;
+  tables := ARRAY(
+    SELECT id FROM (SELECT unnest(tables) EXCEPT SELECT unnest(@name@.followed(tables))) rest (id)
+    WHERE has_any_column_privilege(reader, id, 'SELECT'));
+  RETURN lowest || ARRAY(
+    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid = ANY (tables) AND has_schema_privilege(reader, n.oid, 'USAGE')
+      AND (@name@.mine(c.xmin) OR @name@.mine(n.xmin) OR c.oid = ANY ((SELECT @name@.touched(tables))::oid[])));
+END $$;
+
+-- GRANT does not say which tables it was for, and a look at all would cost more than the command.
+-- So this goes back from the newest, for as long as it finds any.
+CREATE OR REPLACE FUNCTION @name@.adopt_granted() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  found oid[] := ARRAY[coalesce(@name@.next_oid(), 4294967295)::oid];
+BEGIN
+  LOOP
+    found := @name@.latest('@name@.waiting(%L)', found[1]::text);
+    EXIT WHEN NOT @name@.adopt_all(found[2:], 'granted');
+  END LOOP;
+END $$;
+
+-- What makes each of these tables another, if it changes.
+CREATE OR REPLACE FUNCTION @name@.standing(relations oid[]) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+BEGIN
+  RETURN (SELECT jsonb_object_agg(oid, jsonb_build_object(
+      'name', relnamespace || '.' || relname, 'logged', relpersistence = 'p',
+      'hidden', CASE WHEN relrowsecurity THEN NOT @name@.shows_every_row(oid) ELSE false END))
+    FROM pg_class WHERE oid = ANY (relations) AND relkind = 'r');
+END $$;
+
+-- Those that are partitions, and are not published.
+CREATE OR REPLACE FUNCTION @name@.loose_partitions(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (relations) AND relispartition AND relkind = 'r'
+               EXCEPT SELECT unnest(@name@.followed(relations)));
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.tables_in(namespaces oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass
+               AND refobjid = ANY (namespaces) AND classid = 'pg_class'::regclass);
+END $$;
+
+-- Being STABLE, this sees the catalog without what the command did.
+CREATE OR REPLACE FUNCTION @name@.follow_arrivals(created oid[], altered oid[], namespaces oid[])
+RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  arrived oid[] := created;
+  renamed oid[];
+  attached oid[];
+  hidden oid[];
+BEGIN
+  IF altered IS NOT NULL THEN
+    SELECT array_agg(id::oid) FILTER (WHERE was -> 'name' <> now -> 'name'),
+      arrived || array_agg(id::oid) FILTER (WHERE was -> 'logged' < now -> 'logged'),
+      array_agg(id::oid) FILTER (WHERE was -> 'hidden' < now -> 'hidden')
+    INTO renamed, arrived, hidden
+    FROM jsonb_each(@name@.standing(altered)) before (id, was)
+    JOIN jsonb_each(@name@.latest('@name@.standing(%L)', altered::text)::jsonb) after (id, now) USING (id);
+    attached := @name@.moved(altered);
+  END IF;
+  IF namespaces IS NOT NULL THEN
+    renamed := renamed || @name@.latest('@name@.tables_in(%L)', namespaces::text)::oid[];
+  END IF;
+  PERFORM @name@.adopt_all(arrived, 'new') WHERE arrived <> '{}';
+  PERFORM @name@.adopt_all(renamed, 'renamed') WHERE renamed <> '{}';
+  PERFORM @name@.adopt_all(@name@.latest('@name@.loose_partitions(%L)', attached::text)::oid[], 'attached')
+  WHERE attached <> '{}';
+  -- Row-level security comes just after CREATE TABLE, and shows that the grant was not meant.
+  PERFORM @name@.latest('@name@.unpublish_all(%L)', ARRAY[relation]::text) FROM unnest(hidden) relation
+  WHERE @name@.latest('@name@.unused(%s)', relation::text)::boolean;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.on_arrival() RETURNS event_trigger
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET lock_timeout = '500ms' AS $$
+DECLARE
+  created oid[];
+  altered oid[];
+  namespaces oid[];
+  granted boolean;
+BEGIN
+  IF @name@.own_command() THEN
+    RETURN;
+  END IF;
+  SELECT array_agg(DISTINCT objid) FILTER (WHERE object_type = 'table' AND command_tag !~ '^ALTER'),
+    array_agg(DISTINCT objid) FILTER (WHERE object_type = 'table' AND TG_TAG ~ '^ALTER'),
+    array_agg(objid) FILTER (WHERE CASE WHEN command_tag = 'ALTER SCHEMA' THEN NOT @name@.keeps_name(objid) END),
+    bool_or(command_tag = 'GRANT' AND object_type IN ('TABLE', 'SCHEMA'))
+  INTO created, altered, namespaces, granted
+  FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp';
+  PERFORM @name@.follow_arrivals(created, altered, namespaces);
+  PERFORM @name@.adopt_granted() WHERE granted;
+EXCEPTION WHEN OTHERS THEN
+  RAISE WARNING 'Tidemark could not look for new tables in this command (%); run tidemark check', SQLERRM;
+END $$;
+
+-- Whether the command that fired a trigger is one of Tidemark's own.
+CREATE OR REPLACE FUNCTION @name@.own_command() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  stack text;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  RETURN strpos(stack, '@name@.adopt(') + strpos(stack, '@name@.prepare(') > 0;
+END $$;
+
+-- The first takes its event trigger with it.
+DROP FUNCTION IF EXISTS @name@.on_partition() CASCADE;
+DROP FUNCTION IF EXISTS @name@.adopt(regclass), @name@.new_partitions(), @name@.publish_partition(regclass);

@@ -1,0 +1,195 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.source.Arrival;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.LogRecorder.Changed;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.testing.PostgresServer;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the log says of the tables that migrations create, or give another name. */
+class ArrivalsIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  private static final String BY_DEFAULT = "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO @";
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final String role = database.name + "_capture";
+  private TestDatabase.Client application;
+  private Session session;
+  private LogRecorder log;
+
+  @BeforeEach
+  void setUpForOrdinaryRoles() {
+    String owner = database.name + "_owner";
+    database.execute(
+        "CREATE ROLE " + role + " LOGIN REPLICATION; CREATE ROLE " + owner,
+        "GRANT CREATE ON DATABASE %s TO %s; GRANT CREATE ON SCHEMA public TO %2$s"
+            .formatted(database.name, owner));
+    Source source =
+        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+    database.execute(source.admin().setUpScript());
+    session = database.closeLater(source.connect("test"));
+    log = database.closeLater(new LogRecorder(source.tail("relay")));
+    log.events(session);
+    database.execute(
+        Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{*.tmp_*, hidden.*}')"));
+    application = database.client().execute("SET ROLE " + owner);
+  }
+
+  /** An arrival is its table and its past, with an exclamation mark if it is refused. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE t (n int PRIMARY KEY)                                          | t NONE
+          CREATE TABLE tmp_a (n int PRIMARY KEY); CREATE TABLE t (LIKE tmp_a INCLUDING ALL) | t NONE
+          CREATE TABLE t AS SELECT 0 AS n WITH NO DATA                                | t NONE
+          CREATE TABLE t AS SELECT 0 AS n                                             | t UNLOGGED
+          SELECT 0 AS n INTO t                                                        | t UNLOGGED
+          CREATE TABLE t (n int); CREATE TABLE IF NOT EXISTS t (); ALTER TABLE t ADD m int | t NONE
+          DO $$ BEGIN CREATE TABLE t (n int); END $$                                  | t NONE
+          CREATE UNLOGGED TABLE t (n int); ALTER TABLE t SET LOGGED                   | t NONE!, t UNLOGGED
+          CREATE TABLE tmp_a AS SELECT 0 AS n; ALTER TABLE tmp_a RENAME TO t          | t ELSEWHERE
+          CREATE TABLE a (n int); ALTER TABLE a RENAME TO t                           | a NONE, t ELSEWHERE
+          CREATE SCHEMA hidden CREATE TABLE t (n int); ALTER TABLE hidden.t SET SCHEMA public | t ELSEWHERE
+          CREATE SCHEMA hidden CREATE TABLE t (n int); GRANT USAGE ON SCHEMA hidden TO @; ALTER SCHEMA hidden RENAME TO shown; SET search_path = shown | t ELSEWHERE
+          CREATE SCHEMA other CREATE TABLE t (n int); GRANT USAGE ON SCHEMA other TO @; SET search_path = other | t NONE!, t NONE
+          """)
+  void aReadableTableIsLoggedFromTheCommandThatGivesItItsName(String ddl, String arrivals) {
+    run(BY_DEFAULT);
+    for (String level : List.of("READ COMMITTED", "SERIALIZABLE")) {
+      int before = log.arrivals().size();
+      run("BEGIN ISOLATION LEVEL " + level, ddl, "INSERT INTO t VALUES (1)");
+      run("UPDATE t SET n = 2 WHERE n = 1", "DROP TABLE t", "DROP TABLE IF EXISTS tmp_a");
+      run("DROP SCHEMA IF EXISTS hidden, shown, other", "RESET search_path", "COMMIT");
+
+      assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(2);
+      assertThat(arrivals(before)).isEqualTo(arrivals);
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE t (n int)                                | GRANT SELECT ON t TO @         | t NONE!, t NONE
+          CREATE TABLE t (n int)                                | GRANT SELECT (n) ON t TO @     | t NONE!, t NONE
+          BEGIN; CREATE TABLE t (n int)                         | GRANT SELECT ON t TO PUBLIC; COMMIT | t NONE!, t NONE
+          BEGIN; CREATE TABLE t (n int); INSERT INTO t SELECT 0 | GRANT SELECT ON t TO @; COMMIT | t NONE!, t UNLOGGED
+          """)
+  void aGrantThatFollowsHasTheTableLogged(String ddl, String grant, String arrivals) {
+    run(ddl, grant, "INSERT INTO t VALUES (1)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+    assertThat(arrivals(0)).isEqualTo(arrivals);
+  }
+
+  @Test
+  void oneGrantServesAnyNumberOfTables() {
+    IntStream.range(0, 300).forEach(n -> run("CREATE TABLE t%d (n text PRIMARY KEY)".formatted(n)));
+
+    run("GRANT SELECT ON ALL TABLES IN SCHEMA public TO @");
+
+    assertThat(database.query("SELECT count(*) FROM pg_publication_tables")).isEqualTo("300");
+  }
+
+  @Test
+  void aGrantNeitherWaitsForNorHoldsUpTheWritersOfATableInUse() {
+    run("CREATE TABLE t (n int)", "CREATE TABLE u (n int)");
+    TestDatabase.Client writer =
+        database.client().execute("SET lock_timeout = '5s'", "BEGIN", "INSERT INTO t VALUES (1)");
+    writer.execute("LOCK u IN ROW EXCLUSIVE MODE");
+
+    run("BEGIN", "GRANT SELECT ON t, u TO @");
+    writer.execute("COMMIT", "INSERT INTO t VALUES (2)", "INSERT INTO u VALUES (2)");
+    run("COMMIT");
+
+    log.events(session);
+    assertThat(arrivals(0)).isEqualTo("t NONE!, u NONE!");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE SELECT ON t FROM @",
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+        "ALTER TABLE t REPLICA IDENTITY DEFAULT",
+        "ALTER TABLE t SET UNLOGGED"
+      })
+  void aMigrationThatGoesOnToKeepTheTableBackLogsNoRow(String ddl) {
+    run(BY_DEFAULT, "BEGIN", "CREATE TABLE t (n int)", ddl, "INSERT INTO t VALUES (1)");
+    run("UPDATE t SET n = 2", "DROP TABLE t", "COMMIT");
+
+    assertThat(log.events(session)).noneMatch(Changed.class::isInstance);
+  }
+
+  @Test
+  void aTableThatThePatternsLeaveOutIsLeftAlone() {
+    run(BY_DEFAULT, "CREATE TABLE tmp_a ()", "CREATE TEMP TABLE b ()", "GRANT ALL ON tmp_a TO @");
+    run("ALTER TABLE tmp_a RENAME TO tmp_b", "CREATE MATERIALIZED VIEW c AS SELECT 1");
+
+    assertThat(log.events(session)).isEmpty();
+    assertThat(database.query("SELECT count(*) FROM pg_class WHERE relreplident = 'f'"))
+        .isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE whole DETACH PARTITION mid",
+        "ALTER TABLE whole DETACH PARTITION mid CONCURRENTLY",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE whole DETACH PARTITION mid; COMMIT"
+      })
+  void aLeafIsAnnouncedWhenItsParentsChange(String detach) {
+    run(BY_DEFAULT, "CREATE TABLE whole (n int) PARTITION BY LIST (n)");
+    run("CREATE TABLE other PARTITION OF whole FOR VALUES IN (0)");
+    run("CREATE TABLE mid PARTITION OF whole FOR VALUES IN (1) PARTITION BY LIST (n)");
+    run("CREATE TABLE leaf PARTITION OF mid FOR VALUES IN (1)");
+    log.events(session);
+    Arrival leaf = log.arrivals().getLast();
+    assertThat(leaf.parents()).hasToString("[public.mid, public.whole]");
+
+    for (String move :
+        List.of(detach, "ALTER TABLE whole ATTACH PARTITION mid FOR VALUES IN (1)")) {
+      run(move);
+      assertThat(log.events(session))
+          .singleElement()
+          .isInstanceOfSatisfying(
+              Altered.class,
+              altered -> {
+                assertThat(altered.relation()).isEqualTo(leaf.shape().relation());
+                assertThat(altered.imagesChanged()).isFalse();
+              });
+    }
+  }
+
+  private void run(String... statements) {
+    for (String statement : statements) {
+      application.execute(statement.replace("@", role));
+    }
+  }
+
+  private String arrivals(int from) {
+    return log.arrivals().stream()
+        .skip(from)
+        .map(one ->
+            one.shape().name().table() + " " + one.past() + (one.refusal() == null ? "" : "!"))
+        .collect(Collectors.joining(", "));
+  }
+}
