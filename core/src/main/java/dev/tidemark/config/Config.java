@@ -38,6 +38,7 @@ public record Config(
     String name,
     int shards,
     boolean shardsAreSet,
+    boolean restartsLostHistory,
     Source source,
     Kafka kafka,
     Output output,

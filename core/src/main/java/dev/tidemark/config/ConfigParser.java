@@ -21,7 +21,16 @@ final class ConfigParser {
   static Config parse(String toml, Map<String, String> environment, Path folder) {
     Section root =
         new Section("", Toml.parse(toml), environment)
-            .allowing("name", "shards", "source", "kafka", "output", "copy", "node", "tables");
+            .allowing(
+                "name",
+                "shards",
+                "on_lost_history",
+                "source",
+                "kafka",
+                "output",
+                "copy",
+                "node",
+                "tables");
     String name = root.required("name");
     // The name is part of the names of topics and of objects in the source.
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,39}")) {
@@ -47,6 +56,7 @@ final class ConfigParser {
         name,
         shards,
         root.keys().contains("shards"),
+        root.choice("on_lost_history", "stop", "restart").equals("restart"),
         source,
         kafka,
         output,

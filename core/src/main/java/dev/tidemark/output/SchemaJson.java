@@ -79,6 +79,12 @@ public final class SchemaJson {
     return json.has(LAST_REPORT) ? Optional.empty() : Optional.of(shape(json));
   }
 
+  /** The higher of the two seqs from which a record holds. */
+  public static long seq(Slice value) {
+    JsonNode json = JsonMapper.shared().readTree(value.toArray());
+    return Math.max(json.path("seq").asLong(0), json.path("early_seq").asLong(0));
+  }
+
   /** Whether it only ends a table that was never described, and so tells nothing of its topic. */
   public static boolean isBare(JsonNode record) {
     return record.has(LAST_REPORT)

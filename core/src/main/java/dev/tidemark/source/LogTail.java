@@ -72,6 +72,12 @@ public interface LogTail extends AutoCloseable {
    */
   default void repeatRequests(long pos) {}
 
+  /**
+   * Has the source add to its log for a moment, if that ends at or below this position. What it
+   * adds is no change. A source need not, and its own writes then take it there.
+   */
+  default void growTowards(long pos) {}
+
   /** False while there is a sign that confirmations do not arrive, although commits do. */
   default boolean isHeard() {
     return true;

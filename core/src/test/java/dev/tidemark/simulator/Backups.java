@@ -16,6 +16,8 @@ final class Backups {
 
   static Runnable of(Broker broker) {
     Catalog.Binding binding = broker.binding;
+    boolean catalogLost = broker.catalogLost;
+    long describedSeq = broker.describedSeq;
     Map<TableName, TableRecord> tables = broker.tables.all();
     List<Runnable> steps = new ArrayList<>();
     steps.add(broker.oracle.backUp());
@@ -23,6 +25,8 @@ final class Backups {
     broker.shards.forEach(shard -> steps.add(of(shard)));
     return () -> {
       broker.binding = binding;
+      broker.catalogLost = catalogLost;
+      broker.describedSeq = describedSeq;
       broker.tables.restore(tables.values());
       steps.forEach(Runnable::run);
     };
@@ -48,7 +52,7 @@ final class Backups {
     shard.output.values().forEach(partition -> steps.add(partition.backUp()));
     steps.add(of(shard.output, partition -> partition));
     steps.add(of(shard.lanes, lane -> lane));
-    steps.add(of(shard.lastRecords, last -> last));
+
     return () -> {
       shard.report = report;
       shard.state = state;

@@ -2,9 +2,9 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.failure.Retryable;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.TableRecords;
 import dev.tidemark.merge.delivery.Destination;
-import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Segment;
@@ -39,7 +39,7 @@ final class Broker {
     final Partition<byte[]> runs = new Partition<>();
     final Partition<byte[]> windows = new Partition<>();
     final Map<TableName, LaneProgress> lanes = new TreeMap<>();
-    final Map<String, ShardLog.LastRecord> lastRecords = new TreeMap<>();
+
     final Map<Destination, OutputPartition> output = new TreeMap<>();
     ShardProgress report;
     byte[] state;
@@ -54,6 +54,8 @@ final class Broker {
   final List<Topics> shards = new ArrayList<>();
   final TableRecords tables = new TableRecords();
   Catalog.Binding binding;
+  boolean catalogLost;
+  long describedSeq;
   long downUntil;
 
   /** Whether a shard's tables share one partition. */
@@ -88,10 +90,40 @@ final class Broker {
 
   private void store(Topics topics, Oracle.Sent sent) {
     oracle.committed(shards.indexOf(topics), sent);
-    String table = sent.id().table().toString();
-    topics.lastRecords.put(
-        sent.early() ? "early" : table,
-        new ShardLog.LastRecord(table, sent.early(), sent.row().seq(), sent.row().pos()));
+  }
+
+  Catalog.Binding bound() {
+    if (catalogLost) {
+      throw new Unreachable("the catalog is lost");
+    }
+    return binding;
+  }
+
+  Catalog.Binding bind(Catalog.Binding next) {
+    if (bound() == null || next.supersedes(binding)) {
+      world.trace(next);
+      oracle.excuses.bound(next);
+      if (binding != null && binding.epoch() != next.epoch()) {
+        tables.forgetRelations();
+      }
+      binding = next;
+    }
+    return binding;
+  }
+
+  /** What a new epoch does to the catalog, for tests that run only a relay. */
+  void beginEpoch(Database source) {
+    bind(
+        new Catalog.Binding(
+            binding.address(),
+            source.identity,
+            binding.epoch() + 1,
+            binding.revision() + 1,
+            0,
+            "",
+            1L + source.crashes,
+            0,
+            new History(0, true, null)));
   }
 
   boolean reachable(Host host) {

@@ -110,6 +110,10 @@ final class Database {
 
   long downUntil;
   int crashes;
+
+  /** How many restores were no promotion of a standby of the present primary. */
+  int partings;
+
   Timeline timeline = new Timeline(1, Map.of());
 
   private final NavigableMap<Long, Integer> historiesByBoot = new TreeMap<>(Map.of(0L, 0));
@@ -263,6 +267,7 @@ final class Database {
   void restore(Backup backup, boolean promoted) {
     crash();
     restoredMicros = micros();
+    partings += promoted && backup.timeline().equals(timeline) ? 0 : 1;
     relations.clear();
     backup.relations().forEach(relation -> relations.add(relation.copy()));
     log.clear();

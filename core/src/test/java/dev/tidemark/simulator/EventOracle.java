@@ -1,6 +1,5 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -41,6 +40,9 @@ final class EventOracle {
     /** That of its shard's last report. */
     int history;
 
+    /** Whether its shard has started blank, and has not reported it since. */
+    boolean isBlank;
+
     Account copy() {
       Account copy = new Account();
       events.forEach((pos, halves) -> copy.events.put(pos, new ArrayList<>(halves)));
@@ -50,6 +52,7 @@ final class EventOracle {
       copy.firstPos = firstPos;
       copy.epoch = epoch;
       copy.history = history;
+      copy.isBlank = isBlank;
       return copy;
     }
   }
@@ -85,8 +88,10 @@ final class EventOracle {
       Oracle.LaneId id = new Oracle.LaneId(lane.placement().table(), lane.lane());
       Account account = account(id);
       boolean newGap =
-          account.progress == null || !Objects.equals(account.progress.gap(), lane.gap());
-      if (!Epochs.shareHistory(account.epoch, report.epoch())) {
+          account.progress == null
+              || account.isBlank
+              || !Objects.equals(account.progress.gap(), lane.gap());
+      if (account.epoch != report.epoch()) {
         // Positions begin anew, and that says that the events of other histories are undone.
         account.events.keySet().removeIf(commit -> isUndone(commit, history));
         newGap |= lane.gap() != null && lane.gap().from() == 0;
@@ -96,6 +101,7 @@ final class EventOracle {
       }
       account.epoch = report.epoch();
       account.progress = lane;
+      account.isBlank = false;
       database.anyStarted |= lane.generation() != 0;
       if (lane.gap() != null && newGap) {
         account.gaps.add(lane.gap());
@@ -112,6 +118,7 @@ final class EventOracle {
     }
     accounts.forEach((id, account) -> {
       if (account.settledPos >= 0
+          && !account.isBlank
           && account.progress.placement().shards().get(id.lane()) == report.shard()) {
         if (account.history != history) {
           account.history = history;
@@ -122,12 +129,19 @@ final class EventOracle {
     });
   }
 
+  void blanked(int shard) {
+    accounts.forEach((id, account) ->
+        account.isBlank |=
+            account.progress != null
+                && account.progress.placement().shards().get(id.lane()) == shard);
+  }
+
   /** Once all is live again: each event of this epoch that a restore has undone lies in a gap. */
   void healed() {
     accounts.forEach((id, account) -> {
       for (Commit commit : account.events.keySet()) {
         Long eventsTo = account.progress == null ? null : account.progress.eventsTo();
-        boolean disclaimed = eventsTo != null && commit.pos > eventsTo;
+        boolean disclaimed = account.isBlank || eventsTo != null && commit.pos > eventsTo;
         if (isUndone(commit, database.histories.size() - 1)
             && !disclaimed
             && !isInGap(account, commit.pos)) {

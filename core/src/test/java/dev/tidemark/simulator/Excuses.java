@@ -1,7 +1,8 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.follow.journal.Batch;
-import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -12,10 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -46,11 +44,6 @@ final class Excuses {
 
     /** A merger goes back no further than this for it. */
     final long savedPos;
-
-    final Set<Oracle.LaneId> jumped = new HashSet<>();
-
-    /** When each of the lanes that have jumped for it was saved. */
-    final Map<Oracle.LaneId, Long> savedMicros = new HashMap<>();
 
     long closedMicros = OPEN;
 
@@ -83,15 +76,16 @@ final class Excuses {
   /** By shard, when a relay last followed a batch of another run, and had compared nothing. */
   private final Map<Integer, Long> uncomparedMicros = new HashMap<>();
 
-  /** When the journal first had each new history. There is one at most for each fault. */
-  private final NavigableSet<Long> historyMicros = new TreeSet<>();
+  /** By shard, when it last started blank. */
+  private final Map<Integer, Long> blankMicros = new HashMap<>();
 
-  /** For each lane, the last of those that has excused a jump. */
-  private final Map<Oracle.LaneId, Long> jumpedMicros = new HashMap<>();
+  private final Map<TableName, Long> freshMicros = new HashMap<>();
 
-  private int latestEpoch = 1;
-  private int unbindings;
-  private long unboundMicros = NEVER;
+  /** Those of new epochs, and by table those of fresh copies. */
+  private final Set<Long> bases = new HashSet<>();
+
+  private final Map<TableName, Set<Long>> freshBases = new HashMap<>();
+  private boolean hasLostCatalog;
 
   private record Live(long generation, long micros) {}
 
@@ -110,10 +104,58 @@ final class Excuses {
     losses.add(new Loss(shard, what, database.micros(), database.pos, savedPos));
   }
 
-  /** The catalog has no binding, or has had none until now. */
-  void setUnbound(boolean still) {
-    unboundMicros = still ? OPEN : database.micros();
-    unbindings += still ? 1 : 0;
+  void loseCatalog() {
+    hasLostCatalog = true;
+  }
+
+  /** Only a lost history may halt anything, and a shard's own loss no other shard. */
+  void bound(Catalog.Binding binding) {
+    bases.add(binding.history().seqBase());
+    Halt halt = binding.history().halt();
+    if (halt == null) {
+      return;
+    }
+    boolean unproved =
+        database.crashes > 0
+            && (database.expiredMicros != NEVER
+                || losses.stream().anyMatch(loss -> loss.what == Lost.JOURNAL));
+    boolean explained =
+        halt.isOfAll()
+            ? hasLostCatalog || unproved || (binding.history().isNew() && anyLoss())
+            : halt.shards().stream().allMatch(this::hasEverLost);
+    Oracle.require(explained || database.partings > 0, "a halt that no fault explains: %s", halt);
+  }
+
+  void blanked(int shard) {
+    blankMicros.put(shard, database.micros());
+  }
+
+  boolean hasBeenBlank(int shard) {
+    return blankMicros.containsKey(shard);
+  }
+
+  void copyAfresh(TableName table, long base) {
+    freshMicros.put(table, database.micros());
+    freshBases.computeIfAbsent(table, _ -> new HashSet<>()).add(base);
+  }
+
+  /** Whether an operator's command has chosen this very number for the table. */
+  boolean isBase(TableName table, long seq) {
+    return seq > 0
+        && (bases.contains(seq) || freshBases.getOrDefault(table, Set.of()).contains(seq));
+  }
+
+  /** Only lost output or a lost chunk may fail a table for good. */
+  boolean allowsDamage(int shard) {
+    return losses.stream()
+        .anyMatch(
+            loss -> loss.shard == shard && (loss.what == Lost.OUTPUT || loss.what == Lost.STAGING));
+  }
+
+  private boolean isCopiedAfresh(Placement table) {
+    return isRecent(table, freshMicros)
+        || table.shards().stream()
+            .anyMatch(shard -> isRecent(table, blankMicros.getOrDefault(shard, NEVER)));
   }
 
   void askForRepair(TableName table) {
@@ -131,12 +173,7 @@ final class Excuses {
     if (restarted && furthest.to().pos() > lineage.headPos() && lineage.comparedPos() == 0) {
       uncomparedMicros.put(shard, database.micros());
     }
-    if (Epochs.hasLaterHistory(lineage.epoch(), latestEpoch)
-        && historyMicros.size() < database.crashes + unbindings) {
-      latestEpoch = lineage.epoch();
-      historyMicros.add(database.micros());
-    }
-    if (Epochs.hasLaterHistory(lineage.epoch(), furthest.lineage().epoch())) {
+    if (lineage.epoch() > furthest.lineage().epoch()) {
       // In a new history, a merger passes over all that is older than the relay.
       LongStream.rangeClosed(batch.from().pos() + 1, lineage.openedPos())
           .forEach(database.unlogged::add);
@@ -150,7 +187,6 @@ final class Excuses {
         List.of(
             Backups.of(settledMicros, micros -> micros),
             Backups.of(live, one -> one),
-            Backups.of(jumpedMicros, micros -> micros),
             Backups.of(saves, save -> save));
     return () -> {
       steps.forEach(Runnable::run);
@@ -162,32 +198,12 @@ final class Excuses {
     return !losses.isEmpty();
   }
 
-  boolean hasLost(int shard, Lost what) {
-    return losses.stream().anyMatch(loss -> isOpen(loss, shard) && loss.what == what);
-  }
-
-  /** Whether the batch of this position can have been among the lost ones. */
-  boolean hasLostJournalAt(int shard, long pos) {
-    return losses.stream()
-        .anyMatch(loss -> isOpen(loss, shard) && loss.what == Lost.JOURNAL && pos <= loss.pos);
-  }
-
-  boolean hasLost(int shard) {
-    return losses.stream().anyMatch(loss -> isOpen(loss, shard));
-  }
-
   boolean hasEverLost(int shard) {
     return losses.stream().anyMatch(loss -> loss.shard == shard);
   }
 
   boolean hasLostSince(int shard, long micros) {
     return losses.stream().anyMatch(loss -> loss.shard == shard && loss.closedMicros >= micros);
-  }
-
-  /** Whether its shard has had a loss that the table has not settled since. */
-  boolean hasLostSinceLive(LaneProgress lane) {
-    int shard = lane.placement().shards().get(lane.lane());
-    return suffers(lane.placement(), loss -> loss.shard == shard);
   }
 
   /**
@@ -201,7 +217,8 @@ final class Excuses {
     int shard = table.shards().get(lane.lane());
     long fromPos = lane.gap().from();
     boolean uncompared = isRecent(table, uncomparedMicros.getOrDefault(shard, NEVER));
-    return (mayBeRestored(table) && isInDoubt(table, fromPos, uncompared ? 0 : steadyPos))
+    return isCopiedAfresh(table)
+        || (mayBeRestored(table) && isInDoubt(table, fromPos, uncompared ? 0 : steadyPos))
         // Only the first batches after a restart say how far it was proved.
         || (isRecent(table, database.crashedMicros)
             && suffers(table, loss -> loss.shard == shard && loss.what == Lost.JOURNAL))
@@ -236,30 +253,21 @@ final class Excuses {
   /** A table is copied again in all its lanes, even if only one of them has lost something. */
   private boolean isInterrupted(Placement table) {
     return isRecent(table, database.expiredMicros)
-        || isRecent(table, unboundMicros)
+        || isCopiedAfresh(table)
         || isRecent(table, database.alteredMicros)
         || suffers(table, loss -> table.shards().contains(loss.shard));
   }
 
-  /**
-   * Without the log or any one shard's journal, nothing shows that a restart was no restore. And
-   * without a journal, only the binding says that there was no restart.
-   */
+  /** Without the log or any one shard's journal, nothing shows that a restart was no restore. */
   private boolean mayBeRestored(Placement table) {
     boolean restarted = isRecent(table, database.crashedMicros);
     return isRecent(table, database.restoredMicros)
         || (restarted && isRecent(table, database.expiredMicros))
-        || ((restarted || isRecent(table, unboundMicros))
-            && suffers(table, loss -> loss.what == Lost.JOURNAL));
+        || (restarted && suffers(table, loss -> loss.what == Lost.JOURNAL));
   }
 
   private boolean suffers(Placement table, Predicate<Loss> test) {
-    return losses.stream()
-        .filter(test)
-        .anyMatch(loss -> {
-          var lane = new Oracle.LaneId(table.table(), table.shards().indexOf(loss.shard));
-          return isRecent(table, loss.savedMicros.getOrDefault(lane, loss.closedMicros));
-        });
+    return losses.stream().filter(test).anyMatch(loss -> isRecent(table, loss.closedMicros));
   }
 
   private boolean isRecent(Placement table, Map<TableName, Long> faults) {
@@ -292,26 +300,6 @@ final class Excuses {
     settledMicros.put(table, micros);
   }
 
-  /** Each new history excuses one jump in each lane. */
-  boolean takeRestoreJump(Placement table, Oracle.LaneId lane) {
-    Optional<Long> unused =
-        historyMicros.tailSet(jumpedMicros.getOrDefault(lane, NEVER), false).stream()
-            .filter(micros -> mayBeRestored(table) && isRecent(table, micros))
-            .findFirst();
-    unused.ifPresent(micros -> jumpedMicros.put(lane, micros));
-    return unused.isPresent();
-  }
-
-  /** Each loss excuses one jump in each lane of its shard, and its repeats until that is saved. */
-  boolean takeJump(int shard, Oracle.LaneId lane) {
-    Optional<Loss> open =
-        losses.stream()
-            .filter(loss -> isOpen(loss, shard) && !loss.savedMicros.containsKey(lane))
-            .findFirst();
-    open.ifPresent(loss -> loss.jumped.add(lane));
-    return open.isPresent();
-  }
-
   /**
    * The shard has saved its state. If it copies nothing, it needs nothing that is older. But lost
    * output shows only at the partition's next write or takeover, however late that is.
@@ -326,7 +314,7 @@ final class Excuses {
       if (!isOpen(loss, shard)) {
         continue;
       }
-      loss.jumped.forEach(lane -> loss.savedMicros.putIfAbsent(lane, database.micros()));
+
       if (allLive && loss.what != Lost.OUTPUT && loss.micros + REACH_MICROS < commitMicros) {
         loss.closedMicros = database.micros();
       }

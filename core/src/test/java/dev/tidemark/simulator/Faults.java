@@ -1,8 +1,6 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -47,6 +45,7 @@ final class Faults {
       Set.of(
           Kind.RESTORE,
           Kind.RESTORE_KAFKA,
+          Kind.LOSE_BINDING,
           Kind.LOSE_JOURNAL,
           Kind.LOSE_STAGING,
           Kind.LOSE_OUTPUT,
@@ -84,6 +83,7 @@ final class Faults {
         kinds.add(kind);
       }
     }
+    simulation.mayRestoreKafka = kinds.contains(Kind.RESTORE_KAFKA);
     backup = database.backUp();
   }
 
@@ -181,21 +181,10 @@ final class Faults {
     world.after(5000, this::heal);
   }
 
-  /** What a lost catalog comes to once it has been restored, and its relay told to start over. */
   private void loseBinding() {
     if (broker.binding != null) {
-      broker.binding = Catalog.Binding.unknown(Epochs.renewed(broker.binding.epoch()));
-      excuses.setUnbound(true);
-      restartRelayUntilBound();
-    }
-  }
-
-  private void restartRelayUntilBound() {
-    if (broker.binding.isUnknown()) {
-      List.copyOf(database.connections).stream()
-          .filter(one -> one.tailing)
-          .forEach(Connection::kill);
-      world.after(20_000, this::restartRelayUntilBound);
+      broker.catalogLost = true;
+      excuses.loseCatalog();
     }
   }
 
@@ -218,6 +207,7 @@ final class Faults {
     database.restore(backup);
     if (world.chance(0.3)) {
       database.identity += " replaced";
+      database.partings++;
     }
     if (world.chance(0.3)) {
       database.expireLog();

@@ -9,7 +9,6 @@ import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import java.util.Collection;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -29,8 +28,6 @@ final class KeptRowsOracle {
 
   /** The relations that each lane has reported, by the generation that brought them. */
   private final Map<Oracle.LaneId, NavigableMap<Long, Long>> relations = new HashMap<>();
-
-  private final Set<Oracle.Sent> unreported = new HashSet<>();
 
   KeptRowsOracle(World world, Database database, Excuses excuses) {
     this.world = world;
@@ -131,26 +128,6 @@ final class KeptRowsOracle {
         && (database.histories.size() > 1
             || database.unlogged.contains(wipe.pos())
             || excuses.hasLostSince(lane.placement().shards().get(lane.lane()), wipe.micros()));
-  }
-
-  /** After a loss in Kafka, such a lane's counts are those of records that may be gone. */
-  boolean awaitsTruncate(LaneProgress lane) {
-    return lane.keepsOnDrop()
-        && lane.settings().format().hasTruncate()
-        && lane.digest().rows() != 0
-        && EnumSet.of(TableState.PENDING, TableState.FAILED, TableState.RETIRED)
-            .contains(lane.state())
-        && excuses.hasLostSinceLive(lane);
-  }
-
-  /** These are stored by a plain batch, or by a commit inside a transaction. */
-  void storedWithoutReport(Collection<Oracle.Sent> records) {
-    unreported.addAll(records);
-  }
-
-  /** A known issue: a lane that loses its past may miss a record that came with no report. */
-  boolean mayBeUncounted(Oracle.Sent record) {
-    return unreported.contains(record);
   }
 
   private long relationAt(LaneProgress lane, long pos) {

@@ -1,7 +1,6 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -19,7 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -39,15 +37,6 @@ final class Oracle {
     boolean closed = true;
     LaneProgress progress;
 
-    /** How often a truncate has broken the order of positions. Each restore excuses one. */
-    int falls;
-
-    /** That of its shard at its last record. */
-    int history;
-
-    /** Early's seq jumps along with the table's, but that shows only at its next record. */
-    boolean earlyMayJump;
-
     /** Its shard's last report. */
     ShardProgress report;
 
@@ -61,12 +50,11 @@ final class Oracle {
       Mirror copy = new Mirror();
       records.forEach(copy::apply);
       copy.progress = progress;
-      copy.falls = falls;
-      copy.history = history;
+
       copy.report = report;
       copy.steadyPos = steadyPos;
       copy.livePos = livePos;
-      copy.earlyMayJump = earlyMayJump;
+
       return copy;
     }
 
@@ -86,10 +74,8 @@ final class Oracle {
 
   private record RecordId(LaneId lane, boolean early, long seq) {}
 
-  /** The seqs that a fresh copy leaves out, and the fewest that a loss does. */
+  /** The seqs that a fresh copy leaves out. */
   private static final long FRESH_COPY_SKIP = 400_000;
-
-  private static final long LOSS_SKIP = 1_000_000;
 
   private final World world;
   private final Database database;
@@ -136,9 +122,10 @@ final class Oracle {
     if (sent.early()) {
       world.count("early");
       long last = earlySeqs.getOrDefault(sent.id(), 0L);
-      require(row.seq() == last + 1 || isExcusedJump(shard, sent, last), "early seq: %s", sent);
+      require(
+          row.seq() == last + 1 || (row.seq() > last && followsABase(sent)), "early seq: %s", sent);
       earlySeqs.put(sent.id(), row.seq());
-      mirror(sent.id()).earlyMayJump &= row.seq() == last + 1;
+
       return;
     }
     world.trace(sent);
@@ -149,22 +136,16 @@ final class Oracle {
     require(row.seq() == mirror.seq + 1 || (truncate && row.seq() > mirror.seq), "seq: %s", sent);
     boolean lost = jump && row.seq() != mirror.seq + 1 + FRESH_COPY_SKIP;
     require(
-        !lost || isExcusedJump(shard, sent, mirror.seq),
+        !lost || followsABase(sent),
         "a jump that no loss explains after seq %d: %s",
         mirror.seq,
         sent);
     int history = histories.getOrDefault(shard, 0);
     int present = database.histories.size() - 1;
-    LaneProgress last = counted.getOrDefault(sent.id(), mirror).progress;
-    // Kept rows get their truncate only at the next start.
-    int since = last != null && last.keepsOnDrop() ? mirror.history : history;
-    mirror.history = history;
     require(
         inOrder
             // The rest of a transaction that was committed in part has been given up after a loss.
-            || (lost && row.pos() > mirror.pos)
-            || (lost && fallsWithinALostTail(shard, sent, mirror))
-            || (truncate && since < present && ++mirror.falls <= present),
+            || (lost && (row.pos() > mirror.pos || present > 0)),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
@@ -173,11 +154,13 @@ final class Oracle {
       world.count("retraction in a later lane");
     }
     require(
-        row.origin() != Change.Origin.REPAIR || excuses.allowsRepair(placement(sent, shard)),
+        row.origin() != Change.Origin.REPAIR
+            || (lost && mirror.records.isEmpty())
+            || excuses.allowsRepair(placement(sent, shard)),
         "a repair that no fault explains: %s",
         sent);
     kept.committed(sent, counted.getOrDefault(sent.id(), mirror), mirror);
-    mirror.earlyMayJump |= lost && excuses.hasEverLost(shard);
+
     if (jump) {
       world.count("seq jump");
     }
@@ -197,33 +180,27 @@ final class Oracle {
     TableName table = sent.id().table();
     return IntStream.range(0, sent.lanes())
         .mapToObj(lane -> counted.get(new LaneId(table, lane)))
-        .filter(Objects::nonNull)
+        .filter(mirror -> mirror != null && mirror.progress != null)
         .map(mirror -> mirror.progress.placement())
         .findFirst()
         .orElseGet(() -> new Placement(table, "", false, List.of(shard)));
   }
 
-  private boolean isExcusedJump(int shard, Sent sent, long lastSeq) {
-    // A shard that has lost its past cannot know that a table is new to it.
-    boolean first = lastSeq == 0 && excuses.hasEverLost(shard);
-    return sent.row().seq() > lastSeq + LOSS_SKIP
-        && (first
-            || (!sent.early() && excuses.takeRestoreJump(placement(sent, shard), sent.id()))
-            || (sent.early()
-                ? mirror(sent.id()).earlyMayJump || excuses.hasLost(shard)
-                : excuses.takeJump(shard, sent.id())));
+  private boolean followsABase(Sent sent) {
+    return excuses.isBase(sent.id().table(), sent.row().seq() - 1);
   }
 
-  /**
-   * Only the topic and the journal show how far the records since the last report went. If both
-   * have lost that, the truncate may fall among those records, but never among the reported ones.
-   */
-  private boolean fallsWithinALostTail(int shard, Sent truncate, Mirror mirror) {
-    Mirror reported = counted.getOrDefault(truncate.id(), new Mirror());
-    return excuses.hasLost(shard, Excuses.Lost.OUTPUT)
-        && excuses.hasLostJournalAt(shard, mirror.pos)
-        && mirror.seq > reported.seq
-        && truncate.row().pos() > reported.pos;
+  /** The shard has no lane any more, and vouches for none until it reports it again. */
+  void blanked(ShardProgress report) {
+    world.trace("blank " + report);
+    excuses.blanked(report.shard());
+    events.blanked(report.shard());
+    counted.values().stream()
+        .filter(one -> one.report != null && one.report.shard() == report.shard())
+        .forEach(one -> {
+          one.progress = null;
+          one.steadyPos = 0;
+        });
   }
 
   /** P1 and P2: a report vouches for every lane of its shard, changed or not. */
@@ -232,10 +209,6 @@ final class Oracle {
     int history = database.historyOf(report.commitMicros(), boot);
     events.reported(report, history);
     histories.put(report.shard(), history);
-    counted.values().stream()
-        .filter(one -> one.report != null && one.report.shard() == report.shard())
-        .filter(one -> !Epochs.shareHistory(one.report.epoch(), report.epoch()))
-        .forEach(one -> one.steadyPos = 0);
     for (LaneProgress lane : report.lanes()) {
       LaneId id = new LaneId(lane.placement().table(), lane.lane());
       Mirror mirror = counted.computeIfAbsent(id, _ -> new Mirror());
@@ -269,6 +242,7 @@ final class Oracle {
       count(id, lane.firstSeq() - 1);
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
           && !excuses.hasEverLost(report.shard())
+          && !excuses.hasBeenBlank(report.shard())
           && !mirror.counts.isEmpty()) {
         world.count("rows left to a namesake");
         LaneProgress leaver = earlier == null || earlier.settings() == null ? lane : earlier;
@@ -283,20 +257,15 @@ final class Oracle {
           .ifPresent(
               pos -> compare(id, mirror, lane.placement().lanes(), pos, true, IntStream.of(0)));
       long earlySeq = earlySeqs.getOrDefault(id, 0L);
-      boolean awaitsTruncate = kept.awaitsTruncate(lane);
+
       require(
-          lane.earlySeq() <= earlySeq
-              || awaitsTruncate
-              || (lane.earlySeq() >= earlySeq + LOSS_SKIP && excuses.hasEverLost(report.shard())),
+          lane.earlySeq() <= earlySeq || excuses.isBase(id.table(), lane.earlySeq()),
           "progress is ahead of early: %s",
           lane);
-      // A lane that has only ever been emptied can be forgotten when Kafka loses data.
-      boolean forgotten =
-          excuses.hasLost(report.shard()) && lane.settings() == null && mirror.counts.isEmpty();
+      // A lane that has started blank counts nothing until its start.
+      boolean blank = excuses.hasBeenBlank(report.shard()) && lane.settings() == null;
       require(
-          (lane.seq() >= mirror.seq && countsAll(id, report))
-              || forgotten
-              || (awaitsTruncate && lane.seq() >= mirror.seq && kept.mayBeUncounted(next(id))),
+          (lane.seq() >= mirror.seq && countsAll(id, report)) || blank,
           "progress has gone back: %s",
           lane);
       world.count("state " + lane.state());
@@ -304,7 +273,9 @@ final class Oracle {
         world.count("gap");
       }
       require(
-          lane.state() != TableState.FAILED || lane.retry(), "a table failed: %s", lane.error());
+          lane.state() != TableState.FAILED || lane.retry() || excuses.allowsDamage(report.shard()),
+          "a table failed: %s",
+          lane.error());
     }
     counted.forEach((id, mirror) -> {
       LaneProgress lane = mirror.progress;

@@ -6,6 +6,7 @@ import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Shape;
@@ -141,6 +142,8 @@ class RereadCreationTest {
         while (true) {
           relay.step(relayMillis);
         }
+      } catch (HaltedException e) {
+        broker.beginEpoch(database);
       } catch (SourceException | Broker.Unreachable e) {
         world.sleep(20);
       }

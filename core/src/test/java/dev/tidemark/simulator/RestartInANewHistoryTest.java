@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.model.mark.Mark;
@@ -130,6 +131,8 @@ class RestartInANewHistoryTest {
         while (true) {
           relay.step(world.now());
         }
+      } catch (HaltedException e) {
+        broker.beginEpoch(database);
       } catch (SourceException | Broker.Unreachable e) {
         world.sleep(20);
       }

@@ -16,11 +16,12 @@ import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.Strain;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.cluster.coordinator.tables.TableTopics;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.merge.shard.JournalLostException;
-import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.merge.shard.ShardRunner;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
@@ -50,7 +51,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
   final Host host;
 
   private final World world;
-  private final int clockErrorMillis;
+
   private final Setup setup;
   private final Broker broker;
   private final Network network;
@@ -69,7 +70,6 @@ final class SimulatedNode implements Mailbox, TableTopics {
     this.spills = spills;
     world = broker.world;
     host = new Host(id);
-    clockErrorMillis = world.pick(List.of(0, 0, -7_200_000, 7_200_000));
     source = new SimulatedSource(database, host);
     pipeline = new SimulatedPipeline(broker, host);
     membership =
@@ -208,19 +208,29 @@ final class SimulatedNode implements Mailbox, TableTopics {
     Relay relay =
         new Relay(
             source, self(), journal, pipeline, NewTableFilter.NONE, spills, setup.splitBytes());
-    return new Run(relay::step, relay::close);
+    return new Run(
+        nowMillis -> {
+          // A node looks at the binding only now and then.
+          if (world.chance(0.05)
+              && (broker.catalogLost
+                  || broker.binding.epoch() != relay.epoch()
+                  || broker.binding.halt().filter(Halt::isOfAll).isPresent())) {
+            throw new SourceException("the relay's epoch has ended");
+          }
+          relay.step(nowMillis);
+        },
+        relay::close);
   }
 
   private Run merger(int shard) {
-    ShardLog log = new SimulatedShardLog(broker, host, shard);
     ShardRunner runner =
-        new ShardRunner(
+        ShardRunner.open(
             shard,
-            log,
+            pipeline,
+            () -> new SimulatedShardLog(broker, host, shard),
             reading.planning(shard),
             setup.mergerBudgetBytes(),
-            spills,
-            () -> world.wallMillis() + clockErrorMillis);
+            spills);
     return new Run(
         runner::step,
         () -> {
@@ -256,7 +266,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
       } finally {
         run.close().run();
       }
-    } catch (SourceException | Broker.Unreachable | JournalLostException e) {
+    } catch (SourceException | Broker.Unreachable | JournalLostException | HaltedException e) {
       world.sleep(50);
     }
   }

@@ -28,22 +28,12 @@ record SimulatedPipeline(Broker broker, Host host)
 
   @Override
   public Optional<Binding> binding() {
-    return broker.call(host, () -> Optional.ofNullable(broker.binding));
+    return broker.call(host, () -> Optional.ofNullable(broker.bound()));
   }
 
   @Override
   public Binding bind(Binding binding) {
-    return broker.call(
-        host,
-        () -> {
-          if (broker.binding == null || binding.supersedes(broker.binding)) {
-            if (broker.binding != null && broker.binding.isUnknown()) {
-              broker.oracle.excuses.setUnbound(false);
-            }
-            broker.binding = binding;
-          }
-          return broker.binding;
-        });
+    return broker.call(host, () -> broker.bind(binding));
   }
 
   @Override

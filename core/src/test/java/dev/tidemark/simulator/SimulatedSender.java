@@ -147,9 +147,6 @@ final class SimulatedSender {
         }
       }
       included.forEach((to, more) -> {
-        if (commit.part()) {
-          broker.oracle.kept.storedWithoutReport(more);
-        }
         OutputPartition partition = broker.partition(to);
         partition.commit(more);
         if (offsets.next().get(to).topicId() != partition.topicId) {
@@ -161,7 +158,11 @@ final class SimulatedSender {
       topics.offsets = offsets.encode();
       topics.state = commit.state() == null ? topics.state : commit.state();
       ShardProgress progress = commit.progress();
-      if (progress != null) {
+      if (host.name.startsWith(Operator.NAME)) {
+        topics.report = progress;
+        topics.lanes.clear();
+        broker.oracle.blanked(progress);
+      } else if (progress != null) {
         topics.report = progress;
         progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().table(), lane));
         broker.oracle.reported(progress, Places.boot(commit.place()));

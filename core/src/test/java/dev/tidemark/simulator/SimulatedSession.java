@@ -42,6 +42,11 @@ final class SimulatedSession implements Session, Protection {
   }
 
   @Override
+  public long boot() {
+    return connection.call(() -> 1L + database.crashes);
+  }
+
+  @Override
   public void setUp() {
     connection.check();
   }

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** One owner's hold on a simulated shard. */
 final class SimulatedShardLog implements ShardLog, Output {
@@ -82,19 +81,6 @@ final class SimulatedShardLog implements ShardLog, Output {
   public Optional<ShardProgress> lastReport() {
     SimulatedPipeline pipeline = new SimulatedPipeline(broker, host);
     return broker.call(host, () -> pipeline.shard(broker.shards.indexOf(topics)));
-  }
-
-  @Override
-  public void scanJournal(Consumer<Slice> batches) {
-    broker.travel(host);
-    for (long at = topics.journal.start(); at < topics.journal.end(); at++) {
-      batches.accept(Slice.of(topics.journal.get(at).orElseThrow()));
-    }
-  }
-
-  @Override
-  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
-    return broker.call(host, () -> List.copyOf(topics.lastRecords.values()));
   }
 
   @Override
@@ -227,7 +213,9 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public void schema(Lane lane, long seq, long pos) {}
+  public void schema(Lane lane, long seq, long pos) {
+    afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
+  }
 
   @Override
   public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {

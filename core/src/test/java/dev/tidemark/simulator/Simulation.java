@@ -31,6 +31,7 @@ public final class Simulation {
 
   private final Network network;
   private int started;
+  boolean mayRestoreKafka;
 
   private Simulation(long seed, Path spills) {
     this.spills = spills;
@@ -107,6 +108,9 @@ public final class Simulation {
     }
     Faults faults = new Faults(this);
     faults.schedule();
+    for (int operator = world.pick(List.of(1, 1, 2)); operator > 0; operator--) {
+      new Operator(this, operator).start();
+    }
     world.runUntil(() -> false, 3000 + world.random.nextInt(7000));
     world.stormy = false;
     faults.heal();
@@ -123,6 +127,9 @@ public final class Simulation {
 
   private boolean isLive(long calmMicros) {
     SimulatedPipeline pipeline = new SimulatedPipeline(broker, new Host("observer"));
+    if (broker.catalogLost || broker.binding == null || broker.binding.halt().isPresent()) {
+      return false;
+    }
     for (Broker.Topics shard : broker.shards) {
       if (shard.report == null || shard.report.commitMicros() <= calmMicros) {
         return false;

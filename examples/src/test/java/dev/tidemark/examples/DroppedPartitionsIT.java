@@ -56,7 +56,7 @@ class DroppedPartitionsIT {
       rig.startNodes();
       rig.run("status", "--wait-live", "150").succeeded();
       topics.empty(Rig.NAME + "._catalog");
-      rig.watch().await("the catalog is restored", () -> !pipeline.isCatalogLost());
+      rig.run("new-epoch", "--yes").succeeded();
       server.execute(
           "CREATE TABLE day1 AS SELECT 1 AS day; ALTER TABLE day1 REPLICA IDENTITY FULL");
       rig.run("status", "--wait-live", "150").succeeded();

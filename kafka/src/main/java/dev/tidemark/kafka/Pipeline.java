@@ -23,7 +23,6 @@ import dev.tidemark.kafka.readback.KafkaOutputReader;
 import dev.tidemark.kafka.readback.KafkaProgress;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.readback.SharedReads;
-import dev.tidemark.kafka.shard.Checkpoints;
 import dev.tidemark.kafka.shard.KafkaJournalWriter;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
@@ -45,6 +44,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.recovery.Remains;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +63,7 @@ import org.apache.kafka.common.TopicPartition;
  * One process's access to a pipeline's topics. Safe to share between threads. Opening it connects
  * to nothing; clients start when first needed. Failures are {@link PipelineException}s.
  */
-public final class Pipeline implements AutoCloseable {
+public final class Pipeline implements Remains, AutoCloseable {
   private final KafkaOptions options;
   private final Clients clients;
   private final Topics topics;
@@ -141,7 +141,7 @@ public final class Pipeline implements AutoCloseable {
     return topics.isWritten(Topic.SCHEMAS);
   }
 
-  /** As {@link ShardLog#lastShapes}, for all shards. It fences nobody. */
+  @Override
   public Map<TableName, Shape> lastShapes() {
     Map<TableName, Shape> latest = new HashMap<>();
     for (int shard = 0; shard < shards(); shard++) {
@@ -159,6 +159,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   /** As fixed when the pipeline was created. */
+  @Override
   public int shards() {
     return topics.shards();
   }
@@ -171,11 +172,13 @@ public final class Pipeline implements AutoCloseable {
     return Math.min(topics.messageBytes(), acceptedBytes) / 3;
   }
 
+  @Override
   public Catalog catalog() {
     return catalog;
   }
 
   /** Whether the catalog has been deleted or emptied. Creates its topic if that is missing. */
+  @Override
   public boolean isCatalogLost() {
     topics.id(names.of(Topic.CATALOG));
     return catalog.isLost();
@@ -187,15 +190,14 @@ public final class Pipeline implements AutoCloseable {
     return lost ? Optional.of(catalog.loss()) : Optional.empty();
   }
 
-  /**
-   * Rebuilds a lost catalog from the other topics, but for the binding and tables' former names.
-   */
-  public void restoreCatalog() {
-    if (isCatalogLost()) {
-      new CatalogRecovery(
-              topics, shard -> Checkpoints.routes(reads, names.partition(Topic.CHECKPOINTS, shard)))
-          .restore(catalog);
-    }
+  @Override
+  public void rebuildCatalog(Catalog.Binding binding) {
+    new CatalogRecovery(topics).restore(catalog, binding);
+  }
+
+  @Override
+  public long describedSeq() {
+    return new CatalogRecovery(topics).describedSeq();
   }
 
   public JournalWriter journalWriter() {
@@ -203,6 +205,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   /** Fences the shard's earlier owners. */
+  @Override
   public ShardLog openShard(int shard, String node) {
     return new KafkaShardLog(shard, node, clients, topics, reads, staging, catalog, tables);
   }
@@ -220,6 +223,7 @@ public final class Pipeline implements AutoCloseable {
    * Costs nothing until it is asked. The first question, and the first after a long silence, waits
    * until the view holds all that was committed before it.
    */
+  @Override
   public ProgressView progress() {
     return progress;
   }

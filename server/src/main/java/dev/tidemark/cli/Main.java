@@ -34,6 +34,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TailCommand.class,
       VerifyCommand.class,
       ResnapshotCommand.class,
+      NewEpochCommand.class,
       PauseCommand.class,
       ResumeCommand.class,
       PurgeCommand.class,

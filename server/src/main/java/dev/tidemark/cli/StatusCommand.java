@@ -65,7 +65,9 @@ final class StatusCommand implements Callable<Integer> {
         }
         try {
           Optional<String> obstacle = outcome.get(1, TimeUnit.SECONDS);
-          print(text, wait.reader().read());
+          Status status = wait.reader().read();
+          print(text, status);
+          obstacle = obstacle.or(() -> Optional.ofNullable(status.halt()));
           if (obstacle.isPresent()) {
             throw new IllegalStateException(obstacle.get());
           }

@@ -3,7 +3,9 @@ package dev.tidemark.control;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.HaltedException;
+import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -11,6 +13,7 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.recovery.Bases;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.status.StatusReader;
@@ -75,7 +78,7 @@ public final class Control implements AutoCloseable {
     requireEffect(
         request(
             tables.stream()
-                .map(table -> fresh ? new Mark.FreshCopy(table) : new Mark.Resnapshot(table))
+                .map(table -> fresh ? freshCopy(table) : new Mark.Resnapshot(table))
                 .toList(),
             timeout));
     for (Placement table : doubtful) {
@@ -88,6 +91,13 @@ public final class Control implements AutoCloseable {
         LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
       }
     }
+  }
+
+  /** A table that has failed may have used any seq, so it gets a base. */
+  private Mark freshCopy(Placement table) {
+    List<LaneProgress> lanes = pipeline().progress().lanes(table);
+    boolean failed = lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED);
+    return new Mark.FreshCopy(table, failed ? Bases.seq(lanes, 0, System.currentTimeMillis()) : 0);
   }
 
   private boolean anyLane(Placement table, Predicate<LaneProgress> test) {
@@ -157,6 +167,7 @@ public final class Control implements AutoCloseable {
   /** Refuses a source other than the pipeline's, whose positions would mean nothing to it. */
   public Session connect() {
     Catalog.Binding binding = binding();
+    Halts.heed(binding, Halt::isOfAll);
     source.expect(binding.primary());
     Session session = source.connect(Source.COMMAND);
     try {
@@ -184,6 +195,7 @@ public final class Control implements AutoCloseable {
   boolean catchUp(long deadlineNanos) {
     do {
       Catalog.Binding binding = binding();
+      Halts.heed(binding, _ -> true);
       OptionalLong pos;
       try (Session session = connect()) {
         pos =
@@ -203,15 +215,19 @@ public final class Control implements AutoCloseable {
   /** Gives up early if the source turns out to have been restored since. */
   private boolean awaitPosition(int epoch, long pos, long deadlineNanos) {
     ProgressView progress = reader.pipeline().progress();
+    long lookedNanos = System.nanoTime();
     for (int shard = 0; shard < reader.pipeline().shards(); shard++) {
       while (true) {
         ShardProgress report = progress.shard(shard).orElse(ShardProgress.none(shard));
-        boolean comparable = Epochs.shareHistory(report.epoch(), epoch);
-        if (comparable && report.epoch() >= epoch && report.pos() >= pos) {
+        if (report.epoch() == epoch && report.pos() >= pos) {
           break;
         }
-        if ((!comparable && report.epoch() > epoch) || System.nanoTime() - deadlineNanos > 0) {
+        if (report.epoch() > epoch || System.nanoTime() - deadlineNanos > 0) {
           return false;
+        }
+        if (System.nanoTime() - lookedNanos > Duration.ofSeconds(1).toNanos()) {
+          lookedNanos = System.nanoTime();
+          Halts.heed(binding(), _ -> true);
         }
         LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
       }
@@ -221,6 +237,9 @@ public final class Control implements AutoCloseable {
 
   private Catalog.Binding binding() {
     Pipeline pipeline = reader.pipeline();
+    if (pipeline.catalogLoss().isPresent()) {
+      throw new HaltedException(Halt.LOST_CATALOG);
+    }
     return (pipeline.exists() ? pipeline.catalog().binding() : Optional.<Catalog.Binding>empty())
         .orElseThrow(() -> new IllegalStateException("no node has read the source's log yet"));
   }

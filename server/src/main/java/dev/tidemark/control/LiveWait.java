@@ -2,6 +2,7 @@ package dev.tidemark.control;
 
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
@@ -71,6 +72,11 @@ public final class LiveWait implements AutoCloseable {
       Optional<Obstacle> obstacle;
       try {
         obstacle = attempt(deadlineNanos);
+      } catch (HaltedException e) {
+        obstacle =
+            Optional.of(
+                new Obstacle(String.valueOf(e.getMessage()), !config.restartsLostHistory()));
+        LockSupport.parkNanos(POLL_INTERVAL.multipliedBy(5).toNanos());
       } catch (SourceException | PipelineException | IllegalStateException e) {
         obstacle = Optional.of(new Obstacle(String.valueOf(e.getMessage()), false));
         LockSupport.parkNanos(POLL_INTERVAL.multipliedBy(5).toNanos());

@@ -16,6 +16,8 @@ import dev.tidemark.follow.relay.WrongSourceException;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
+import dev.tidemark.recovery.NewEpoch;
+import dev.tidemark.recovery.Restarter;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.StandbyWatch;
@@ -36,6 +38,7 @@ final class CoordinatorRoles {
   private final CoordinatorState coordinatorState;
   private final Strain strain;
   private final Brake brake;
+  private final Restarter restarter = new Restarter();
   private volatile boolean opened;
 
   CoordinatorRoles(
@@ -101,6 +104,7 @@ final class CoordinatorRoles {
   private Run tables() {
     Session session = gate.connect(self);
     try {
+      restartIfHalted(session, Clock.nowMillis());
       prepare(session);
       ReleaseRepeater releases =
           new ReleaseRepeater(session, config, pipeline.catalog(), pipeline.progress());
@@ -111,6 +115,7 @@ final class CoordinatorRoles {
       topics.beginReviews();
       return new Run(
           nowMillis -> {
+            restartIfHalted(session, nowMillis);
             coordinatorState.setTablesStepMillis(nowMillis);
             try {
               releases.step(nowMillis);
@@ -127,6 +132,14 @@ final class CoordinatorRoles {
     } catch (RuntimeException e) {
       session.close();
       throw e;
+    }
+  }
+
+  private void restartIfHalted(Session session, long nowMillis) {
+    if (config.restartsLostHistory()) {
+      restarter.step(
+          new NewEpoch(config, pipeline, session, gate.address(), System::currentTimeMillis),
+          nowMillis);
     }
   }
 

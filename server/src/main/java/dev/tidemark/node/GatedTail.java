@@ -82,6 +82,11 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   }
 
   @Override
+  public void growTowards(long pos) {
+    tail.growTowards(pos);
+  }
+
+  @Override
   public boolean isHeard() {
     return tail.isHeard();
   }

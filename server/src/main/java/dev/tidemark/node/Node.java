@@ -12,8 +12,8 @@ import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.config.Config;
-import dev.tidemark.config.EarlierExclusions;
 import dev.tidemark.copy.CopyService;
+import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.kafka.ControlTopics;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.source.Source;
@@ -86,11 +86,6 @@ public final class Node implements AutoCloseable {
         () -> new MemoryBudgets(Runtime.getRuntime().maxMemory(), pipeline.shards()).check());
     kafkaWait.run(pipeline::create);
     kafkaWait.run(() -> Preflight.checkFixedSettings(config, pipeline));
-    kafkaWait.run(() -> {
-      if (config.excludesColumns() && !pipeline.isCatalogLost()) {
-        EarlierExclusions.record(config, pipeline.catalog(), pipeline::lastShapes);
-      }
-    });
     SecureRandom random = new SecureRandom();
     String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
     identity =
@@ -191,7 +186,7 @@ public final class Node implements AutoCloseable {
     return new Health(
         identity.id(),
         roles(),
-        error,
+        roleSupervisor.halt().map(Halt::sentence).orElse(error),
         Clock.nowMillis() - (leaseEndsMillis - Membership.LEASE_MILLIS),
         reading.activeReads(),
         reading.rowsRead(),

@@ -11,6 +11,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.copy.CopyService;
 import dev.tidemark.copy.reader.Limits;
 import dev.tidemark.copy.reader.ReadingPorts;
+import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.merge.merger.TableEvent;
@@ -42,6 +43,7 @@ final class RoleSupervisor {
   private final CopyService reading;
   private final TakeoverWarmUp takeoverWarmUp;
   private final RoleHealth roleHealth;
+  private final BindingWatch bindingWatch;
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
   private volatile int relayEpoch;
@@ -56,6 +58,7 @@ final class RoleSupervisor {
     budgets = new MemoryBudgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
     workers = new Workers(onBug);
     gates = new Gates(source, self);
+    bindingWatch = new BindingWatch(pipeline, gates.relay, () -> relayEpoch, gates.relay::abort);
     reading =
         new CopyService(
             new ReadingPorts(
@@ -75,6 +78,10 @@ final class RoleSupervisor {
     DiskHealth diskHealth =
         new DiskHealth(config.node().spillDirectory(), Thread::startVirtualThread);
     roleHealth = new RoleHealth(budgets, workers, gates, reading, diskHealth, pipeline);
+  }
+
+  Optional<Halt> halt() {
+    return bindingWatch.halt();
   }
 
   CopyService reading() {
@@ -137,12 +144,11 @@ final class RoleSupervisor {
 
   private List<Role> roles(Assignment roster) {
     List<Role> roles = new ArrayList<>();
-    roles.add(new PrimaryWatch(pipeline, gates.relay).role());
+    roles.add(bindingWatch.role());
     if (roster.relay().equals(self)) {
       roles.add(
           new Role(
               RELAY, 0, () -> prepared && gates.relay.hasRoom(), this::relay, gates.relay::abort));
-      roles.add(new CatalogWatch(config, pipeline, () -> relayEpoch, gates.relay::abort).role());
     }
     if (coordinatorRoles != null) {
       roles.addAll(coordinatorRoles.roleSupervisor());
@@ -188,9 +194,10 @@ final class RoleSupervisor {
   }
 
   private ShardRunner merger(int shard) {
-    return new ShardRunner(
+    return ShardRunner.open(
             shard,
-            pipeline.openShard(shard, self),
+            pipeline.catalog(),
+            () -> pipeline.openShard(shard, self),
             reading.planning(shard),
             budgets.shardBytes(),
             config.node().spillDirectory())

@@ -32,6 +32,8 @@ final class Metrics {
 
   void addPipeline(Status status) {
     family("nodes", "Live nodes.").sample(status.nodes().size());
+    family("halted", "Whether a lost history waits for tidemark new-epoch.")
+        .sample(status.halt() == null ? 0 : 1);
     family("tables", "Tables in each state.");
     Status.STATES.forEach(state -> sample(status.count(state), "state", state));
     family("changes_total", "Source changes merged.").sample(status.changes());

@@ -16,6 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param failover what a failover of the source would do to the events; null with no standby
  * @param changes a running count of the source changes that have been merged
  * @param epoch the highest that a shard has reported
+ * @param halt why the pipeline, or a shard, stands still until an operator acts; else null
  * @param warnings what needs an operator, apart from the tables' and the nodes' own errors
  */
 public record Status(
@@ -26,6 +27,7 @@ public record Status(
     @Nullable String failover,
     long changes,
     int epoch,
+    @Nullable String halt,
     List<String> warnings,
     List<Table> tables,
     List<Node> nodes) {

@@ -1,6 +1,7 @@
 package dev.tidemark.status;
 
 import dev.tidemark.cluster.ClusterView;
+import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.model.chunk.CopyMap;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -60,16 +61,16 @@ final class StatusBuilder {
   }
 
   Status build(String name, Collection<Placement> placements) {
-    return build(name, placements, List.of());
+    return build(name, placements, Optional.empty());
   }
 
-  /** Shows the tables that progress tells of, under this warning. */
-  Status withoutCatalog(String name, String warning) {
+  /** Shows the tables that progress tells of. */
+  Status withoutCatalog(String name) {
     var placements = lanes.values().stream().map(own -> own.getFirst().placement()).toList();
-    return build(name, placements, List.of(warning));
+    return build(name, placements, Optional.of(Halt.LOST_CATALOG));
   }
 
-  private Status build(String name, Collection<Placement> placements, List<String> firstWarnings) {
+  Status build(String name, Collection<Placement> placements, Optional<Halt> halt) {
     Long lagMillis = lagMillis(shards);
     return new Status(
         name,
@@ -79,7 +80,10 @@ final class StatusBuilder {
         cluster.failover().orElse(null),
         shards.stream().flatMap(Optional::stream).mapToLong(ShardProgress::changes).sum(),
         shards.stream().flatMap(Optional::stream).mapToInt(ShardProgress::epoch).max().orElse(0),
-        Stream.concat(firstWarnings.stream(), warnings(lagMillis).stream()).toList(),
+        halt.map(Halt::sentence).orElse(null),
+        Stream.concat(halt.map(Halt::sentence).stream(), warnings(lagMillis).stream())
+            .filter(warning -> halt.isEmpty() || !warning.endsWith(": " + halt.get().sentence()))
+            .toList(),
         placements.stream()
             .sorted(Comparator.comparing(Placement::table))
             .flatMap(placement -> table(placement).stream())

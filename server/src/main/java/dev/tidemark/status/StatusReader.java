@@ -42,8 +42,13 @@ public final class StatusReader implements AutoCloseable {
             .toList();
     StatusBuilder builder = new StatusBuilder(shards, cluster, System.currentTimeMillis());
     return loss.isPresent()
-        ? builder.withoutCatalog(pipeline.name(), loss.get().sentence())
-        : builder.build(pipeline.name(), exists ? routes().values() : List.of());
+        ? builder.withoutCatalog(pipeline.name())
+        : builder.build(
+            pipeline.name(),
+            exists ? routes().values() : List.of(),
+            exists
+                ? pipeline.catalog().binding().flatMap(Catalog.Binding::halt)
+                : Optional.empty());
   }
 
   /** As {@link #placements}, with the dropped tables that have been forgotten. */

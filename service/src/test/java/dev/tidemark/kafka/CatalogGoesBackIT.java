@@ -51,9 +51,9 @@ class CatalogGoesBackIT {
       try (Pipeline fresh = Observe.create(broker.bootstrap(), "p", Map.of())) {
         for (Pipeline one : List.of(running, fresh)) {
           assertThat(one.catalogLoss()).isPresent();
-          assertThatThrownBy(() -> one.catalog().add(route(1))).hasMessageContaining("p._catalog");
+          assertThatThrownBy(() -> one.catalog().add(route(1))).hasMessageContaining("new-epoch");
         }
-        fresh.restoreCatalog();
+        fresh.rebuildCatalog(new Catalog.Binding("a", "x", 1));
       }
 
       assertThat(running.catalogLoss()).isEmpty();
@@ -85,8 +85,8 @@ class CatalogGoesBackIT {
 
       try (Pipeline fresh = Observe.create(broker.bootstrap(), "p", Map.of())) {
         Catalog catalog = (restarted ? fresh : running).catalog();
-        assertThatThrownBy(() -> catalog.add(route(1))).hasMessageContaining("p._catalog");
-        fresh.restoreCatalog();
+        assertThatThrownBy(() -> catalog.add(route(1))).hasMessageContaining("new-epoch");
+        fresh.rebuildCatalog(new Catalog.Binding("a", "x", 1));
         assertThat(catalog.add(route(1))).isEqualTo(route(0));
       }
     }

@@ -140,19 +140,8 @@ class PartitionGoesBackIT {
       one.takeOver(List.of());
       Set<String> topics = one.takeOver(List.of()).findings.holes().topics();
       assertThat(topics).containsExactly(one.table.topic());
-      assertThat(one.log.forgottenIn(topics))
-          .map(lane -> lane.lastReport().lanes().getFirst().seq())
-          .containsExactly(4L);
+      assertThat(one.log.forgottenIn(topics)).containsExactly(one.table);
       assertThat(one.log.forgottenIn(Set.of("another"))).isEmpty();
-      assertThat(one.log.endedLanes())
-          .singleElement()
-          .satisfies(lane -> {
-            assertThat(lane.capture().placement()).isEqualTo(one.table);
-            assertThat(lane.capture().shape().columns()).isNotEmpty();
-          });
-      one.log.output().schema(new Lane(Samples.capture(one.table, Format.JSON), 0), 5, 60);
-      commit(one.pipeline, one.log, 60);
-      await(() -> one.log.endedLanes().isEmpty());
     }
   }
 

@@ -15,7 +15,6 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
-import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Futures;
@@ -26,7 +25,6 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
@@ -40,7 +38,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -192,56 +189,6 @@ class ShardLogIT extends OnOneBroker {
     try (ShardLog log = pipeline.openShard(0, "b")) {
       assertThat(log.recover()).isEmpty();
       assertThat(log.lastReport()).map(found -> found.pos()).contains(1L);
-    }
-  }
-
-  @Test
-  void theLastRecordsAreFoundBehindAnAbortedTransaction() {
-    Lane orders = lane("orders", Format.ARROW);
-    Lane empty = lane("empty", Format.JSON);
-    try (ShardLog old = pipeline.openShard(0, "a")) {
-      old.output().change(orders, insert(1, 10, image("1")), RecordFlags.LAST);
-      old.output().change(orders, insert(2, 20, image("2")), RecordFlags.MORE);
-      old.output().change(orders, insert(3, 20, image("3")), RecordFlags.LAST);
-      old.output().early(empty, insert(1, 25, image("4")));
-      commit(pipeline, old, 25);
-      long before = endOffset(name + ".public.orders");
-      for (Segment segment : Samples.segments(1, Samples.images(400_000))) {
-        old.output().rows(orders, 4, 30, segment, false, RecordFlags.MORE);
-      }
-      await(() -> endOffset(name + ".public.orders") > before + 5);
-      try (ShardLog next = pipeline.openShard(0, "b")) {
-        var tables = Stream.of(orders, empty).map(lane -> lane.capture().placement());
-        var gone = Stream.of(placement(name, "gone", 0));
-        assertThat(next.lastRecords(Stream.concat(tables, gone).toList(), _ -> false))
-            .containsExactlyInAnyOrder(
-                new ShardLog.LastRecord("public.orders", false, 3, 20),
-                new ShardLog.LastRecord("public.empty", true, 1, 25));
-      }
-    }
-  }
-
-  @Test
-  void inASharedTopicEachTablesLastRecordIsFoundWithNoReportToNameIt() {
-    List<Lane> lanes = new ArrayList<>();
-    for (String table : List.of("quiet", "busy")) {
-      Placement placement =
-          new Placement(new TableName("public", table), name + ".tables", true, List.of(0));
-      pipeline.catalog().add(List.of(new Catalog.Route(7 + lanes.size(), placement)));
-      pipeline.createTopics(List.of(placement));
-      lanes.add(new Lane(Samples.capture(placement, Format.JSON), 0));
-    }
-    try (ShardLog log = pipeline.openShard(0, "a")) {
-      log.output().change(lanes.getFirst(), insert(9000, 1, image("1")), RecordFlags.LAST);
-      for (int seq = 1; seq <= 500; seq++) {
-        log.output().change(lanes.getLast(), insert(seq, 1 + seq, image("2")), RecordFlags.LAST);
-      }
-      commit(pipeline, log, 501);
-
-      var busy = new ShardLog.LastRecord("public.busy", false, 500, 501);
-      assertThat(log.lastRecords(List.of(), _ -> false))
-          .containsExactlyInAnyOrder(busy, new ShardLog.LastRecord("public.quiet", false, 9000, 1));
-      assertThat(log.lastRecords(List.of(), record -> record.seq() < 490)).containsExactly(busy);
     }
   }
 

@@ -21,10 +21,7 @@ import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
-import dev.tidemark.kafka.topics.CatalogRecovery;
-import dev.tidemark.kafka.topics.KafkaCatalog;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.merge.shard.SavedRoutes;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Format;
@@ -41,7 +38,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -101,11 +97,11 @@ class TopicsIT extends OnOneBroker {
     try (Pipeline restarted = Observe.create(broker.bootstrap(), name, Map.of())) {
       assertTheRemedyIsNamed();
       assertThatThrownBy(() -> restarted.catalog().bind(new Catalog.Binding("a", "x", 1)))
-          .hasMessageContaining("_catalog were deleted");
-      assertThatThrownBy(restarted.catalog()::routes).hasMessageContaining("_catalog were deleted");
+          .hasMessageContaining("tidemark new-epoch");
+      assertThatThrownBy(restarted.catalog()::routes).hasMessageContaining("tidemark new-epoch");
       assertThat(restarted.destroy(false)).contains(name + "._journal");
 
-      restarted.restoreCatalog();
+      restarted.rebuildCatalog(new Catalog.Binding("a", "x", 1));
       assertThat(pipeline.isCatalogLost()).isFalse();
       assertThat(pipeline.catalog().routes())
           .map(Catalog.Route::placement)
@@ -114,42 +110,12 @@ class TopicsIT extends OnOneBroker {
   }
 
   @Test
-  void aCatalogIsNotRestoredWithoutTheReportsThatPlaceItsTables() throws Exception {
-    try (ShardLog log = pipeline.openShard(0, "a")) {
-      log.output().schema(lane("orders", Format.JSON), 1, 1);
-      commit(pipeline, log, 1);
-    }
-    for (String topic : List.of(".progress", "._catalog")) {
-      TopicPartition partition = new TopicPartition(name + topic, 0);
-      admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(-1))).all().get();
-    }
-    assertThat(pipeline.isCatalogLost()).isTrue();
-
-    assertThatThrownBy(pipeline::restoreCatalog).hasMessageContaining("use a new name");
-  }
-
-  @Test
   void aStrayRecordInSchemasDoesNotPassForSuchATable() throws Exception {
     send(new ProducerRecord<>(name + ".schemas", new byte[1]));
 
-    pipeline.restoreCatalog();
+    pipeline.rebuildCatalog(new Catalog.Binding("a", "x", 1));
 
     assertThat(pipeline.catalog().routes()).isEmpty();
-  }
-
-  @Test
-  void checkpointsPlaceTheTablesThoughSchemasIsEmptyToo() {
-    var route = new Catalog.Route(0, placement(name, "orders", 0));
-    KafkaOptions options = new KafkaOptions(name, broker.bootstrap(), Map.of(), 2, false);
-    try (Clients clients = new Clients(options)) {
-      var topics = new Topics(options, clients);
-      new CatalogRecovery(
-              topics,
-              shard -> Optional.of(new SavedRoutes(1, List.of(route))).filter(_ -> shard == 0))
-          .restore(new KafkaCatalog(clients.brokerClients(), topics));
-    }
-
-    assertThat(pipeline.catalog().routes()).containsExactly(route);
   }
 
   @Test
@@ -168,8 +134,8 @@ class TopicsIT extends OnOneBroker {
     }
     var elsewhere = List.of(new Catalog.Route(7, placement(name, "orders", 1)));
 
-    assertThatThrownBy(() -> pipeline.catalog().add(elsewhere)).hasMessageContaining("_catalog");
-    pipeline.restoreCatalog();
+    assertThatThrownBy(() -> pipeline.catalog().add(elsewhere)).hasMessageContaining("new-epoch");
+    pipeline.rebuildCatalog(new Catalog.Binding("a", "x", 1));
     assertThat(pipeline.catalog().add(elsewhere).getFirst().placement()).isEqualTo(started);
   }
 
@@ -187,9 +153,6 @@ class TopicsIT extends OnOneBroker {
       TopicPartition catalog = new TopicPartition(name + "._catalog", 0);
       admin.deleteRecords(Map.of(catalog, RecordsToDelete.beforeOffset(-1))).all().get();
       assertThat(pipeline.isCatalogLost()).isTrue();
-      assertThat(Checks.otherSource(config, pipeline)).isEmpty();
-
-      pipeline.restoreCatalog();
       assertThat(Checks.otherSource(config, pipeline)).isEmpty();
     }
   }
@@ -336,7 +299,7 @@ class TopicsIT extends OnOneBroker {
     admin.deleteTopics(List.of(name + "._catalog")).all().get();
     await(() -> !pipeline.exists());
     try (Pipeline restarted = Observe.create(broker.bootstrap(), name, Map.of())) {
-      restarted.restoreCatalog();
+      restarted.rebuildCatalog(new Catalog.Binding("a", "x", 1));
     }
     String topic = lane.capture().placement().topic();
     makeAgainAsAHiddenPipeline(topic);
@@ -412,7 +375,7 @@ class TopicsIT extends OnOneBroker {
   }
 
   private void assertTheRemedyIsNamed() {
-    String remedy = "tidemark resnapshot --restore-catalog";
+    String remedy = "tidemark resnapshot new-epoch";
     assertThat(pipeline.check())
         .singleElement()
         .extracting(Problem::fix)

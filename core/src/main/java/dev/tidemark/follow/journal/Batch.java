@@ -37,7 +37,7 @@ public record Batch(
   /**
    * Which history of the source a relay is reading.
    *
-   * @param epoch rises when the source is found to be restored or replaced
+   * @param epoch the pipeline's
    * @param boot identifies the run of the source's server
    * @param comparedPos up to here, this run's log is known to be the one that earlier runs gave
    * @param headPos the furthest transaction that the shard held when the relay began, and {@code
@@ -63,12 +63,6 @@ public record Batch(
      */
     public static final long FIRST_RUN = 1;
 
-    /**
-     * As {@code journaledPos} in a shard's first batch of a history, if Kafka has forgotten one
-     * before it. That one's positions say nothing of the shard's, so this lies above all.
-     */
-    public static final long FORGOTTEN_HISTORY = Long.MAX_VALUE;
-
     /** As in batches of versions 2 and 3. */
     public Lineage(
         int epoch,
@@ -93,8 +87,7 @@ public record Batch(
 
     /** For the batches that follow the empty one with which a shard begins. */
     public Lineage introduced() {
-      long pos = journaledPos == FORGOTTEN_HISTORY ? 0 : journaledPos;
-      return new Lineage(epoch, boot, comparedPos, 0, FIRST_RUN, timeline, forkPos, openedPos, pos);
+      return withHead(0, FIRST_RUN);
     }
 
     public Lineage journaled(long pos) {

@@ -150,9 +150,9 @@ public interface Catalog {
     return (int) (reach >> Integer.SIZE);
   }
 
-  /** Whether this reach is known, and from a history before that of the epoch. */
-  static boolean isOfEarlierHistory(long reach, int epoch) {
-    return epochOf(reach) != 0 && Epochs.hasLaterHistory(epoch, epochOf(reach));
+  /** Whether this reach is known, and from before the epoch. */
+  static boolean isOfEarlierEpoch(long reach, int epoch) {
+    return epochOf(reach) != 0 && epochOf(reach) < epoch;
   }
 
   /** Its high half is the epoch, and its low half rises with each record of withheld columns. */
@@ -180,7 +180,7 @@ public interface Catalog {
   /**
    * The source at this address, with this identity, is in its {@code epoch}th history.
    *
-   * @param revision counts the changes within the epoch
+   * @param revision counts the changes; zero in a binding that follows no other
    * @param timeline the latest that any node has met, on {@code server}; zero if none is on record
    * @param boot the run of the source that a relay has last shown to have this history; else zero
    * @param provedPos if not zero, that run is only known to share the earlier log up to here
@@ -207,6 +207,13 @@ public interface Catalog {
       return Optional.ofNullable(history.halt());
     }
 
+    /** As this, in a later epoch than that. */
+    public Binding above(int other) {
+      int later = Math.max(epoch, other + 1);
+      return new Binding(
+          address, identity, later, revision, timeline, server, boot, provedPos, history);
+    }
+
     /** The next revision. */
     public Binding with(History next) {
       return with(next, boot, provedPos);
@@ -220,7 +227,9 @@ public interface Catalog {
 
     /** Of two changes to the same binding, the first stands. */
     public boolean supersedes(Binding other) {
-      return epoch != other.epoch ? epoch > other.epoch : revision > other.revision;
+      return revision == 0
+          ? epoch > other.epoch
+          : epoch >= other.epoch && revision > other.revision;
     }
 
     public Primary primary() {
@@ -233,18 +242,9 @@ public interface Catalog {
           address, identity, epoch, revision + 1, next.timeline(), next.server(), 0, 0, history);
     }
 
-    /** Stands in for a binding that was lost. The next relay begins a new epoch above it. */
-    public static Binding unknown(int epoch) {
-      return new Binding("", "", epoch);
-    }
-
-    public boolean isUnknown() {
-      return identity.isEmpty();
-    }
-
     /** Whether this is the same database, perhaps moved, or its replacement in the same place. */
     public boolean admits(String foundAddress, String foundIdentity) {
-      return isUnknown() || identity.equals(foundIdentity) || address.equals(foundAddress);
+      return identity.equals(foundIdentity) || address.equals(foundAddress);
     }
   }
 

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param unproved present if nothing is known to be lost, so that an operator may accept a gap
  */
 public record Halt(String reason, List<Integer> shards, @Nullable Unproved unproved) {
+  /** The one that is recorded nowhere, as it would be in the catalog. */
+  public static final Halt LOST_CATALOG = ofAll("Kafka has lost records of the catalog");
+
   /** This run of the source is known to share the journal's log only up to {@code provedPos}. */
   public record Unproved(long boot, long provedPos) {}
 
@@ -31,7 +34,7 @@ public record Halt(String reason, List<Integer> shards, @Nullable Unproved unpro
   }
 
   /** A gap would not make up for a shard's loss, so two halts together never offer one. */
-  Halt and(Halt later) {
+  public Halt and(Halt later) {
     if (isOfAll() || later.isOfAll()) {
       return equals(later) ? this : ofAll(isOfAll() ? reason : later.reason);
     }

@@ -11,14 +11,11 @@ public final class Sequencer {
     /** The log above {@code from} and up to {@code to} is lost. It may end an open transaction. */
     void gap(long from, long to);
 
-    /** Kafka has gone back in time. What is passed over next may have been emitted once. */
-    default void journalLost(int epoch) {}
+    /** Kafka lacks batches that a relay knows it to have had. */
+    default void journalLost() {}
 
-    /** The source has another history, which goes on from this position. */
+    /** The first batch of an epoch has come, and the log goes on from this position. */
     void restart(int epoch, long pos);
-
-    /** The history goes on from this position, but the routes of tables may have been lost. */
-    void renew(int epoch, long pos);
   }
 
   /** For a merger that has nothing from any run of the source to doubt. No run has this id. */
@@ -29,8 +26,6 @@ public final class Sequencer {
   private Cursor cursor;
   private @Nullable LastTransaction last;
   private OtherRuns others;
-  private boolean lossIsAnswered;
-  private boolean hadEntriesBeforeLoss;
 
   public Sequencer(int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
     this(epoch, boot, cursor, last, OtherRuns.NONE);
@@ -67,22 +62,8 @@ public final class Sequencer {
     return others;
   }
 
-  /**
-   * The listener goes on from a loss, beyond all that earlier owners can have emitted. Nobody has
-   * emitted anything above the cursor since, so from now on a missing batch is only a gap.
-   *
-   * @param hadEntries whether the transaction at the cursor came from the present run
-   */
-  public void noteLossAnswered(boolean hadEntries) {
-    hadEntriesBeforeLoss = hadEntries;
-    lossIsAnswered = true;
-  }
-
   public void accept(Batch batch, Listener listener) {
     Batch.Lineage lineage = batch.lineage();
-    if (lineage.epoch() > epoch && Epochs.shareHistory(lineage.epoch(), epoch)) {
-      renew(lineage, listener);
-    }
     boolean restarted = boot != UNKNOWN_BOOT && lineage.boot() != boot;
     // A relay that found the journal empty has compared nothing, and the next will trust its
     // batches. Any other batch of another run may only be late.
@@ -92,11 +73,14 @@ public final class Sequencer {
       passOver(lineage, restarted);
       return;
     }
-    boolean unseenFork = lineage.epoch() == epoch && mayHaveMissedAFork(lineage, restarted);
+    boolean begins = lineage.epoch() > epoch || cursor.pos() == 0;
+    boolean unseenFork = !begins && mayHaveMissedAFork(lineage, restarted);
     // What landed after the new run's relay had looked at the journal may have been undone.
     long vouchedPos =
         unseenFork ? 0 : restarted ? others.limit(vouchedPos(lineage)) : Long.MAX_VALUE;
-    if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
+    if (begins) {
+      begin(batch, listener);
+    } else if (batch.from().compareTo(cursor) > 0) {
       if (!skipTo(batch, vouchedPos, listener)) {
         passOver(lineage, restarted);
         return;
@@ -108,7 +92,7 @@ public final class Sequencer {
     }
     others = new OtherRuns(restarted ? boot : others.formerBoot(), null);
     boot = lineage.boot();
-    hadEntriesBeforeLoss = false;
+
     long pos = 0;
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Begin begin) {
@@ -124,7 +108,7 @@ public final class Sequencer {
     }
   }
 
-  /** After a loss, the cursor is ahead of old batches of any run until there is an entry. */
+  /** A shard that starts blank is ahead of old batches of any run until it has an entry. */
   private void passOver(Batch.Lineage lineage, boolean restarted) {
     if (restarted && lineage.epoch() == epoch && last != null) {
       others = others.passingOver(lineage.boot(), belowTheFork(lineage, lineage.comparedPos()));
@@ -169,47 +153,38 @@ public final class Sequencer {
     return last != null && theirs != null && last.agreesWith(theirs, comparedPos);
   }
 
-  private void renew(Batch.Lineage lineage, Listener listener) {
-    // The loss comes first, as what follows from the new epoch was not emitted the first time.
-    if (lacksBatches(lineage) && epoch != 0 && !lossIsAnswered) {
-      listener.journalLost(epoch);
+  /**
+   * Passes over all that is older than the relay, as that may have been emitted in an earlier
+   * epoch. No relay confirms anything before each shard has a batch of its epoch.
+   */
+  private void begin(Batch first, Listener listener) {
+    Batch.Lineage lineage = first.lineage();
+    if (lineage.journaledPos() != 0) {
+      listener.journalLost();
     }
-    if (!cursor.betweenTransactions()) {
-      listener.gap(cursor.pos() - 1, cursor.pos());
-      cursor = Cursor.after(cursor.pos());
-    }
-    listener.renew(lineage.epoch(), cursor.pos());
     epoch = lineage.epoch();
+    cursor = Cursor.after(Math.max(first.from().pos(), lineage.openedPos()));
+    last = null;
+    listener.restart(epoch, cursor.pos());
   }
 
-  /**
-   * Moves over what lies before the batch, unless a relay can still send it. A merger that cannot
-   * know what was made of the log before also passes over all that is older than the relay, as that
-   * may have been emitted, or hold marks that go by a catalog which is gone.
-   */
+  /** Moves over what lies before the batch, unless a relay can still send it. */
   private boolean skipTo(Batch batch, long vouchedPos, Listener listener) {
     Batch.Lineage lineage = batch.lineage();
-    boolean restarts = lineage.epoch() > epoch;
-    boolean lost = lacksBatches(lineage);
-    long resumePos = Math.max(batch.from().pos(), restarts || lost ? lineage.openedPos() : 0);
-    boolean forgotten = Cursor.after(batch.floor()).compareTo(cursor) > 0;
-    if (lost && epoch != 0 && (restarts || (forgotten && !lossIsAnswered))) {
-      listener.journalLost(epoch);
-    }
-    if (restarts) {
-      listener.restart(lineage.epoch(), resumePos);
-    } else if (forgotten) {
-      long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
-      // Once it has entries of this run, it has compared all before them. A fork then concerns only
-      // late batches that it has passed over.
-      boolean compared = lineage.boot() == boot && (last != null || hadEntriesBeforeLoss);
-      listener.gap(
-          Math.min(vouchedPos, compared ? reached : belowTheFork(lineage, reached)), resumePos);
-    } else {
+    if (Cursor.after(batch.floor()).compareTo(cursor) <= 0) {
       return false;
     }
-    epoch = lineage.epoch();
-    cursor = Cursor.after(resumePos);
+    if (lacksBatches(lineage)) {
+      listener.journalLost();
+    }
+    long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
+    // Once it has entries of this run, it has compared all before them. A fork then concerns only
+    // late batches that it has passed over.
+    boolean compared = lineage.boot() == boot && last != null;
+    listener.gap(
+        Math.min(vouchedPos, compared ? reached : belowTheFork(lineage, reached)),
+        batch.from().pos());
+    cursor = Cursor.after(batch.from().pos());
     last = null;
     return true;
   }

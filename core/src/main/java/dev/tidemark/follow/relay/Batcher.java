@@ -17,6 +17,7 @@ final class Batcher {
   private final Outbox outbox;
 
   private final int splitBytes;
+  private final Runnable onIntroduced;
   private final Feed[] feeds;
   private final List<Feed> inTransaction = new ArrayList<>();
 
@@ -43,11 +44,20 @@ final class Batcher {
     }
   }
 
-  /** A transaction is split over batches only once it has taken one past {@code splitBytes}. */
-  Batcher(Outbox outbox, List<Batch.Lineage> lineages, long start, int splitBytes) {
+  /**
+   * A transaction is split over batches only once it has taken one past {@code splitBytes}.
+   *
+   * @param onIntroduced runs once every shard has a batch, and before any gets an entry
+   */
+  Batcher(
+      Outbox outbox,
+      List<Batch.Lineage> lineages,
+      long start,
+      int splitBytes,
+      Runnable onIntroduced) {
     this.outbox = outbox;
-
     this.splitBytes = splitBytes;
+    this.onIntroduced = onIntroduced;
     this.floor = start;
     this.committedPos = start;
     this.feeds = new Feed[outbox.shards()];
@@ -76,8 +86,8 @@ final class Batcher {
   }
 
   /**
-   * A shard with no batch cannot be compared with a source that has restarted, which then costs a
-   * new epoch. So each gets an empty one that names a transaction, before any gets an entry. Until
+   * A shard with no batch cannot be compared with a source that has restarted, which then halts the
+   * pipeline. So each gets an empty one that names a transaction, before any gets an entry. Until
    * then no merger has anything of this epoch to commit, and to replace it costs nothing.
    *
    * <p>Where the journal was lost, only the empty one is blind. A later one may land after the
@@ -96,6 +106,7 @@ final class Batcher {
       }
     }
     outbox.awaitDurable();
+    onIntroduced.run();
   }
 
   /** The builder to which this shard's entry with this number is to be added. */

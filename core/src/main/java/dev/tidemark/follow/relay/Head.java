@@ -23,13 +23,19 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
   }
 
   /** Whether the tail's server was promoted from this head's timeline, or from a later one. */
-  boolean isAncestorOf(LogTail tail) {
+  private boolean isAncestorOf(LogTail tail) {
     return tail.timeline().forks().containsKey(timeline);
   }
 
-  /** Whether the tail's timeline neither is this head's, nor descends from it. */
-  boolean isForeignTo(LogTail tail) {
-    return timeline != 0 && timeline != tail.timeline().id() && !isAncestorOf(tail);
+  /** Whether the tail's log is of a foreign timeline, or too short though it has not forked. */
+  boolean isLostIn(LogTail tail) {
+    boolean foreign = timeline != 0 && timeline != tail.timeline().id() && !isAncestorOf(tail);
+    return foreign || (forkPos(tail) == 0 && pos > tail.end());
+  }
+
+  /** Whether the tail's timeline or its slot shows that it goes on from this head's history. */
+  boolean isVouchedForBy(LogTail tail) {
+    return isAncestorOf(tail) || (!equals(NONE) && tail.confirmedBefore() != 0);
   }
 
   /** Where the tail's log parts from the one that has this head; zero if it has the head too. */

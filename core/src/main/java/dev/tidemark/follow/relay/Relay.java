@@ -80,11 +80,13 @@ public final class Relay implements AutoCloseable {
         }
       }
       tail = opened;
-      start = history.start(binding, tail);
-      history.repeatRequests(binding, tail, start);
-      epoch = history.accept(binding, tail).epoch();
+      start = history.start(tail);
+      history.repeatRequests(tail, start);
+      Catalog.Binding accepted = history.accept(binding, tail);
+      epoch = accepted.epoch();
       List<Batch.Lineage> lineages = history.lineages(binding, tail);
-      batcher = new Batcher(outbox, lineages, start, splitBytes);
+      batcher =
+          new Batcher(outbox, lineages, start, splitBytes, () -> history.introduced(accepted));
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
       // A batch may be nearly full when a change is added.

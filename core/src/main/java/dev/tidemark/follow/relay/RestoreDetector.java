@@ -4,7 +4,9 @@ import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
-import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.HaltedException;
+import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.source.LogListener;
@@ -21,11 +23,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Notices that the source no longer has the log that the journal was made from, because it was
- * restored or replaced, and then starts a new epoch.
+ * restored or replaced, and then halts the pipeline.
  *
  * <p>Each shard's last batch names a transaction. The source must have that very transaction at
  * that position. Nothing is sent before that is known, as it could fill a hole in the journal with
@@ -35,7 +36,7 @@ import java.util.stream.IntStream;
  * <p>If a restarted source cannot send those transactions again, only two things vouch for it: a
  * timeline that descends from the journal's, or its slot. The gap then begins no later than the
  * last confirmation that it knows of, since a backup can be promoted too. With neither, it looks
- * just like a restored backup, and is taken for one.
+ * just like a restored backup, and only an operator can tell.
  *
  * <p>A failover that lost commits is told apart by its timeline, which says where the two logs
  * part. Positions may not fall within an epoch, so the new log is passed over up to the journal's
@@ -43,15 +44,11 @@ import java.util.stream.IntStream;
  */
 final class RestoreDetector {
   private static final int WAIT_MILLIS = 100;
-
-  /**
-   * A new primary passes the journal's head about as soon as it has taken as many writes as were
-   * lost. If that takes longer than this, it is treated as restored, so that output moves again.
-   */
-  private static final long OVERTAKE_MICROS = 30_000_000;
+  private static final Halt RESTORED =
+      Halt.ofAll("the source was restored, and lacks transactions that were captured");
 
   private final List<Head> heads = new ArrayList<>();
-  private final List<Integer> shardEpochs = new ArrayList<>();
+
   private final Set<Long> boots = new HashSet<>();
   private final Catalog catalog;
   private final Optional<Catalog.Binding> bound;
@@ -63,12 +60,11 @@ final class RestoreDetector {
   RestoreDetector(Catalog catalog, JournalWriter journal) {
     this.catalog = catalog;
     this.bound = catalog.binding();
+    bound.ifPresent(binding -> Halts.heed(binding, Halt::isOfAll));
     for (int shard = 0; shard < journal.shards(); shard++) {
       Optional<Batch> any = journal.last(shard).flatMap(BatchParser::parseIfIntact);
-      shardEpochs.add(any.map(batch -> batch.lineage().epoch()).orElse(0));
-      journalEpoch = Math.max(journalEpoch, shardEpochs.getLast());
-      Optional<Batch> last =
-          any.filter(batch -> Epochs.shareHistory(batch.lineage().epoch(), epoch()));
+      journalEpoch = Math.max(journalEpoch, any.map(batch -> batch.lineage().epoch()).orElse(0));
+      Optional<Batch> last = any.filter(batch -> batch.lineage().epoch() == epoch());
       last.ifPresent(batch -> boots.add(batch.lineage().boot()));
       heads.add(last.map(Head::of).orElse(Head.NONE));
     }
@@ -83,34 +79,13 @@ final class RestoreDetector {
 
   /** What each shard's batches are to say about their history. */
   List<Batch.Lineage> lineages(Catalog.Binding binding, LogTail tail) {
-    boolean firstRun = binding.revision() == 0 && binding.boot() == tail.boot();
-    return IntStream.range(0, heads.size())
-        .mapToObj(shard ->
-            (Epochs.shareHistory(binding.epoch(), epoch()) ? heads.get(shard) : Head.NONE)
-                .lineage(
-                    binding.epoch(),
-                    tail,
-                    !undone.isEmpty(),
-                    provedPos,
-                    firstRun,
-                    journaledPos(shard, tail))
-                .journaled(
-                    hasForgotten(shard, binding, tail) ? Batch.Lineage.FORGOTTEN_HISTORY : 0))
+    boolean isNew = binding.history().isNew();
+    // What was confirmed in an earlier epoch does not say how far a shard must have come in this.
+    long journaledPos = isNew ? 0 : tail.confirmedAtLeast();
+    return heads.stream()
+        .map(head ->
+            head.lineage(binding.epoch(), tail, !undone.isEmpty(), provedPos, isNew, journaledPos))
         .toList();
-  }
-
-  /** A position of an earlier history does not say how far this shard must have come. */
-  private long journaledPos(int shard, LogTail tail) {
-    return isOfEarlierHistory(tail, shardEpochs.get(shard)) ? 0 : tail.confirmedAtLeast();
-  }
-
-  /** Whether the source knows a history that came after the shard's, and the catalog was lost. */
-  private boolean hasForgotten(int shard, Catalog.Binding binding, LogTail tail) {
-    int last = shardEpochs.get(shard);
-    return last != 0
-        && !Epochs.shareHistory(binding.epoch(), last)
-        && Epochs.hasLaterHistory(Catalog.epochOf(tail.catalogReach()), last)
-        && Epochs.lostCatalogs(binding.epoch()) > Epochs.lostCatalogs(last);
   }
 
   /** Returns the binding under which this tail may be compared, and then relayed. */
@@ -125,8 +100,12 @@ final class RestoreDetector {
     if (binding == null && catalog.binding().isPresent()) {
       throw new SourceException("another node bound the source first");
     }
-    if (binding == null || !mayContinue(binding, tail)) {
-      return beginEpoch(address, tail, epoch());
+    if (binding == null || (binding.history().isNew() && !isUnspoilt(binding, tail))) {
+      return beginEpoch(address, tail);
+    }
+    Optional<Halt> loss = loss(binding, tail);
+    if (loss.isPresent()) {
+      throw halt(binding, loss.get());
     }
     undone = heads.stream().filter(head -> head.forkPos(tail) != 0).toList();
     heads.stream()
@@ -138,45 +117,62 @@ final class RestoreDetector {
       // An earlier run's batch may still land above these, and the log may be gone by then.
       provedPos = heads.stream().mapToLong(Head::pos).max().orElseThrow();
     } else {
-      // Zero would say that all is proved.
-      provedPos = Math.max(1, tail.confirmedAtLeast());
+      provedPos = confirmedPos(tail);
     }
-    // An unknown binding means that the catalog was lost and rebuilt, so it may lack routes, and
-    // a table's changes would be dropped without a trace. A new epoch has every table repaired.
-    int epoch = binding.isUnknown() ? Epochs.renewed(epoch()) : epoch();
-    return revise(binding, address, epoch, tail, binding.boot(), binding.provedPos());
+    return revise(binding, address, tail, binding.boot(), binding.provedPos());
   }
 
   /** Records that this run has passed every comparison, as the proof may not be there later. */
   Catalog.Binding accept(Catalog.Binding binding, LogTail tail) {
-    return revise(binding, binding.address(), binding.epoch(), tail, tail.boot(), provedPos);
+    return revise(binding, binding.address(), tail, tail.boot(), provedPos);
   }
 
-  /** Whether the source has the journal's history, unless its stamps say otherwise. */
-  private boolean mayContinue(Catalog.Binding binding, LogTail tail) {
-    boolean same = binding.isUnknown() || binding.identity().equals(tail.identity());
-    return same
-        && journalEpoch <= binding.epoch()
-        && heads.stream().allMatch(head -> mayHave(tail, head, binding));
-  }
-
-  private boolean mayHave(LogTail tail, Head head, Catalog.Binding binding) {
-    if (head.isForeignTo(tail) || (head.forkPos(tail) == 0 && head.pos() > tail.end())) {
-      return false;
+  /** Records that the journal can now be compared, and is about to have something to lose. */
+  void introduced(Catalog.Binding accepted) {
+    if (accepted.history().isNew()) {
+      bind(accepted.with(new History(accepted.history().seqBase(), false, null)));
     }
-    return binding.boot() == tail.boot()
-        || isProved(head, tail)
-        || (!isOfEarlierHistory(tail, binding.epoch())
-            && (head.isAncestorOf(tail)
-                || (!head.equals(Head.NONE) && tail.confirmedBefore() != 0)));
   }
 
-  /**
-   * Such a backup has a slot and a timeline too. The source is told of a history before any table
-   * starts in it, though not by releases before 0.5.0.
-   */
-  private static boolean isOfEarlierHistory(LogTail tail, int epoch) {
-    return Catalog.isOfEarlierHistory(tail.catalogReach(), epoch);
+  /** Whether no other run of the source can have written batches of this epoch. */
+  private boolean isUnspoilt(Catalog.Binding binding, LogTail tail) {
+    return binding.identity().equals(tail.identity())
+        && binding.boot() == tail.boot()
+        && journalEpoch <= binding.epoch();
+  }
+
+  /** Empty if the source has the journal's history, unless its stamps say otherwise. */
+  private Optional<Halt> loss(Catalog.Binding binding, LogTail tail) {
+    if (!binding.identity().equals(tail.identity())) {
+      return Optional.of(Halt.ofAll("the source has been replaced by another database"));
+    }
+    if (journalEpoch > binding.epoch()) {
+      return Optional.of(Halt.ofAll("the catalog in Kafka has gone back to an earlier epoch"));
+    }
+    if (heads.stream().anyMatch(head -> head.isLostIn(tail))) {
+      return Optional.of(RESTORED);
+    }
+    List<Head> unproved =
+        heads.stream()
+            .filter(head -> binding.boot() != tail.boot() && !isProved(head, tail))
+            .toList();
+    // Such a backup has a slot and a timeline too. The source is told of an epoch before any table
+    // starts in it.
+    if (!unproved.isEmpty() && Catalog.isOfEarlierEpoch(tail.catalogReach(), binding.epoch())) {
+      return Optional.of(RESTORED);
+    }
+    return unproved.stream().allMatch(head -> head.isVouchedForBy(tail))
+        ? Optional.empty()
+        : Optional.of(
+            new Halt(
+                "the source has restarted, and nothing shows that it still has the history that was captured",
+                List.of(),
+                new Halt.Unproved(tail.boot(), confirmedPos(tail))));
+  }
+
+  /** Zero would say that all is proved. */
+  private static long confirmedPos(LogTail tail) {
+    return Math.max(1, tail.confirmedAtLeast());
   }
 
   /**
@@ -192,30 +188,30 @@ final class RestoreDetector {
         .anyMatch(other -> other.boot() == tail.boot() || other.pos() > tail.start());
   }
 
-  /** The epoch is above any in the journal, which a catalog that has gone back may not know of. */
-  private Catalog.Binding beginEpoch(String address, LogTail tail, int lastEpoch) {
-    int epoch = Epochs.afterRestore(lastEpoch, journalEpoch);
+  /** No entry has been journaled in the present epoch, if there is one, so this costs nothing. */
+  private Catalog.Binding beginEpoch(String address, LogTail tail) {
+    heads.replaceAll(_ -> Head.NONE);
     return bind(
         new Catalog.Binding(
             address,
             tail.identity(),
-            epoch,
-            0,
+            Math.max(epoch(), journalEpoch) + 1,
+            bound.map(last -> last.revision() + 1).orElse(0),
             tail.timeline().id(),
             tail.server(),
             tail.boot(),
             0,
-            History.UNBROKEN));
+            new History(bound.map(last -> last.history().seqBase()).orElse(0L), true, null)));
   }
 
   private Catalog.Binding revise(
-      Catalog.Binding last, String address, int epoch, LogTail tail, long boot, long proved) {
+      Catalog.Binding last, String address, LogTail tail, long boot, long proved) {
     IntFunction<Catalog.Binding> next =
         revision ->
             new Catalog.Binding(
                 address,
                 tail.identity(),
-                epoch,
+                last.epoch(),
                 revision,
                 tail.timeline().id(),
                 tail.server(),
@@ -240,7 +236,7 @@ final class RestoreDetector {
     if (expectedStamps.isEmpty() || boots.equals(Set.of(tail.boot()))) {
       return false;
     }
-    LogListener comparer = new BeginListener(begin -> check(binding, tail, begin));
+    LogListener comparer = new BeginListener(begin -> check(binding, begin));
     while (!expectedStamps.isEmpty()) {
       tail.poll(comparer, WAIT_MILLIS);
     }
@@ -248,25 +244,15 @@ final class RestoreDetector {
   }
 
   /** Returns the position after which to relay. After a fork, it reads the tail up to there. */
-  long start(Catalog.Binding binding, LogTail tail) {
+  long start(LogTail tail) {
     Head furthest = undone.stream().max(Comparator.comparingLong(Head::pos)).orElse(null);
     if (furthest == null) {
       return tail.start();
     }
-    // The wait is timed by the log itself, so that it goes on if another relay takes over.
     long[] reached = {tail.start()};
-    long[] promotedMicros = {Long.MAX_VALUE};
-    LogListener skipper =
-        new BeginListener(begin -> {
-          reached[0] = begin.pos();
-          if (begin.pos() > furthest.forkPos(tail) && begin.pos() <= furthest.pos()) {
-            promotedMicros[0] = Math.min(promotedMicros[0], begin.commitMicros());
-            if (begin.commitMicros() - promotedMicros[0] > OVERTAKE_MICROS) {
-              throw restored(binding, tail);
-            }
-          }
-        });
+    LogListener skipper = new BeginListener(begin -> reached[0] = begin.pos());
     while (reached[0] <= furthest.pos()) {
+      tail.growTowards(furthest.pos());
       tail.poll(skipper, WAIT_MILLIS);
     }
     return reached[0];
@@ -276,27 +262,30 @@ final class RestoreDetector {
    * An operator's requests must not go with the log that is passed over. A merger passes over all
    * that is older than the relay if its shard has no batch of this history.
    */
-  void repeatRequests(Catalog.Binding binding, LogTail tail, long start) {
-    boolean headless = !Epochs.shareHistory(binding.epoch(), epoch()) || heads.contains(Head.NONE);
-    long passedPos = headless && bound.isPresent() ? Math.max(start, tail.end()) : start;
+  void repeatRequests(LogTail tail, long start) {
+    boolean headless = bound.isPresent() && heads.contains(Head.NONE);
+    long passedPos = headless ? Math.max(start, tail.end()) : start;
     if (passedPos > tail.start()) {
       tail.repeatRequests(passedPos);
     }
   }
 
-  private void check(Catalog.Binding binding, LogTail tail, Entry.Begin begin) {
+  private void check(Catalog.Binding binding, Entry.Begin begin) {
     if (expectedStamps.isEmpty() || begin.pos() < expectedStamps.firstKey()) {
       return;
     }
     if (!Map.entry(begin.pos(), begin.stamp()).equals(expectedStamps.pollFirstEntry())) {
-      throw restored(binding, tail);
+      throw halt(binding, RESTORED);
     }
   }
 
-  /** Begins a new epoch, in which the next relay starts. */
-  private SourceException restored(Catalog.Binding binding, LogTail tail) {
-    beginEpoch(binding.address(), tail, binding.epoch());
-    return new SourceException("the source was restored; every table will be copied again");
+  /**
+   * Only on the binding that was judged, as another relay may have seen a proof that is now gone.
+   */
+  private HaltedException halt(Catalog.Binding binding, Halt halt) {
+    Halt both = binding.halt().map(earlier -> earlier.and(halt)).orElse(halt);
+    bind(binding.with(binding.history().with(both)));
+    return new HaltedException(both);
   }
 
   private int epoch() {

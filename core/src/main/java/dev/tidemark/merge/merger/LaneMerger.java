@@ -209,7 +209,7 @@ final class LaneMerger {
       rows = AbortedChunks.rebuild(lane, copy, high);
     }
     if (rows.isEmpty() || !hasWindow) {
-      lane.interrupt(lane.shard.pos() - 1, LaneState.Damage.LOST);
+      LaneRestarter.refuse(lane, "Kafka has lost rows of its copy that may have been sent in part");
       return;
     }
     lane.noteWritten();

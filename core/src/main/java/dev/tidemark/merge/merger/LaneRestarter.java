@@ -2,17 +2,8 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Stops a lane whose output cannot go on from where it is, and gets it going again. */
 final class LaneRestarter {
@@ -26,8 +17,7 @@ final class LaneRestarter {
   /** The lane writes nothing more, not even a truncate, until {@link #resume}. */
   static void refuse(LaneState lane, String reason) {
     lane.unfollow();
-    lane.fail(reason + ", then " + (lane.canTruncate() ? "run tidemark resnapshot" : FRESH), false);
-    lane.refusedMillis = lane.shard.wallMillis.getAsLong();
+    lane.fail(new LaneState.Failure(reason + ", then " + FRESH, false, 0, true));
   }
 
   /**
@@ -95,24 +85,6 @@ final class LaneRestarter {
         && (lane.awaitsOperator() || lane.capture().settings().stopOnSchemaChange());
   }
 
-  /**
-   * Call if the lane's topic has a hole. Where deletes stood in for a truncate, they may be what is
-   * lost, and no start would follow to find that out. So {@link #heal} begins a fresh copy of
-   * nothing.
-   */
-  static void doubtDeletes(LaneState lane) {
-    LaneEmitter.Saved emitted = lane.emitter.save();
-    if (lane.state() == TableState.RETIRED
-        && lane.isKnown()
-        && lane.refusedMillis == 0
-        && !lane.canTruncate()
-        && !KeptRows.areWanted(lane)
-        && emitted.seq() > 0
-        && emitted.digest().rows() == 0) {
-      lane.debts = lane.debts.withAbandonedSeq(1);
-    }
-  }
-
   /** Any records under its name are a namesake's, so its start needs no operator. */
   static void createdAfterALoss(LaneState lane, Mark.Created created) {
     if (!created.capture().settings().format().hasTruncate()) {
@@ -133,26 +105,6 @@ final class LaneRestarter {
       lane.owesTruncate = false;
       lane.forceTruncate();
       lane.shard.resumed = true;
-    }
-  }
-
-  /**
-   * Call if a replay has not reached the last commit. A lane that may keep its rows has no truncate
-   * to count from, so it goes on from its last report.
-   */
-  static void recall(Collection<LaneState> lanes, Supplier<Optional<ShardProgress>> lastReport) {
-    Map<Placement, LaneState> keeping =
-        lanes.stream()
-            .filter(KeptRows::areWanted)
-            .collect(Collectors.toMap(lane -> lane.placement, lane -> lane));
-    if (keeping.isEmpty()) {
-      return;
-    }
-    for (LaneProgress reported : lastReport.get().map(ShardProgress::lanes).orElse(List.of())) {
-      LaneState lane = keeping.get(reported.placement());
-      if (lane != null) {
-        lane.emitter.catchUp(reported);
-      }
     }
   }
 

@@ -20,11 +20,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +55,17 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       WindowStore windowStore,
       Output output,
       long budgetBytes,
+      Path spillDirectory) {
+    this(index, state, staging, windowStore, output, budgetBytes, spillDirectory, () -> 0);
+  }
+
+  public Merger(
+      int index,
+      MergerState state,
+      StagingReader staging,
+      WindowStore windowStore,
+      Output output,
+      long budgetBytes,
       Path spillDirectory,
       LongSupplier wallMillis) {
     shard =
@@ -81,14 +90,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     events.mute(isReplaying);
   }
 
-  /** The last commit came after this many seqs and these {@link #restoreJumps}. */
-  public void takeOver(long committedEmitted, List<Long> jumps, boolean unused) {
-    restoreJumps.expect(jumps);
-    shard.committedEmitted = committedEmitted;
-  }
-
-  public void setJournalIsCurrent(boolean unused) {}
-
   public void setNovelty(Novelty novelty) {
     shard.novelty = novelty;
   }
@@ -98,13 +99,16 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.committedPos = pos;
   }
 
-  public void outputBroken(OutputLosses losses) {
-    if (losses.inflict(lanes, events)) {
-      damaged = true;
-      eventful = true;
-      reshaped = true;
-      // A replay would take the records that were just dropped for sent ones, and has no such gap.
-      replayable = false;
+  /** Kafka has lost early changes. No row depends on those, so they are only a gap. */
+  public void lostEarly() {
+    for (LaneState lane : lanes.all()) {
+      if (lane.emitter.save().earlySeq() > 0) {
+        events.lostEarly(lane);
+        lane.announceGap(0, Math.max(shard.pos(), shard.committedPos));
+        lane.unreported = true;
+        eventful = true;
+        replayable = false;
+      }
     }
   }
 
@@ -211,15 +215,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     interrupt(0, pos, LaneState.Damage.RESTORED);
   }
 
-  @Override
-  public void renew(int epoch, long pos) {
-    events.interrupted(lanes.all().size(), "Kafka has lost the pipeline's catalog", "repaired");
-    shard.epoch = epoch;
-    interrupt(pos, pos, LaneState.Damage.NONE);
-  }
-
   /** Journal that was, or may have been, merged before is gone. */
-  @Override
   public void journalLost(int epoch) {
     // A replay cannot go on from here, so this is news even during one.
     events.mute(false);
@@ -235,11 +231,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.output = output.muted();
     interrupt(Math.max(0, shard.pos() - 1), shard.pos(), LaneState.Damage.LOST);
     shard.output = output;
-  }
-
-  /** As {@link LaneRestarter#recall}. */
-  public void recall(Supplier<Optional<ShardProgress>> lastReport) {
-    LaneRestarter.recall(lanes.all(), lastReport);
   }
 
   /** Has the tables fail before they emit again what was refused. */
@@ -318,11 +309,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */
   public boolean isReplayable() {
     return replayable;
-  }
-
-  /** What a replay from the saved state needs, besides the journal, to lead here. */
-  public List<Long> restoreJumps() {
-    return restoreJumps.unsaved();
   }
 
   public long emitted() {
@@ -461,7 +447,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         && !described.shape().columns().equals(lane.capture().shape().columns())) {
       events.reshaped(lane);
     }
-    damaged |= lane.damage() != LaneState.Damage.NONE;
+    replayable &= !lane.awaitsBase();
   }
 
   private void touch(LaneState lane) {
@@ -476,7 +462,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     for (Refusal refusal : refusals) {
       if (shard.pos() <= refusal.pos()) {
         for (LaneState lane : lanes.all()) {
-          if (lane.isKnown() && lane.refusedMillis == 0 && refusal.tables().test(lane.placement)) {
+          if (lane.isKnown() && !lane.awaitsBase() && refusal.tables().test(lane.placement)) {
             touch(lane);
             TableState before = lane.state();
             LaneRestarter.refuse(lane, refusal.reason());

@@ -56,6 +56,11 @@ public record MergerState(
             .toList());
   }
 
+  /** That of a shard which starts with no lane. */
+  public static MergerState blank(int epoch, boolean paused) {
+    return new MergerState(epoch, new Entry.Begin(0, 0, 0), 0, 0, paused, false, 0, List.of());
+  }
+
   /** The tables that may have records in their topics. */
   public List<Placement> started() {
     return lanes.stream()

@@ -1,6 +1,5 @@
 package dev.tidemark.merge.merger;
 
-import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
@@ -81,11 +80,6 @@ final class Tombstones {
       long earlySeq = Math.max(emitted.earlySeq(), tombstone.earlySeqs().get(lane.index));
       lane.emitter =
           new LaneEmitter(lane.shard, new LaneEmitter.Saved(seq, earlySeq, seq + 1, Digest.EMPTY));
-      // Only a truncate lets positions fall.
-      lane.owesTruncate |=
-          seq > 0
-              && tombstone.epoch() != 0
-              && !Epochs.shareHistory(tombstone.epoch(), lane.shard.epoch);
       if (tombstone.leavesRows()) {
         lane.abandonOutput();
       }

@@ -2,11 +2,27 @@ package dev.tidemark.merge.shard;
 
 import dev.tidemark.failure.Retryable;
 
-/** Kafka no longer has a part of the journal that a merger needs. */
+/** A merger cannot go on, as Kafka has lost its checkpoint or a part of its journal. */
 public final class JournalLostException extends RuntimeException implements Retryable {
   private static final long serialVersionUID = 1;
 
   public JournalLostException(String message) {
     super(message);
+  }
+
+  static JournalLostException ofEnd() {
+    return new JournalLostException("Kafka has lost the end of the journal, or has been restored");
+  }
+
+  static JournalLostException ofDamage() {
+    return new JournalLostException("the journal in Kafka has a damaged record");
+  }
+
+  static JournalLostException ofEarlierEpoch() {
+    return new JournalLostException("the checkpoints in Kafka have gone back to an earlier epoch");
+  }
+
+  String reason() {
+    return String.valueOf(getMessage());
   }
 }

@@ -3,26 +3,20 @@ package dev.tidemark.merge.shard;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
-import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
-import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.Novelty;
-import dev.tidemark.merge.merger.OutputLosses;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.table.Placement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Feeds a shard's journal to its merger. After a takeover it first refills the windows, then
@@ -33,7 +27,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class JournalReplayer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(JournalReplayer.class);
 
   private enum Phase {
     REFILL,
@@ -51,21 +44,23 @@ final class JournalReplayer implements AutoCloseable {
   private final Checkpoint.Place committed;
   private final Findings findings;
   private final Archiving archiving;
+  private final Sequencer sequencer;
   private final Sequencer.Listener refill;
+  private final Sequencer.Listener merge;
+  private final long seqBase;
+  private final List<Placement> started;
 
   /** Places from which windows could be refilled, oldest first. */
   private final Deque<JournalPosition> bookmarks = new ArrayDeque<>();
 
   private Phase phase = Phase.REFILL;
-  private Sequencer sequencer;
+
   private long offset;
   private long commitMillis;
-
-  /** Until a restore of Kafka is ruled out, or every lane's seq is to jump. */
-  private boolean mayRepeatSeqs = true;
+  private boolean isProved;
 
   /** Null unless a chunk from before the takeover waits for it. */
-  private @Nullable RestoreLookahead lookahead;
+  private @Nullable RelayProof proof;
 
   JournalReplayer(
       int shard,
@@ -82,6 +77,9 @@ final class JournalReplayer implements AutoCloseable {
     this.committed = committed;
     this.archiving = new Archiving(log, merger, checkpoint.cursor().pos());
     this.refill = new Refill();
+    merge = new PresentEntries(merger, saved);
+    seqBase = saved.seqBase();
+    started = saved.merger().started();
     sequencer = saved.windowsFrom().sequencer();
     offset = saved.windowsFrom().offset();
     bookmarks.add(saved.windowsFrom());
@@ -139,20 +137,39 @@ final class JournalReplayer implements AutoCloseable {
       from = bookmarks.removeFirst();
     }
     bookmarks.addFirst(from);
-    return new Checkpoint(from, here, merger.save());
+    return new Checkpoint(from, here, merger.save(), seqBase);
+  }
+
+  /** A state from inside a transaction, from which no successor can go on. */
+  Checkpoint deadEnd() {
+    return new Checkpoint(here(), here(), merger.save(), seqBase);
   }
 
   /** Merges waiting batches, and stops early after a slow one so that the caller can commit. */
   void advance(int waitMillis) {
+    if (proof != null) {
+      if (!proof.poll(log, waitMillis)) {
+        return;
+      }
+      proof = null;
+      isProved = true;
+      log.seek(offset);
+    }
     if (waiting.isEmpty()) {
       fetch(waitMillis);
     }
     boolean slow = false;
-    while (!waiting.isEmpty() && !slow && !awaitsSave() && !awaitsRelay(waitMillis)) {
+    while (!waiting.isEmpty() && !slow && !awaitsSave()) {
       Parsed next = waiting.removeFirst();
+      if (needsProof(next)) {
+        proof = new RelayProof(here(), findings.journalEnd());
+        waiting.clear();
+        log.seek(offset);
+        return;
+      }
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
       merger.setNovelty(novelty(next.offset()));
-      sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
+      sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merge);
       if (!sequencer.cursor().betweenTransactions()) {
         merger.parkHeldChanges();
       }
@@ -185,38 +202,11 @@ final class JournalReplayer implements AutoCloseable {
   }
 
   /**
-   * An earlier owner may have taken a chunk, or found it lost and gone on without it. The topics
-   * can show what it did only if Kafka has not gone back since.
+   * A chunk that is lost and may have been sent is neither taken nor passed over, so needs none.
    */
-  private boolean awaitsRelay(int waitMillis) {
-    if (lookahead == null && mayRepeatSeqs && hasAnOldChunk(waiting.getFirst())) {
-      lookahead = new RestoreLookahead(here(), findings.journalEnd());
-      for (Parsed next : waiting) {
-        lookahead.read(next.offset(), next.batch());
-      }
-    }
-    if (lookahead == null) {
-      return false;
-    }
-    lookahead.poll(log, waitMillis);
-    if (!lookahead.isDone()) {
-      return true;
-    }
-    OptionalLong afterLoss = lookahead.afterLoss();
-    lookahead = null;
-    mayRepeatSeqs = false;
-    if (afterLoss.isPresent()) {
-      waiting.clear();
-      lost("Kafka has gone back in time, or lost a later batch", afterLoss.getAsLong());
-    } else {
-      log.seek(waiting.getLast().offset() + 1);
-    }
-    return afterLoss.isPresent();
-  }
-
-  /** One that is lost and may have been sent is neither taken nor passed over, so it is no risk. */
-  private boolean hasAnOldChunk(Parsed next) {
+  private boolean needsProof(Parsed next) {
     return phase == Phase.EMIT
+        && !isProved
         && next.offset() < findings.journalEnd()
         && chunksOf(next.batch()).stream()
             .anyMatch(staged ->
@@ -224,22 +214,12 @@ final class JournalReplayer implements AutoCloseable {
   }
 
   private void fetch(int waitMillis) {
-    List<ShardLog.Stored> fetched;
-    try {
-      fetched = log.poll(waitMillis);
-    } catch (JournalLostException e) {
-      if (isInsideTransaction()) {
-        // Half a transaction must not be committed. The next owner meets the loss before it.
-        throw e;
-      }
-      lost(e.getMessage(), -1);
-      return;
-    }
+    List<ShardLog.Stored> fetched = log.poll(waitMillis);
     if (here().equals(JournalPosition.START)
         && !fetched.isEmpty()
         && fetched.getFirst().offset() > 0) {
       // Only a merger trims the journal, so there has been one before.
-      merger.journalLost(0);
+      throw new JournalLostException("Kafka has lost the checkpoints");
     }
     if (offset < 0 && !fetched.isEmpty()) {
       // "The oldest that is kept" would mean something else once more of the journal is lost.
@@ -254,10 +234,9 @@ final class JournalReplayer implements AutoCloseable {
         waiting.add(new Parsed(stored.offset(), batch, announceChunks(batch)));
       } catch (DamagedDataException e) {
         if (waiting.isEmpty()) {
-          lost(e.getMessage(), stored.offset() + 1);
-        } else {
-          log.seek(stored.offset());
+          throw JournalLostException.ofDamage();
         }
+        log.seek(stored.offset());
         return;
       }
     }
@@ -284,77 +263,36 @@ final class JournalReplayer implements AutoCloseable {
 
   private void advancePhase() {
     if (phase == Phase.REFILL && offset >= checkpoint.offset()) {
+      requireSameCourse(here().isSameAs(checkpoint));
       phase = Phase.REPLAY;
       merger.setOutput(log.output().muted(), true);
-      if (!here().isSameAs(checkpoint)) {
-        diverged();
-      }
     }
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
-      if (here().isSameAs(committed.at()) && merger.emitted() == committed.emitted()) {
-        endReplay();
-        merger.setOutput(log.output(), false);
-      } else {
-        diverged();
-      }
+      requireSameCourse(here().isSameAs(committed.at()) && merger.emitted() == committed.emitted());
+      phase = Phase.EMIT;
+      failHoled(findings.holes());
+      merger.setOutput(log.output(), false);
     }
   }
 
-  /** The tables whose topics have holes are answered for before any record is made. */
-  private void endReplay() {
-    Holes holes = phase == Phase.EMIT ? Holes.NONE : findings.holes();
-    phase = Phase.EMIT;
-    // A record that is held back is not known to be the last at its position, so it is dropped.
-    merger.setOutput(log.output().muted(), true);
-    merger.outputBroken(
-        new OutputLosses(
-            Set.of(),
-            0,
-            holes,
-            holes.topics().isEmpty() ? List.of() : log.forgottenIn(holes.topics())));
+  /** Their records end in no known place, so they fail before any more is made. */
+  private void failHoled(Holes holes) {
+    if (!holes.topics().isEmpty()) {
+      List<Placement> tables = new ArrayList<>(log.forgottenIn(holes.topics()));
+      started.stream()
+          .filter(table -> holes.tables().contains(table.table().toString()))
+          .forEach(tables::add);
+      merger.damage(tables, "Kafka has lost records of its topic", 0);
+    }
     if (holes.inEarly()) {
-      log.endedLanes().forEach(lane -> LastReports.announceLostEarly(lane, log.output()));
+      merger.lostEarly();
     }
   }
 
-  private void diverged() {
-    log.checkOwner();
-    LOG.warn("Shard {} cannot be replayed as it was merged; its tables are copied again", shard);
-    giveUpHistory();
-  }
-
-  private void lost(@Nullable String cause, long nextOffset) {
-    log.checkOwner();
-    LOG.warn("Shard {}: {}; its tables are copied again", shard, cause);
-    offset = nextOffset;
-    log.seek(offset);
-    giveUpHistory();
-  }
-
-  /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
-  private void giveUpHistory() {
-    mayRepeatSeqs = false;
-    endReplay();
-    JournalPosition last = committed.at();
-    boolean behind =
-        sequencer.epoch() != last.epoch()
-            ? sequencer.epoch() < last.epoch()
-            : sequencer.cursor().compareTo(last.cursor()) < 0;
-    JournalPosition from = behind ? last : here();
-    Cursor furthest = Cursor.after(from.cursor().pos());
-    if (checkpoint.epoch() != 0
-        && !Epochs.shareHistory(from.epoch(), Math.max(sequencer.epoch(), checkpoint.epoch()))) {
-      // A commit inside a transaction has gone past a restore that the saved state knows nothing
-      // of.
-      merger.restart(from.epoch(), furthest.pos());
+  private static void requireSameCourse(boolean same) {
+    if (!same) {
+      throw new JournalLostException("Kafka has lost what a replay up to the last commit needs");
     }
-    sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null, from.sequencer().others());
-    sequencer.noteLossAnswered(from.last() != null);
-    merger.journalLost(sequencer.epoch());
-    merger.recall(log::lastReport);
-    merger.setOutput(log.output(), false);
-    bookmarks.clear();
-    bookmarks.add(here());
   }
 
   /** A gap or a restart ends every window, so none that is open can need what lies before one. */
@@ -372,8 +310,5 @@ final class JournalReplayer implements AutoCloseable {
 
     @Override
     public void restart(int epoch, long pos) {}
-
-    @Override
-    public void renew(int epoch, long pos) {}
   }
 }

@@ -6,16 +6,11 @@ import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,38 +29,13 @@ public interface ShardLog extends AutoCloseable {
     return Findings.NONE;
   }
 
-  /**
-   * What the shard's reports add up to, for when nothing can be recovered. Empty only if there is
-   * no sign of an earlier commit.
-   */
+  /** What the shard's reports add up to. Empty only if there is no sign of an earlier commit. */
   Optional<ShardProgress> lastReport();
 
-  /** Each of the shard's lanes in these topics that has been forgotten, with its last report. */
-  default List<Lane> forgottenIn(Set<String> topics) {
+  /** The tables in these topics whose lanes the shard has forgotten. */
+  default List<Placement> forgottenIn(Set<String> topics) {
     return List.of();
   }
-
-  /** The lanes whose last record in the topic of schemas is the one with their last report. */
-  default List<Lane> endedLanes() {
-    return List.of();
-  }
-
-  /** Each table's columns and key, by its last record in the topic of schemas. */
-  default Map<TableName, Shape> lastShapes() {
-    return Map.of();
-  }
-
-  /** Gives each batch that the journal holds now. */
-  void scanJournal(Consumer<Slice> batches);
-
-  /**
-   * The last committed record of each of these tables in the shard's partitions, and the last in
-   * the topic of early changes. It may have other tables' too.
-   *
-   * @param tables if there is none, all that have ever been placed in the shard
-   * @param isCounted nothing before such a record is of interest
-   */
-  List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted);
 
   /** Makes the next poll begin at this offset. A negative one means the oldest that is kept. */
   void seek(long offset);
@@ -130,9 +100,6 @@ public interface ShardLog extends AutoCloseable {
 
   /** A journal batch and where it is. */
   record Stored(long offset, Slice batch) {}
-
-  /** The headers of a record of output. */
-  record LastRecord(String table, boolean early, long seq, long pos) {}
 
   /** What {@link #commit} was last given. */
   record Saved(Slice state, Slice place) {}

@@ -1,24 +1,23 @@
 package dev.tidemark.merge.shard;
 
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
-import dev.tidemark.merge.delivery.Findings;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.merge.merger.Merger;
-import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.merge.merger.TableEvent;
-import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
 
 /** One owner's run of a shard, from taking it over until a call throws. */
 public final class ShardRunner implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
+
   private static final int IDLE_WAIT_MILLIS = 50;
   private static final int COMMIT_MILLIS = 20;
   private static final int PROGRESS_MILLIS = 200;
@@ -41,6 +40,7 @@ public final class ShardRunner implements AutoCloseable {
   private final Planning planning;
   private final JournalReplayer replayer;
   private final Merger merger;
+  private final Function<JournalLostException, RuntimeException> onLoss;
 
   private volatile Consumer<TableEvent> listener = _ -> {};
   private volatile long storedEmitted = -1;
@@ -59,74 +59,72 @@ public final class ShardRunner implements AutoCloseable {
   private long savedMillis = Long.MIN_VALUE;
   private long plannedMillis = Long.MIN_VALUE;
 
-  /** Takes over the log, and closes it also if recovery fails. */
-  public ShardRunner(
-      int shard, ShardLog log, Planning planning, long budgetBytes, Path spillDirectory) {
-    this(shard, log, planning, budgetBytes, spillDirectory, System::currentTimeMillis);
+  /**
+   * Takes the shard over, unless it is halted. A loss that this run finds halts it.
+   *
+   * @param opener fences the earlier owners
+   */
+  public static ShardRunner open(
+      int shard,
+      Catalog catalog,
+      Supplier<ShardLog> opener,
+      Planning planning,
+      long budgetBytes,
+      Path spillDirectory) {
+    Optional<Catalog.Binding> binding = catalog.binding();
+    binding.ifPresent(bound -> Halts.heed(bound, halt -> halt.covers(shard)));
+    Function<JournalLostException, RuntimeException> onLoss =
+        loss ->
+            binding
+                .<RuntimeException>map(
+                    bound -> Halts.raise(catalog, bound, Halt.of(shard, loss.reason())))
+                .orElse(loss);
+    int epoch = binding.map(Catalog.Binding::epoch).orElse(0);
+    return new ShardRunner(
+        shard, opener.get(), planning, budgetBytes, spillDirectory, epoch, onLoss);
   }
 
-  /** As above, with the clock that numbers records after a loss of Kafka's data. */
+  /** A run that only throws at a loss. It takes over the log, and closes it also if that fails. */
   public ShardRunner(
+      int shard, ShardLog log, Planning planning, long budgetBytes, Path spillDirectory) {
+    this(shard, log, planning, budgetBytes, spillDirectory, 0, loss -> loss);
+  }
+
+  private ShardRunner(
       int shard,
       ShardLog log,
       Planning planning,
       long budgetBytes,
       Path spillDirectory,
-      LongSupplier wallMillis) {
+      int epoch,
+      Function<JournalLostException, RuntimeException> onLoss) {
     this.log = log;
     this.planning = planning;
+    this.onLoss = onLoss;
     try {
-      Optional<ShardLog.Saved> saved = log.recover();
-      hasState = saved.isPresent();
-      Optional<Checkpoint> last = saved.map(found -> Checkpoint.decode(found.state()));
-      Optional<ShardProgress> report = hasState ? Optional.empty() : log.lastReport();
-      Findings findings =
-          log.takeOver(
-              last.map(Checkpoint::merger)
-                  .or(() -> report.map(MergerState::salvaged))
-                  .orElse(MergerState.EMPTY)
-                  .started());
-      if (!findings.overtaken().isEmpty()) {
-        throw new JournalLostException(
-            "the checkpoints are older than the records in " + findings.overtaken());
-      }
-      Checkpoint checkpoint = last.orElseGet(() -> afresh(report, log));
-      Checkpoint.Place place =
-          saved
-              .map(found -> Checkpoint.Place.decode(found.place()))
-              .orElse(new Checkpoint.Place(checkpoint.at(), 0));
+      Resumption from = Resumption.of(log, epoch);
+      hasState = from.isSaved();
       merger =
           new Merger(
               shard,
-              checkpoint.merger(),
+              from.checkpoint().merger(),
               log.staging(),
               log.windowStore(),
               log.output(),
               budgetBytes,
-              spillDirectory,
-              wallMillis);
-      if (saved.isPresent()) {
-        merger.takeOver(
-            place.emitted(),
-            place.restoreJumps(),
-            Checkpoint.Place.pairedRepairs(saved.get().place()));
-      }
-      Cursor cursor = place.at().cursor();
-      if (!place.stateIsBehind()) {
+              spillDirectory);
+      Cursor cursor = from.place().at().cursor();
+      if (!from.place().stateIsBehind()) {
         merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);
       }
-      replayer = new JournalReplayer(shard, log, merger, checkpoint, place, findings);
+      replayer =
+          new JournalReplayer(shard, log, merger, from.checkpoint(), from.place(), from.findings());
       reported = JournalPosition.START;
     } catch (RuntimeException e) {
-      log.close();
-      throw e;
+      try (log) {
+        throw e instanceof JournalLostException loss ? answer(loss) : e;
+      }
     }
-  }
-
-  private static Checkpoint afresh(Optional<ShardProgress> report, ShardLog log) {
-    report.ifPresent(last ->
-        LOG.warn("Shard {} has lost its checkpoints; its tables are copied again", last.shard()));
-    return report.map(last -> Checkpoint.salvaged(last, log)).orElse(Checkpoint.FIRST);
   }
 
   /** Does a slice of work, waiting briefly if there is none. */
@@ -146,10 +144,20 @@ public final class ShardRunner implements AutoCloseable {
     }
     commitPartIfDue(nowMillis);
     long dueMillis = committedMillis + gapMillis;
-    replayer.advance(
-        nowMillis < dueMillis
-            ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS)
-            : IDLE_WAIT_MILLIS);
+    try {
+      replayer.advance(
+          nowMillis < dueMillis
+              ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS)
+              : IDLE_WAIT_MILLIS);
+    } catch (JournalLostException loss) {
+      throw answer(loss);
+    }
+  }
+
+  /** What a successor has trimmed or committed looks just like a loss. */
+  private RuntimeException answer(JournalLostException loss) {
+    log.checkOwner();
+    return onLoss.apply(loss);
   }
 
   /** The listener hears of each event once it is committed. */
@@ -213,19 +221,15 @@ public final class ShardRunner implements AutoCloseable {
     } else if (nowMillis - uncommittedMillis >= log.patienceMillis()
         && (hasState || !merger.isReplayable())) {
       // A state from inside a transaction cannot be continued. Saving one, with a place that fits
-      // no replay, makes a successor copy the tables again.
+      // no replay, makes a successor halt.
       stateIsPartial |= !merger.isReplayable();
       hasState = true;
       JournalPosition here = replayer.here();
       log.commitPart(
           new Checkpoint.Place(
-                  here,
-                  stateIsPartial ? -1 : merger.emitted(),
-                  merger.mustSave(),
-                  false,
-                  merger.restoreJumps())
+                  here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave(), false)
               .encode(),
-          stateIsPartial ? new Checkpoint(here, here, merger.save()).encode() : null);
+          stateIsPartial ? replayer.deadEnd().encode() : null);
       committedEmitted = merger.emitted();
       uncommittedMillis = nowMillis;
       commitIsOwed = true;
@@ -255,8 +259,7 @@ public final class ShardRunner implements AutoCloseable {
     long emitted = merger.emitted();
     log.afterNextCommit(() -> storedEmitted = emitted);
     log.commit(
-        new Checkpoint.Place(here, merger.emitted(), false, replayer.isFurthest(), List.of())
-            .encode(),
+        new Checkpoint.Place(here, merger.emitted(), false, replayer.isFurthest()).encode(),
         checkpoint == null ? null : checkpoint.encode(),
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();

@@ -121,45 +121,37 @@ public record LaneProgress(
         false);
   }
 
-  public LaneProgress withSeq(long lastSeq) {
-    return with(lastSeq, gap);
-  }
-
-  public LaneProgress withGap(Gap latest) {
-    return with(seq, latest);
-  }
-
-  private LaneProgress with(long lastSeq, @Nullable Gap latest) {
+  /** As retired with this error, with no word of what came after {@code pos}. */
+  public LaneProgress cutOff(long pos, String why) {
     return new LaneProgress(
         placement,
         lane,
-        state,
+        TableState.RETIRED,
         relation,
         layout,
         settings,
         generation,
-        lastSeq,
+        seq,
         earlySeq,
         firstSeq,
         digest,
-        frozen,
+        null,
         copiedRows,
         copiedBytes,
         estimatedRows,
         paused,
-        waiting,
-        error,
-        retry,
-        latest,
-        eventsTo,
-        map,
+        false,
+        why,
+        false,
+        gap,
+        eventsTo == null ? pos : eventsTo,
+        "",
         scanPercent,
         refusedRelation,
         alteredBy,
         checksKeys,
         freshSeq,
-        // Records that no report counts may have deleted those rows, and brought others.
-        disowned && lastSeq <= seq);
+        false);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */

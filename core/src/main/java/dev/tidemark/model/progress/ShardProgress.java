@@ -42,4 +42,9 @@ public record ShardProgress(
   public static ShardProgress none(int shard) {
     return new ShardProgress(shard, 0, 0, 0, 0, true, List.of());
   }
+
+  /** The first of a shard that starts with no lane. */
+  public static ShardProgress blank(int shard, int epoch, long pos, boolean paused) {
+    return new ShardProgress(shard, epoch, 1, pos, 0, 0, true, List.of(), paused, null);
+  }
 }

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  * @param relations those that had the name, none of which exists any more
  * @param seqs by lane, the last that was used, as are {@code earlySeqs}
  * @param leavesRows whether consumers may still hold rows of it
- * @param epoch that of its last positions; zero if 0.4.0 wrote it
  * @param kept how the lanes that leave rows have counted them; empty if 0.4.0 wrote it
  */
 public record Tombstone(
@@ -25,7 +24,6 @@ public record Tombstone(
     List<Long> seqs,
     List<Long> earlySeqs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Kept> kept) {
 
   /** The lane's records from {@code firstSeq} to {@code seq} add up to {@code digest}. */
@@ -40,18 +38,8 @@ public record Tombstone(
       List<Long> relations,
       List<Long> seqs,
       List<Long> earlySeqs,
-      boolean leavesRows,
-      int epoch) {
-    this(placement, relations, seqs, earlySeqs, leavesRows, epoch, List.of());
-  }
-
-  public Tombstone(
-      Placement placement,
-      List<Long> relations,
-      List<Long> seqs,
-      List<Long> earlySeqs,
       boolean leavesRows) {
-    this(placement, relations, seqs, earlySeqs, leavesRows, 0);
+    this(placement, relations, seqs, earlySeqs, leavesRows, List.of());
   }
 
   /** One that has used no seq. */
@@ -67,7 +55,7 @@ public record Tombstone(
   }
 
   Tombstone in(Placement other) {
-    return new Tombstone(other, relations, seqs, earlySeqs, leavesRows, epoch, kept);
+    return new Tombstone(other, relations, seqs, earlySeqs, leavesRows, kept);
   }
 
   /** As this, with one lane's seqs raised to these, and its rows counted if it leaves any. */
@@ -80,7 +68,6 @@ public record Tombstone(
             raised(seqs, lane, seq),
             raised(earlySeqs, lane, earlySeq),
             leavesRows || rows,
-            epoch,
             kept.stream().filter(own -> own.lane() != lane || own.seq() >= seq).toList());
   }
 
@@ -95,7 +82,7 @@ public record Tombstone(
         Stream.concat(kept.stream(), Stream.of(rows))
             .sorted(Comparator.comparingInt(Kept::lane))
             .toList();
-    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, epoch, all);
+    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, all);
   }
 
   public Optional<Kept> keptIn(int lane) {
@@ -103,21 +90,12 @@ public record Tombstone(
   }
 
   public Tombstone withRelations(List<Long> others) {
-    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, epoch, kept);
+    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, kept);
   }
 
-  /** As this, unless the table's last report came in this later epoch. */
-  public Tombstone lastSeenIn(int reportEpoch) {
-    return new Tombstone(
-        placement, relations, seqs, earlySeqs, leavesRows, Math.max(epoch, reportEpoch), kept);
-  }
-
-  /**
-   * For a mark. One with no epoch may be as old as the pipeline, but a mark that has none must be
-   * replayed as 0.4.0 merged it.
-   */
-  public Tombstone dated() {
-    return lastSeenIn(1);
+  /** For a namesake's mark. Below the base, its seqs may be from before a loss. */
+  public Tombstone above(long seqBase) {
+    return seqs.stream().allMatch(seq -> seq >= seqBase) ? this : and(base(placement, seqBase));
   }
 
   /** Whether the table has written to its topic. */
@@ -137,7 +115,6 @@ public record Tombstone(
             seqs,
             earlySeqs,
             leavesRows,
-            Math.max(epoch, other.epoch),
             kept);
     for (int lane = 0; lane < other.seqs.size(); lane++) {
       both = both.raised(lane, other.seqs.get(lane), other.earlySeqs.get(lane), other.leavesRows);

@@ -49,6 +49,7 @@ class SequencerTest implements Sequencer.Listener {
   @BeforeEach
   void beginTheJournal() {
     before.commit(15, TXID).send(20);
+    assertThat(heard.removeFirst()).isEqualTo("restart");
   }
 
   @Test
@@ -184,10 +185,5 @@ class SequencerTest implements Sequencer.Listener {
   @Override
   public void restart(int epoch, long pos) {
     heard.add("restart");
-  }
-
-  @Override
-  public void renew(int epoch, long pos) {
-    heard.add("renew");
   }
 }

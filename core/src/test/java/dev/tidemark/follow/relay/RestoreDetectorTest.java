@@ -10,6 +10,8 @@ import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.LastTransaction;
@@ -135,7 +137,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     Binding bound = history.open("address", tail);
 
     assertThat(history.compare(bound, tail)).isFalse();
-    assertThat(history.start(bound, tail)).isEqualTo(210);
+    assertThat(history.start(tail)).isEqualTo(210);
     assertThat(history.lineages(bound, tail))
         .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos, Batch.Lineage::comparedPos)
         .containsExactly(tuple(1, 150L, 0L));
@@ -148,20 +150,21 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     Promoted tail = new Promoted(100, 160L, 210L);
     Binding bound = history.open("address", tail);
 
-    history.repeatRequests(bound, tail, history.start(bound, tail));
+    history.repeatRequests(tail, history.start(tail));
 
     assertThat(tail.repeated()).containsExactly(210L);
   }
 
   @Test
-  void aNewPrimaryThatStaysBehindTheHeadBeginsAnEpoch() {
+  void aNewPrimaryIsWaitedForHoweverLongItStaysBehindTheHead() {
     last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
     RestoreDetector history = new RestoreDetector(this, this);
     Promoted tail = new Promoted(100, 160L, 170L, 180L, 210L);
-    Binding bound = history.open("address", tail);
 
-    assertThatThrownBy(() -> history.start(bound, tail)).hasMessageContaining("restored");
-    assertThat(binding.epoch()).isEqualTo(2);
+    history.open("address", tail);
+
+    assertThat(history.start(tail)).isEqualTo(210);
+    assertThat(binding.halt()).isEmpty();
   }
 
   @Test
@@ -171,7 +174,10 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Test
   void aHeadAtWhichANewSlotBeginsIsNot() {
-    assertThat(comparedPos(new Tail(HEAD_POS, HEAD_TXID))).isZero();
+    Tail tail = new Tail(HEAD_POS, HEAD_TXID);
+    acceptGap(halt(tail));
+
+    assertThat(comparedPos(tail)).isZero();
   }
 
   @Test
@@ -182,15 +188,19 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  void anotherTransactionAtTheHeadBeginsAnEpochBeforeAnythingIsSent() {
-    assertThatThrownBy(() -> comparedPos(new Tail(100, HEAD_TXID + 1)))
-        .hasMessageContaining("restored");
-    assertThat(binding.epoch()).isEqualTo(2);
+  void anotherTransactionAtTheHeadHaltsBeforeAnythingIsSent() {
+    assertThat(halt(new Tail(100, HEAD_TXID + 1)).reason()).contains("restored");
   }
 
   @Test
-  void aRestartedSourceWithNoSlotIsTakenForARestoredBackup() {
-    assertThat(relay(Tail.withNewSlot(2, 0, Timeline.NONE)).epoch()).isEqualTo(2);
+  void aRestartedSourceWithNoSlotHaltsUntilAGapIsAccepted() {
+    Tail tail = Tail.withNewSlot(2, 0, Timeline.NONE);
+
+    acceptGap(halt(tail));
+
+    assertThat(relay(tail))
+        .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos)
+        .containsExactly(1, 1L);
   }
 
   @Test
@@ -210,8 +220,8 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,false,3", "1,true,3", "2,false,2", "2,true,2", "0,false,2"})
-  void nothingVouchesForABackupOfAnEarlierHistory(long noted, boolean promoted, int epoch) {
+  @CsvSource({"1,false,true", "1,true,true", "2,false,false", "2,true,false", "0,false,false"})
+  void nothingVouchesForABackupOfAnEarlierHistory(long noted, boolean promoted, boolean halts) {
     binding = new Binding("address", "identity", 2);
     last = new Batch.Lineage(2, 1, 0, 0, 0, 1, 0);
     Timeline timeline = promoted ? new Timeline(2, Map.of(1, 220L)) : new Timeline(1, Map.of());
@@ -226,18 +236,20 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
             timeline,
             noted << Integer.SIZE);
 
-    assertThat(relay(tail).epoch()).isEqualTo(epoch);
+    if (halts) {
+      assertThat(halt(tail).unproved()).isNull();
+    } else {
+      assertThat(relay(tail).epoch()).isEqualTo(2);
+    }
   }
 
   @ParameterizedTest
-  @CsvSource({"1,0", "2,250"})
-  void norDoesItsSlotTellOfALostJournal(long noted, long journaledPos) {
-    binding = new Binding("address", "identity", 2);
-    last = new Batch.Lineage(2, 1, 0, 0, 0);
-    Tail tail =
-        new Tail(250, HEAD_TXID, "identity", 300, 2, 250, Timeline.NONE, noted << Integer.SIZE);
+  @CsvSource({"true,0", "false,250"})
+  void theSlotTellsOfALostJournalOnlyOnceTheEpochHasBegun(boolean isNew, long journaledPos) {
+    binding = binding.with(new History(0, isNew, null), 2, 0);
 
-    assertThat(relay(tail).journaledPos()).isEqualTo(journaledPos);
+    assertThat(relay(Tail.withNewSlot(2, 250, Timeline.NONE)).journaledPos())
+        .isEqualTo(journaledPos);
   }
 
   /** It may be a backup that ran past the head before it was promoted. */
@@ -271,11 +283,11 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  void aSiblingTimelineBeginsAnEpoch() {
+  void aSiblingTimelineHalts() {
     last = new Batch.Lineage(1, 1, 0, 0, 0, 2, 0);
 
-    assertThat(relay(Tail.withNewSlot(2, 140, new Timeline(3, Map.of(1, 150L)))).epoch())
-        .isEqualTo(2);
+    assertThat(halt(Tail.withNewSlot(2, 140, new Timeline(3, Map.of(1, 150L)))).reason())
+        .contains("restored");
   }
 
   @Test
@@ -284,14 +296,14 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     last = null;
 
     assertThat(relay(Tail.withNewSlot(1, 0, Timeline.NONE)).epoch()).isEqualTo(1);
-    assertThat(relay(new Tail(100, HEAD_TXID)).epoch()).isEqualTo(2);
+    assertThat(halt(new Tail(100, HEAD_TXID)).unproved()).isNotNull();
   }
 
   @Test
-  void anEpochThatOnlyTheJournalKnowsIsNotUsedAgain() {
+  void anEpochThatOnlyTheJournalKnowsHalts() {
     last = new Batch.Lineage(3, 1, 0, 0, 0);
 
-    assertThat(relay(Tail.withNewSlot(1, 0, Timeline.NONE)).epoch()).isEqualTo(4);
+    assertThat(halt(Tail.withNewSlot(1, 0, Timeline.NONE)).reason()).contains("catalog");
   }
 
   @Test
@@ -299,7 +311,9 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     new RestoreDetector(this, this).open("moved", new Tail(100, HEAD_TXID));
     Tail upgraded = new Tail(100, HEAD_TXID, "another", 300, 3, 0, Timeline.NONE);
 
-    assertThat(new RestoreDetector(this, this).open("moved", upgraded).epoch()).isEqualTo(2);
+    assertThatThrownBy(() -> new RestoreDetector(this, this).open("moved", upgraded))
+        .isInstanceOf(HaltedException.class)
+        .hasMessageContaining("replaced");
   }
 
   @Test
@@ -317,7 +331,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @Test
   void aLateRepeatOfTheFirstRelayIsNoGapAfterARestart() {
     last = null;
-    binding = new Binding("address", "identity", 1, 0, 0, "", 1, 0, History.UNBROKEN);
+    binding = new Binding("address", "identity", 1, 0, 0, "", 1, 0, new History(0, true, null));
     Batch.Lineage first = relay(Tail.withNewSlot(1, 0, Timeline.NONE));
     assertThat(gapsAtARepeat(first)).isEmpty();
 
@@ -363,11 +377,21 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
           @Override
           public void restart(int epoch, long pos) {}
-
-          @Override
-          public void renew(int epoch, long pos) {}
         });
     return gaps;
+  }
+
+  /** No later relay starts either, and the epoch stays as it is. */
+  private Halt halt(Tail tail) {
+    int epoch = binding.epoch();
+    assertThatThrownBy(() -> relay(tail)).isInstanceOf(HaltedException.class);
+    assertThatThrownBy(() -> new RestoreDetector(this, this)).isInstanceOf(HaltedException.class);
+    assertThat(binding.epoch()).isEqualTo(epoch);
+    return binding.halt().orElseThrow();
+  }
+
+  private void acceptGap(Halt halt) {
+    binding = binding.with(History.UNBROKEN, halt.unproved().boot(), halt.unproved().provedPos());
   }
 
   private long comparedPos(Tail tail) {

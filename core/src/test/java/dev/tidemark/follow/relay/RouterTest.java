@@ -58,7 +58,8 @@ class RouterTest implements JournalWriter {
   private void alter(Description now) {
     Batch.Lineage lineage = new Batch.Lineage(1, 2, 3, 4, 5);
     try (Outbox outbox = new Outbox(this, spills)) {
-      Batcher batcher = new Batcher(outbox, List.of(lineage, lineage, lineage), 0, 1 << 20);
+      Batcher batcher =
+          new Batcher(outbox, List.of(lineage, lineage, lineage), 0, 1 << 20, () -> {});
       List<Route> routes = List.of(new Route(RELATION, FORMER), new Route(RELATION + 1, TAKEN));
       Router router = new Router(batcher, shards(), routes, _ -> Optional.empty(), Long.MAX_VALUE);
       router.begin(10, 5, 0);

@@ -41,22 +41,6 @@ class CompactedLossTest {
   }
 
   @Test
-  void soDoesARestoreOfKafkaToBeforeTheInsert() {
-    table.goLive();
-    Runnable restore = shard.backUp();
-    shard.insert("deleted");
-    shard.settle();
-    shard.delete("deleted");
-    restore.run();
-    shard.takeOver();
-    table.heartbeat();
-    shard.settle();
-    repair();
-
-    assertAsksForAFreshCopy();
-  }
-
-  @Test
   void neitherATakeoverNorAPlainResnapshotLiftsThat() {
     loseAnInsertAndItsDelete();
     repair();
@@ -90,7 +74,7 @@ class CompactedLossTest {
   void afterAFreshCopyItIsRepairedAsBefore() {
     loseAnInsertAndItsDelete();
     repair();
-    shard.mark(new Mark.FreshCopy(PLACEMENT));
+    table.copyAfresh();
     repair();
     table.goLive();
     shard.insert("new");

@@ -30,7 +30,7 @@ class EarlierReleaseTest {
     assertThat(place.at().offset()).isGreaterThan(state.at().offset());
     shard.commitPart(
         new Checkpoint.Place(bare(place.at()), place.emitted()).encode(),
-        new Checkpoint(bare(state.windowsFrom()), bare(state.at()), state.merger()).encode());
+        new Checkpoint(bare(state.windowsFrom()), bare(state.at()), state.merger(), 0).encode());
     shard.takeOver();
     shard.mark(new Mark.PauseAll(false));
     shard.settle();

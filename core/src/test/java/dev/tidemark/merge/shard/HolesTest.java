@@ -13,7 +13,6 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.output.Lane;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.SchemaJson;
 import java.nio.file.Path;
@@ -65,36 +64,6 @@ class HolesTest {
   }
 
   @Test
-  void aForgottenTableGetsThatGapInANewLastReport() {
-    table.beginRead();
-    shard.insert("early");
-    long pos = shard.cursor.pos();
-    table.finishRead();
-    forget();
-    int described = shard.described.size();
-    find(IN_EARLY);
-    find(IN_EARLY);
-
-    Gap gap = shard.described.getLast().lastReport().lanes().getFirst().gap();
-    assertThat(gap).isNotNull();
-    assertThat(pos).isBetween(gap.from() + 1, gap.to());
-    assertThat(shard.described).hasSize(described + 1);
-  }
-
-  @Test
-  void soDoesOneThatWasDroppedBeforeItsStart() {
-    shard.mark(new Mark.Created(table.capture, false, null));
-    shard.insert("early");
-    forget();
-    find(IN_EARLY);
-
-    Recorder schemas = new Recorder(table.capture);
-    SchemaJson.write(shard.described.getLast(), 1, 1, schemas);
-    Lane ended = SchemaJson.ended(schemas.records.getLast().value()).orElseThrow();
-    assertThat(ended.lastReport().lanes().getFirst().gap().from()).isZero();
-  }
-
-  @Test
   void oneThatFailedBeforeItsStartLeavesItsOwnGapInALastReport() {
     LaneProgress last = failAndForget(Tombstone.of(PLACEMENT, List.of(1L)));
 
@@ -122,21 +91,22 @@ class HolesTest {
   }
 
   @Test
-  void aForgottenTableGetsItsTruncateAgain() {
+  void aForgottenTableComesBackAsFailed() {
     dropAndForget();
+
     find(IN_ITS_TOPIC);
 
-    assertThat(table.values()).containsExactly("old", "truncate", "truncate");
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-    assertThat(shard.lane().seq()).isEqualTo(shard.committed.getLast().seq());
+    assertThat(table.values()).containsExactly("old", "truncate");
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
   }
 
   @Test
-  void aNamesakeThatHasYetToStartGoesOnFromThatTruncate() {
+  void aNamesakeThatHasYetToStartBeginsWithATruncate() {
     Tombstone dead = dropAndForget();
     shard.mark(new Mark.Revive(dead));
     shard.settle();
     find(IN_ITS_TOPIC);
+    table.copyAfresh();
     shard.mark(new Mark.Revive(dead));
     table.goLive();
     shard.insert("new");
@@ -159,7 +129,8 @@ class HolesTest {
     shard.settle();
     find(new Holes(Set.of(PLACEMENT.topic()), Set.of(PLACEMENT.table().toString()), false));
 
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(table.values()).containsExactly("old");
     assertThat(shard.lane().eventsTo()).isZero();
   }
 

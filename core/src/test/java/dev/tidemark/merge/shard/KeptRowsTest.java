@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Cursor;
-import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that exist only downstream, as their table was excluded, or dropped under "keep". */
@@ -36,101 +34,6 @@ class KeptRowsTest {
   void takeAShard(@TempDir Path spills) {
     shard = new ScriptedShard(spills);
     table = new ScriptedTable(shard);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"restore", "journal", "checkpoints"})
-  void aRetiredTableIsEmptiedOnlyWhenItIsCopiedAgain(String loss) {
-    table.goLive();
-    shard.insert("kept");
-    retireKeepingRows();
-    switch (loss) {
-      case "restore" -> table.restore();
-      case "journal" -> table.loseABatch();
-      default -> {
-        shard.loseCheckpoints();
-        shard.takeOver();
-      }
-    }
-    table.heartbeat();
-    shard.settle();
-
-    assertThat(table.values()).containsExactly("kept");
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-    assertThat(List.of(shard.lane().firstSeq(), shard.lane().seq())).containsOnly(1L);
-
-    shard.takeOver();
-    table.goLive();
-    shard.insert("new");
-    shard.settle();
-    assertThat(table.values()).containsExactly("kept", "truncate", "new");
-    assertThat(shard.committed.get(1).seq() == 2).isEqualTo(loss.equals("restore"));
-  }
-
-  @Test
-  void aTableThatTheRestoredSourceLacksKeepsItsRowsIfADropWould() {
-    goLiveKeepingRows();
-    table.restore();
-    table.heartbeat();
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("kept");
-  }
-
-  /** The coordinator takes the table for renamed if another has its id in the new history. */
-  @Test
-  void itDoesSoEvenIfItsIdNowMeansAnotherTable() {
-    goLiveKeepingRows();
-    table.restore();
-    table.heartbeat();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
-    shard.settle();
-
-    assertThat(table.values()).containsExactly("kept");
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesADebeziumTable(boolean otherIsAltered) {
-    goLiveKeepingRows(Format.DEBEZIUM);
-    table.restore();
-    table.heartbeat();
-    if (otherIsAltered) {
-      rename();
-    }
-    shard.settle();
-    shard.takeOver();
-    retireAsRenamed();
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-    assertThat(shard.lane().digest().rows()).isOne();
-  }
-
-  @Test
-  @KnownIssue("only the checkpoints say that a kept debezium table's id may be another's")
-  void aDebeziumTableKeepsThemThoughTheCheckpointsAreLostAfterTheRestore() {
-    goLiveKeepingRows(Format.DEBEZIUM);
-    table.restore();
-    table.heartbeat();
-    shard.settle();
-    shard.loseCheckpoints();
-    shard.takeOver();
-    table.heartbeat();
-    retireAsRenamed();
-
-    assertThat(shard.lane().retracting()).isFalse();
-  }
-
-  @Test
-  void anIdCountsAgainOnceTheTableHasStartedInTheNewHistory() {
-    goLiveKeepingRows(Format.DEBEZIUM);
-    table.restore();
-    table.heartbeat();
-    table.beginRead();
-    retireAsRenamed();
-
-    assertThat(shard.lane().retracting()).isTrue();
   }
 
   @ParameterizedTest
@@ -173,125 +76,6 @@ class KeptRowsTest {
     retireKeepingRows();
 
     assertThat(table.values()).containsExactly("kept");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norForARenameThatFollowsItsRetirementOrARestore(boolean restored) {
-    goLiveInDebezium();
-    if (restored) {
-      table.restore();
-    } else {
-      retireKeepingRows();
-    }
-    rename();
-    retireKeepingRows();
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"journal", "replay", "checkpoints"})
-  void aDropThatKafkaLosesKeepsTheRows(String loss) {
-    goLiveKeepingRows();
-    table.heartbeat();
-    shard.hurry();
-    shard.insert("unsaved");
-    for (int round = 0; round < 3; round++) {
-      shard.hurry();
-    }
-    assertThat(shard.lane().seq()).isEqualTo(2);
-    shard.drop();
-    shard.loseJournal();
-    if (loss.equals("checkpoints")) {
-      shard.loseCheckpoints();
-    }
-    if (!loss.equals("journal")) {
-      shard.takeOver();
-    }
-    table.heartbeat();
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("kept", "unsaved");
-    assertThat(shard.lane().seq()).isEqualTo(2);
-    assertThat(shard.lane().digest().rows()).isEqualTo(2);
-
-    table.goLive();
-
-    assertThat(table.values()).containsExactly("kept", "unsaved", "truncate");
-    assertThat(shard.committed.getLast().seq()).isGreaterThan(1_000_000);
-  }
-
-  @Test
-  void aResnapshotOfATableWhoseDropWasLostKeepsTheRows() {
-    goLiveKeepingRows();
-    table.loseABatch();
-    shard.mark(new Mark.Resnapshot(PLACEMENT));
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("kept");
-  }
-
-  @Test
-  @KnownIssue("a restore empties a table that was left out or given keep in the same stop")
-  void aTableThatIsLeftOutInTheStopForARestoreKeepsItsRows() {
-    table.goLive();
-    shard.insert("kept");
-    shard.settle();
-    table.restore();
-    table.heartbeat();
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("kept");
-  }
-
-  @Test
-  @KnownIssue("a table is emptied if Kafka loses its retirement")
-  void soDoesOneWhoseRetirementKafkaLoses() {
-    table.goLive();
-    shard.insert("kept");
-    shard.settle();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
-    table.loseABatch();
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("kept");
-  }
-
-  /** After a restore of Kafka, consumers hold the rows that it has lost. */
-  @Test
-  @KnownIssue("a kept table gets a truncate if Kafka loses all of its rows and its drop")
-  void aKeptTableWhoseRowsKafkaLosesGetsNoTruncate() {
-    Settings keep = table.capture.settings().withKeepOnDrop(true);
-    table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
-    table.goLive();
-    shard.insert("lost");
-    loseTheDrop();
-
-    assertThat(table.values()).doesNotContain("truncate");
-  }
-
-  @Test
-  void aRestoredTableIsStillEmptiedBeforeItsNewCopy() {
-    goLiveKeepingRows();
-    table.restore();
-    table.goLive();
-
-    assertThat(table.values()).containsExactly("kept", "truncate");
-  }
-
-  @Test
-  void aNamesakeUsesNoSeqThatTheLastReportHadMissed() {
-    loseTheDropAfterAnUnreportedPart();
-    Tombstone dead = Tombstone.of(PLACEMENT, List.of(1L)).raised(0, shard.lane().seq(), 0, true);
-    shard.mark(new Mark.Forget(dead));
-    shard.mark(new Mark.Revive(dead));
-    table.start(table.capture, false);
-    shard.settle();
-    table.goLive();
-
-    assertThat(table.values()).containsExactly("kept", "part", "truncate");
-    assertThat(shard.committed).map(Sent::seq).isSorted().doesNotHaveDuplicates();
   }
 
   @Test
@@ -342,44 +126,6 @@ class KeptRowsTest {
 
     assertThat(shard.lane().firstSeq()).isEqualTo(2).isEqualTo(shard.lane().freshSeq());
     assertThat(shard.lane().digest().rows()).isZero();
-  }
-
-  @Test
-  void theLastReportOfSuchATableAddsUp() {
-    goLiveKeepingRows();
-    table.heartbeat();
-    shard.hurry();
-    shard.insert("last");
-    shard.hurry();
-    loseTheDrop();
-
-    assertThat(shard.lane().digest().rows()).isEqualTo(2);
-  }
-
-  @Test
-  @KnownIssue("a kept table's last report lacks the committed part of a transaction that is lost")
-  void soItDoesIfTheLossCutsATransactionShort() {
-    loseTheDropAfterAnUnreportedPart();
-
-    assertThat(shard.lane().digest().rows()).isEqualTo(2);
-  }
-
-  private void loseTheDropAfterAnUnreportedPart() {
-    goLiveKeepingRows();
-    shard.patienceMillis = 0;
-    shard.insertWithoutCommit("part");
-    shard.insertWithoutCommit("held back");
-    shard.settle();
-    shard.commitTransaction();
-    loseTheDrop();
-  }
-
-  private void loseTheDrop() {
-    shard.drop();
-    shard.loseJournal();
-    shard.takeOver();
-    table.heartbeat();
-    retireKeepingRows();
   }
 
   @Test
@@ -506,24 +252,6 @@ class KeptRowsTest {
     assertThat(table.values()).containsExactly("kept", "truncate");
   }
 
-  /** A consumer that reads aborted records too has seen the first. */
-  @Test
-  void aTruncateThatKafkaLosesLeavesItsSeqUnused() {
-    goLiveKeepingRows();
-    table.loseABatch();
-    shard.settle();
-    table.start(table.capture, false);
-    shard.step();
-    shard.loseJournal();
-    shard.takeOver();
-    table.heartbeat();
-    shard.settle();
-    table.goLive();
-
-    assertThat(shard.sent).map(Sent::what).containsExactly("kept", "truncate", "truncate");
-    assertThat(shard.sent).map(Sent::seq).isSorted().doesNotHaveDuplicates();
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"truncate", "truncate after a gap", "rename"})
   void aDropDoesNotKeepRowsThatAwaitTheirDeletes(String cause) {
@@ -554,30 +282,6 @@ class KeptRowsTest {
     assertThat(shard.lane().firstSeq()).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "false,false,truncate",
-    "false,true,truncate",
-    "true,false,truncate",
-    "true,true,kept"
-  })
-  void aRenameAfterALossCountsUnlessItsIdMayBeAnothers(
-      boolean restored, boolean exists, String last) {
-    goLiveKeepingRows();
-    if (restored) {
-      table.restore();
-    } else {
-      table.loseABatch();
-    }
-    rename();
-    Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, exists, listedAfter));
-    shard.settle();
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-    assertThat(table.values()).last().isEqualTo(last);
-  }
-
   @Test
   void aTableThatIsLiveAgainAfterATruncateKeepsItsRows() {
     goLiveKeepingRows();
@@ -596,30 +300,6 @@ class KeptRowsTest {
     retireAsDropped();
 
     assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-    assertThat(shard.lane().error()).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"copy", "gap"})
-  void aTableThatWasNotLiveAtItsDropIsReportedAsIncomplete(String cause) {
-    if (cause.equals("copy")) {
-      dropWithAnEarlyRow();
-    } else {
-      goLiveKeepingRows();
-      shard.cursor = Cursor.after(shard.cursor.pos() + 10);
-      retireAsDropped();
-    }
-    shard.loseCheckpoints();
-    shard.takeOver();
-    table.heartbeat();
-    shard.settle();
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-    assertThat(shard.lane().error()).contains("may be incomplete");
-
-    table.goLive();
-    shard.drop();
-    retireAsDropped();
     assertThat(shard.lane().error()).isNull();
   }
 
@@ -643,13 +323,6 @@ class KeptRowsTest {
   private void retireAsDropped() {
     Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
     shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false, listedAfter));
-    shard.settle();
-  }
-
-  /** As it does for a kept one, if another name has its id. */
-  private void retireAsRenamed() {
-    Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true, listedAfter, true));
     shard.settle();
   }
 

@@ -2,7 +2,6 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -84,15 +83,15 @@ class LongWindowTest {
   }
 
   @Test
-  void aLostArchiveCostsAFreshCopyAndNoWrongRow() {
+  void aLostArchiveFailsTheTableAndGivesNoWrongRow() {
     insert(0, ROWS);
     shard.windowStore.blocks.clear();
 
     shard.takeOver();
     fold(0, STRETCHES);
 
-    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
-    assertThat(shard.committed).extracting(Sent::what).isSubsetOf("truncate");
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(shard.committed).isEmpty();
   }
 
   /** Adds a heartbeat now and then, so that the changes are no longer doubtful. */

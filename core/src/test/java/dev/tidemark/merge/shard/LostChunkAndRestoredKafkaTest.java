@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
@@ -41,10 +42,10 @@ class LostChunkAndRestoredKafkaTest {
     restore.run();
     shard.loseOldestChunk();
 
-    takeOverAndGoOn();
+    assertThatThrownBy(this::takeOverAndGoOn).isInstanceOf(JournalLostException.class);
 
     assertNoSeqHasTwoContents();
-    assertThat(table.values()).endsWith("truncate");
+    assertThat(table.values()).isEmpty();
   }
 
   @Test
@@ -56,10 +57,10 @@ class LostChunkAndRestoredKafkaTest {
     shard.loseOldestChunk();
     table.heartbeat();
 
-    takeOverAndGoOn();
+    assertThatThrownBy(this::takeOverAndGoOn).isInstanceOf(JournalLostException.class);
 
     assertNoSeqHasTwoContents();
-    assertThat(table.values()).endsWith("truncate");
+    assertThat(table.values()).isEmpty();
   }
 
   @Test
@@ -75,10 +76,10 @@ class LostChunkAndRestoredKafkaTest {
   void aChunkThatTheBackupBringsBackDoesNotTakeTheSeqsOfOtherRows() {
     passOverAChunkAndRestoreIt();
 
-    takeOverAndGoOn();
+    assertThatThrownBy(this::takeOverAndGoOn).isInstanceOf(JournalLostException.class);
 
     assertNoSeqHasTwoContents();
-    assertThat(table.values()).containsExactly("truncate");
+    assertThat(table.values()).isEmpty();
   }
 
   /** Such records do not show that the chunk was taken before the backup. */
@@ -87,10 +88,10 @@ class LostChunkAndRestoredKafkaTest {
     passOverAChunkAndRestoreIt();
     shard.findings = shard.found(shard.cursor.pos(), Holes.NONE);
 
-    takeOverAndGoOn();
+    assertThatThrownBy(this::takeOverAndGoOn).isInstanceOf(JournalLostException.class);
 
     assertNoSeqHasTwoContents();
-    assertThat(table.values()).containsExactly("truncate");
+    assertThat(table.values()).isEmpty();
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
@@ -84,6 +83,8 @@ class LostChunkTest {
     shard.insert("c");
     shard.settle();
 
+    assertThat(table.values()).isEmpty();
+    table.copyAfresh();
     assertThat(table.values()).containsExactly("truncate");
   }
 
@@ -167,6 +168,8 @@ class LostChunkTest {
   @Test
   void theSeqsOfOneThatWasSentInPartAreNotGivenToOtherRows() {
     loseAChunkThatWasSentInPart();
+    assertThat(table.values()).isEmpty();
+    table.copyAfresh();
     table.beginRead();
     table.offer(stage("b"), false);
     shard.settle();
@@ -190,19 +193,12 @@ class LostChunkTest {
     shard.takeOver();
     table.heartbeat();
     shard.settle();
+    table.copyAfresh();
     table.beginRead();
     table.offer(stage("b"), false);
     shard.settle();
 
     assertThat(table.values()).endsWith("b");
-  }
-
-  @Test
-  @KnownIssue("a lost chunk that a dead owner had sent in part costs a truncate")
-  void oneThatWasSentInPartIsReadAgainToo() {
-    loseAChunkThatWasSentInPart();
-
-    assertThat(table.values()).doesNotContain("truncate");
   }
 
   private void loseAChunkThatWasSentInPart() {

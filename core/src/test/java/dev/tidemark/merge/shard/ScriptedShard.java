@@ -39,7 +39,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Shard 0 with a journal that a test writes, and owners that it starts. Ids equal positions. */
 final class ScriptedShard implements ShardLog, Output {
@@ -61,14 +60,11 @@ final class ScriptedShard implements ShardLog, Output {
 
   int gapMillis;
   long commitMicros = 1;
-  long clockErrorMillis;
+
   int earlyChanges;
   long plannedBytes;
   boolean trimsStaging;
   long pollsUpTo = Long.MAX_VALUE;
-
-  /** As in a shared topic, where another table has written last. */
-  boolean lastRecordIsAnothers;
 
   private final Path spills;
   private final List<byte[]> journal = new ArrayList<>();
@@ -277,8 +273,7 @@ final class ScriptedShard implements ShardLog, Output {
             (copies, _, _, _) ->
                 plannedBytes = copies.stream().mapToLong(CopyView::estimatedBytes).sum(),
             1 << 20,
-            spills,
-            () -> nowMillis + clockErrorMillis);
+            spills);
   }
 
   /** Merges what waits. The commit comes with the next step. */
@@ -313,24 +308,12 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public List<Lane> forgottenIn(Set<String> topics) {
+  public List<Placement> forgottenIn(Set<String> topics) {
     return described.reversed().stream()
         .filter(lane -> lane.lastReport() != null)
         .limit(1)
+        .map(lane -> lane.capture().placement())
         .toList();
-  }
-
-  @Override
-  public List<Lane> endedLanes() {
-    return described.reversed().stream()
-        .limit(1)
-        .filter(lane -> lane.lastReport() != null)
-        .toList();
-  }
-
-  @Override
-  public void scanJournal(Consumer<Slice> batches) {
-    journal.stream().skip(start).map(Slice::of).forEach(batches);
   }
 
   @Override
@@ -341,16 +324,6 @@ final class ScriptedShard implements ShardLog, Output {
 
   Findings found(long abortedPos, Holes holes) {
     return new Findings(new Aborted(abortedPos, Map.of()), holes, Set.of(), journalEnd());
-  }
-
-  @Override
-  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
-    Placement placed = tables.isEmpty() ? ScriptedTable.PLACEMENT : tables.getFirst();
-    String table = lastRecordIsAnothers ? "public.another" : placed.table().toString();
-    return committed.reversed().stream()
-        .limit(1)
-        .map(last -> new LastRecord(table, false, last.seq(), last.pos()))
-        .toList();
   }
 
   @Override

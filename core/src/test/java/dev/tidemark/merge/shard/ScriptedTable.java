@@ -2,8 +2,6 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.follow.journal.Batch;
-import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
@@ -79,15 +77,12 @@ final class ScriptedTable {
     shard.mark(new Mark.Heartbeat(new Token(shard.cursor.pos() + 1, List.of()), generation));
   }
 
-  void restore() {
-    shard.lineage = new Batch.Lineage(2, 2, 0, 0, 0);
-    shard.cursor = Cursor.after(50);
-  }
-
-  void loseABatch() {
-    heartbeat();
-    shard.loseJournal();
-    heartbeat();
+  /** Does what the error of a damaged table asks for. */
+  void copyAfresh() {
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(shard.lane().error()).contains("resnapshot --fresh");
+    shard.mark(new Mark.FreshCopy(PLACEMENT, shard.lane().seq() + 1_000_000));
+    shard.settle();
   }
 
   List<String> values() {

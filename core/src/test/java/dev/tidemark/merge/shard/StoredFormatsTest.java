@@ -139,7 +139,7 @@ class StoredFormatsTest {
 
   @Test
   void aSavedCheckpointResumesItsCopy() throws IOException {
-    Checkpoint saved = Checkpoint.decode(sample("checkpoint-1.bin"));
+    Checkpoint saved = Checkpoint.decode(Slice.of(checkpoint().encode()));
 
     assertThat(saved).isEqualTo(checkpoint());
     try (Merger merger = merger(saved.merger())) {
@@ -175,12 +175,6 @@ class StoredFormatsTest {
                     true)));
   }
 
-  @Test
-  void aSavedPlaceIsReadWhole() throws IOException {
-    assertThat(Checkpoint.Place.decode(sample("place-2.bin")))
-        .isEqualTo(new Checkpoint.Place(new JournalPosition(1, 1, 2, new Cursor(100, 7)), 9));
-  }
-
   /** Lanes, covered buckets, digests and high marks hold what these gave. */
   @Test
   void hashesKeepTheirSavedValues() {
@@ -196,11 +190,6 @@ class StoredFormatsTest {
   }
 
   @Test
-  void aSavedCompressedCheckpointIsReadWhole() throws IOException {
-    assertThat(Checkpoint.decode(sample("checkpoint-3.bin"))).isEqualTo(checkpoint());
-  }
-
-  @Test
   void savedMarksKeepTheirTombstone() throws IOException {
     Tombstone tombstone = new Tombstone(PLACEMENT, List.of(7L), List.of(3L), List.of(2L), false);
 
@@ -213,11 +202,18 @@ class StoredFormatsTest {
   }
 
   @Test
-  void aReleaseThatReadsVersionOneRefusesTheShard() throws IOException {
-    assertThat(Checkpoint.decode(sample("checkpoint-2.bin"))).isEqualTo(checkpoint());
+  void thisReleaseAndEarlierOnesRefuseEachOthersShards() throws IOException {
+    for (String file : List.of("checkpoint-1.bin", "checkpoint-2.bin", "checkpoint-3.bin")) {
+      Slice old = sample(file);
+      assertThatThrownBy(() -> Checkpoint.decode(old)).hasMessageContaining("tidemark upgrade");
+    }
+    Slice place = sample("place-2.bin");
+    assertThatThrownBy(() -> Checkpoint.Place.decode(place))
+        .hasMessageContaining("tidemark upgrade");
+
     for (byte[] sealed :
         List.of(checkpoint().encode(), new Checkpoint.Place(JournalPosition.START, 0).encode())) {
-      assertThatThrownBy(() -> Envelope.open("a checkpoint", 1, Slice.of(sealed)))
+      assertThatThrownBy(() -> Envelope.open("a checkpoint", 4, Slice.of(sealed)))
           .hasMessageContaining("upgrade Tidemark");
     }
   }
@@ -271,7 +267,7 @@ class StoredFormatsTest {
       merger.accept(new Entry.Row(2, 7, 9, null, ROW));
       merger.accept(new Entry.Commit());
       return new Checkpoint(
-          JournalPosition.START, new JournalPosition(1, 1, 2, Cursor.after(100)), merger.save());
+          JournalPosition.START, new JournalPosition(1, 1, 2, Cursor.after(100)), merger.save(), 0);
     }
   }
 

@@ -4,7 +4,6 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -91,62 +90,6 @@ class UnannouncedRewriteTest {
 
     assertThat(shard.lane().error()).contains("on_schema_change");
     assertThat(table.values()).containsExactly("old");
-  }
-
-  @Test
-  void aChangeThatComesWithARestoreStopsTheTableAndLeavesItsRows() {
-    failAndWait(true);
-    table.restore();
-    table.heartbeat();
-    startWithOtherColumns();
-
-    assertThat(shard.lane().error()).contains("on_schema_change");
-    assertThat(table.values()).containsExactly("old");
-  }
-
-  @Test
-  void aRestoreEmptiesAStoppedTableOnlyOnceItIsCopiedAgain() {
-    failAndWait(true);
-    startWithOtherColumns();
-    table.restore();
-    table.heartbeat();
-    shard.settle();
-    assertThat(table.values()).containsExactly("old");
-
-    shard.mark(new Mark.Resnapshot(PLACEMENT));
-    table.goLive();
-    assertThat(table.values()).containsExactly("old", "truncate");
-  }
-
-  @Test
-  @KnownIssue("a loss in Kafka empties a table that is to stop, and lets a change of schema pass")
-  void aChangeThatComesWithALossInKafkaStopsTheTableToo() {
-    failAndWait(true);
-    table.loseABatch();
-    table.heartbeat();
-    startWithOtherColumns();
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
-  }
-
-  @Test
-  void aLossInKafkaLeavesNoRowsThatTheReportsDoNotCount() {
-    failAndWait(true);
-    table.loseABatch();
-    table.heartbeat();
-    shard.settle();
-
-    assertThat(table.values()).containsExactly("old", "truncate");
-  }
-
-  @Test
-  void aRestoreAloneStopsNoTable() {
-    failAndWait(true);
-    table.restore();
-    table.heartbeat();
-    table.goLive();
-
-    assertThat(table.values()).containsExactly("old", "truncate");
   }
 
   private void startWithOtherColumns() {

@@ -5,6 +5,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Format;
@@ -29,9 +30,9 @@ class UnseenTruncateTest {
     table.goLive();
     shard.insert("old");
     shard.settle();
-    shard.truncate();
-    shard.drop();
-    shard.loseJournal();
+    // The truncate and the drop are in log that the source has discarded.
+    shard.cursor = Cursor.after(shard.cursor.pos() + 2);
+
     table.heartbeat();
     Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
     shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false, listedAfter));

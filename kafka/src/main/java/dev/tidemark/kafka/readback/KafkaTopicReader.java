@@ -6,17 +6,11 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.merge.shard.ShardLog.LastRecord;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.TopicReader;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -45,55 +39,6 @@ public final class KafkaTopicReader implements TopicReader {
     if (topics.exists(table.topic())) {
       reads.committed(partition(table, lane), fromOffset, record -> visitor.test(stored(record)));
     }
-  }
-
-  /**
-   * Reads back from the end until it has the last committed record of each of these tables, or of
-   * any if there is none, or has met one that is counted. A topic that is gone has no records.
-   */
-  public Collection<LastRecord> lastRecords(
-      TopicPartition partition,
-      boolean early,
-      Set<String> tables,
-      Predicate<LastRecord> isCounted) {
-    if (!topics.exists(partition.topic())) {
-      return List.of();
-    }
-    Topics.Extent extent = topics.extent(partition);
-    Map<String, LastRecord> lasts = new TreeMap<>();
-    // Markers and aborted records take offsets too, so how far back to look is unknown.
-    long end = extent.end();
-    for (long span = 4; end > extent.start(); span *= 4) {
-      Map<String, LastRecord> stretch = lastBetween(partition, early, end - span, end);
-      stretch.forEach(lasts::putIfAbsent);
-      end -= span;
-      if ((!lasts.isEmpty() && lasts.keySet().containsAll(tables))
-          || stretch.values().stream().anyMatch(isCounted)) {
-        break;
-      }
-    }
-    return lasts.values();
-  }
-
-  private Map<String, LastRecord> lastBetween(
-      TopicPartition partition, boolean early, long from, long end) {
-    Map<String, LastRecord> lasts = new HashMap<>();
-    reads.committed(
-        partition,
-        from,
-        record -> {
-          Stored stored = stored(record);
-          Slice table = stored.table();
-          if (record.offset() < end
-              && table != null
-              && stored.lastSeq() >= 0
-              && stored.pos() >= 0) {
-            lasts.put(
-                table.text(), new LastRecord(table.text(), early, stored.lastSeq(), stored.pos()));
-          }
-          return record.offset() < end;
-        });
-    return lasts;
   }
 
   /** Visits the records between these offsets, whether they were committed or aborted. */

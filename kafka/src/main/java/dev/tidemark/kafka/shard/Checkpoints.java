@@ -7,7 +7,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.merge.delivery.Offsets;
-import dev.tidemark.merge.shard.SavedRoutes;
 import dev.tidemark.merge.shard.ShardLog;
 import java.util.HashMap;
 import java.util.Map;
@@ -55,12 +54,6 @@ public final class Checkpoints {
 
   static void writeOffsets(BatchBuilder batch, Offsets offsets) {
     batch.add(OFFSETS, Slice.of(offsets.encode()));
-  }
-
-  /** Passes over an open transaction, as the journal still has the marks that it acted on. */
-  public static Optional<SavedRoutes> routes(CommittedReads reads, TopicPartition partition) {
-    return latest(visitor -> reads.stable(partition, visitor))
-        .flatMap(found -> SavedRoutes.of(found.saved()));
   }
 
   /** Call only after fencing, as an open transaction would be waited for. */

@@ -36,13 +36,10 @@ import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.TopicReader.Stored;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -53,7 +50,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -218,36 +214,16 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public List<Lane> forgottenIn(Set<String> tableTopics) {
-    Map<TableName, Lane> latest = new TreeMap<>();
-    readSchemas(value ->
-        SchemaJson.ended(value)
-            .filter(lane -> tableTopics.contains(lane.capture().placement().topic()))
-            .filter(lane -> requireNonNull(lane.lastReport()).lanes().getFirst().settings() != null)
-            .ifPresent(lane -> latest.put(lane.capture().name(), lane)));
-    return List.copyOf(latest.values());
-  }
-
-  @Override
-  public List<Lane> endedLanes() {
-    Map<TableName, Lane> ended = new TreeMap<>();
-    readSchemas(value -> {
-      SchemaJson.shape(value).ifPresent(shape -> ended.remove(shape.name()));
-      SchemaJson.ended(value).ifPresent(lane -> ended.put(lane.capture().name(), lane));
-    });
-    return List.copyOf(ended.values());
-  }
-
-  @Override
-  public Map<TableName, Shape> lastShapes() {
-    Map<TableName, Shape> latest = new TreeMap<>();
-    readSchemas(
-        value -> SchemaJson.shape(value).ifPresent(shape -> latest.put(shape.name(), shape)));
-    return latest;
-  }
-
-  private void readSchemas(Consumer<Slice> values) {
-    readOwn(Topic.SCHEMAS, value -> values.accept(Slice.of(value)));
+  public List<Placement> forgottenIn(Set<String> tableTopics) {
+    Map<TableName, Placement> found = new TreeMap<>();
+    readOwn(
+        Topic.SCHEMAS,
+        value ->
+            SchemaJson.lastReport(Slice.of(value)).stream()
+                .flatMap(report -> report.lanes().stream())
+                .filter(lane -> lane.seq() > 0 && tableTopics.contains(lane.placement().topic()))
+                .forEach(lane -> found.put(lane.placement().table(), lane.placement())));
+    return List.copyOf(found.values());
   }
 
   private void readOwn(Topic topic, Consumer<byte[]> values) {
@@ -260,27 +236,6 @@ public final class KafkaShardLog implements ShardLog {
           }
           return true;
         });
-  }
-
-  @Override
-  public void scanJournal(Consumer<Slice> batches) {
-    topics.readAll(Topic.JOURNAL, shard, batches);
-  }
-
-  @Override
-  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
-    List<Placement> wanted =
-        tables.isEmpty()
-            ? catalog.history().stream().map(Catalog.Route::placement).toList()
-            : tables;
-    KafkaTopicReader reader = new KafkaTopicReader(reads, topics);
-    List<LastRecord> lasts = new ArrayList<>();
-    tablesByPartition(wanted)
-        .forEach((partition, names) -> {
-          boolean early = partition.equals(partition(Topic.EARLY));
-          lasts.addAll(reader.lastRecords(partition, early, names, isCounted));
-        });
-    return lasts;
   }
 
   private boolean journalHas(long offset) {

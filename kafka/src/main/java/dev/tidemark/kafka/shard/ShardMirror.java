@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
@@ -16,14 +15,11 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Output;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -104,16 +100,6 @@ public final class ShardMirror implements ShardLog {
 
   @Override
   public Optional<ShardProgress> lastReport() {
-    throw notOwned();
-  }
-
-  @Override
-  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
-    throw notOwned();
-  }
-
-  @Override
-  public void scanJournal(Consumer<Slice> batches) {
     throw notOwned();
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog.Binding;
-import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.follow.journal.TableRecords;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -77,7 +76,7 @@ final class CatalogState {
   void apply(CatalogRecord record) {
     Binding offered = record.binding();
     if (offered != null && (binding == null || offered.supersedes(binding))) {
-      if (binding != null && !Epochs.shareHistory(binding.epoch(), offered.epoch())) {
+      if (binding != null && binding.epoch() != offered.epoch()) {
         forgetRelations();
       }
       binding = offered;

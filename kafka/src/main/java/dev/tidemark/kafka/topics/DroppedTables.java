@@ -27,15 +27,14 @@ final class DroppedTables {
           shard,
           value ->
               SchemaJson.lastReport(value).stream()
-                  .flatMap(report -> report.lanes().stream().map(lane -> of(lane, report.epoch())))
+                  .flatMap(report -> report.lanes().stream().map(DroppedTables::of))
                   .filter(dead -> wanted.test(dead.placement()))
                   .forEach(dead -> found.merge(dead.placement().table(), dead, Tombstone::and)));
     }
     return found;
   }
 
-  private static Tombstone of(LaneProgress lane, int epoch) {
-    return lane.raise(Tombstone.of(lane.placement(), List.of(lane.relation())))
-        .lastSeenIn(lane.settings() == null ? 0 : epoch);
+  private static Tombstone of(LaneProgress lane) {
+    return lane.raise(Tombstone.of(lane.placement(), List.of(lane.relation())));
   }
 }

@@ -9,7 +9,7 @@ import dev.tidemark.bytes.UpgradeNeededException;
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
-import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
@@ -319,26 +319,27 @@ public final class KafkaCatalog implements Catalog {
         .toString();
   }
 
+  private boolean isNew() {
+    return state.binding().filter(bound -> bound.history().isNew()).isPresent();
+  }
+
   private int epoch() {
     return state.binding().map(Binding::epoch).orElse(0);
   }
 
   /** What to tell an operator while it is lost. */
   public Problem loss() {
-    return new Problem(
-        "records of " + partition.topic() + " were deleted",
-        "a running node restores them within seconds; but if exclude_columns is set, list those under"
-            + " each table's present name, restart the nodes and run tidemark resnapshot --restore-catalog");
+    return new Problem(Halt.LOST_CATALOG.reason(), "run tidemark new-epoch");
   }
 
   /** Routes may be missing, so every table has to start again, in a new epoch. */
-  synchronized void restore(int highestEpoch, List<Route> salvaged, List<Tombstone> dead) {
-    int epoch =
-        unmatched.stream()
-            .mapToInt(Receipt::epoch)
-            .reduce(Math.max(highestEpoch, epoch()), Math::max);
-    Binding unknown = Binding.unknown(Epochs.renewed(epoch));
-    append(new CatalogRecord(unknown, salvage(salvaged, dead), null, null, null));
+  synchronized void restore(Binding next, List<Route> salvaged, List<Tombstone> dead) {
+    if (!isLost()) {
+      throw new PipelineException("another command has rebuilt the catalog meanwhile");
+    }
+    int epoch = unmatched.stream().mapToInt(Receipt::epoch).reduce(epoch(), Math::max);
+
+    append(new CatalogRecord(next.above(epoch), salvage(salvaged, dead), null, null, null));
   }
 
   /** The records that add these to what is left. A table's latest placement counts. */
@@ -470,12 +471,15 @@ public final class KafkaCatalog implements Catalog {
       outdated = false;
       lost = false;
     }
-    Optional<Binding> before = state.binding();
     int epochBefore = epoch();
+    boolean wasNew = isNew();
     state.apply(record);
-    if (snapshot != null || epoch() != epochBefore || !record.withholdings().isEmpty()) {
+    if (snapshot != null
+        || epoch() != epochBefore
+        || isNew() != wasNew
+        || !record.withholdings().isEmpty()) {
       reachOffset = offset;
     }
-    lost &= state.binding().equals(before) || !state.binding().orElseThrow().isUnknown();
+    lost &= record.ownedTopics() != null;
   }
 }

@@ -25,7 +25,7 @@ class WithholdingsTest {
     for (long relation = 1; relation <= columns.size(); relation++) {
       Placement placement = new Placement(name(relation), "topic", false, List.of(0));
       withholdings.bury(
-          new Tombstone(placement, List.of(relation), List.of(1L), List.of(0L), false, 0));
+          new Tombstone(placement, List.of(relation), List.of(1L), List.of(0L), false));
     }
 
     assertThat(withholdings.all()).extracting(Withholding::relation).containsExactly(3L);
@@ -37,7 +37,7 @@ class WithholdingsTest {
     withholdings.revise(new Withholding(1, 1, name(1), null, List.of(), List.of(suspect)));
 
     Placement placement = new Placement(name(1), "topic", false, List.of(0));
-    withholdings.bury(new Tombstone(placement, List.of(1L), List.of(1L), List.of(0L), false, 0));
+    withholdings.bury(new Tombstone(placement, List.of(1L), List.of(1L), List.of(0L), false));
 
     assertThat(withholdings.all()).hasSize(1);
   }

@@ -3,7 +3,6 @@ package dev.tidemark.kafka.topics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.follow.journal.Catalog.Binding;
-import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -43,14 +42,6 @@ class CatalogStateTest {
     assertThat(state.tables().values())
         .containsExactly(TableRecord.of(PLACEMENT, false).withRelation(0).withVersion(2));
     assertThat(state.withholdings.all()).containsExactly(PAN.withoutRelation());
-  }
-
-  @Test
-  void aLaterEpochOfTheSameHistoryKeepsRelations() {
-    bind(Epochs.renewed(1));
-
-    assertThat(state.tables().values()).containsExactly(CAPTURED);
-    assertThat(state.withholdings.all()).containsExactly(PAN);
   }
 
   @Test

@@ -30,8 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -186,14 +184,6 @@ class GiantShardTest implements ShardLog {
   @Override
   public Optional<Saved> recover() {
     return Optional.ofNullable(state).map(saved -> new Saved(Slice.of(saved), Slice.of(place)));
-  }
-
-  @Override
-  public void scanJournal(Consumer<Slice> batches) {}
-
-  @Override
-  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
-    return List.of();
   }
 
   @Override

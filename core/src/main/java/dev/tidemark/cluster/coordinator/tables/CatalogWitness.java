@@ -31,7 +31,7 @@ final class CatalogWitness {
 
   /** The relay knows a backup of an earlier history by its note, so that must stand until then. */
   private boolean awaitsRelay(long reach) {
-    return Catalog.isOfEarlierHistory(noted, Catalog.epochOf(reach))
+    return Catalog.isOfEarlierEpoch(noted, Catalog.epochOf(reach))
         && catalog.binding().filter(bound -> bound.boot() != session.boot()).isPresent();
   }
 }

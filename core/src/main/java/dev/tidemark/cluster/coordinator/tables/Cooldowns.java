@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
@@ -73,7 +72,7 @@ final class Cooldowns {
   boolean isOutdated(Placement placement, int epoch) {
     return placement.shards().stream()
         .map(this::epoch)
-        .anyMatch(reported -> reported != 0 && !Epochs.shareHistory(reported, epoch));
+        .anyMatch(reported -> reported != 0 && reported != epoch);
   }
 
   private int epoch(int shard) {

@@ -82,14 +82,11 @@ final class DroppedTableCleaner {
   /** Goes by the lanes, as a predecessor may have buried a table and died before its mark. */
   private List<Tombstone> find(List<Listing> listed) {
     Map<TableName, List<LaneProgress>> lanes = new TreeMap<>();
-    Map<TableName, Integer> epochs = new HashMap<>();
+
     for (int shard = 0; shard < shards; shard++) {
       ShardProgress report = progress.shard(shard).orElse(ShardProgress.none(shard));
       for (LaneProgress lane : report.lanes()) {
         lanes.computeIfAbsent(lane.placement().table(), _ -> new ArrayList<>()).add(lane);
-        // A lane that was never started has had no truncate to bring it into this epoch.
-        int epoch = lane.settings() == null ? 0 : report.epoch();
-        epochs.merge(lane.placement().table(), epoch, Math::min);
       }
     }
     listed.forEach(table -> lanes.remove(table.name()));
@@ -109,8 +106,7 @@ final class DroppedTableCleaner {
         Optional.ofNullable(routed.getOrDefault(name, buried.get(name)))
             .filter(table -> table.relations().stream().noneMatch(existing::contains))
             .filter(table -> !routed.containsKey(name) || isRetired(table.placement(), own))
-            .ifPresent(
-                table -> found.add(withSeqs(table, own).lastSeenIn(epochs.getOrDefault(name, 0)))));
+            .ifPresent(table -> found.add(withSeqs(table, own))));
     return found;
   }
 

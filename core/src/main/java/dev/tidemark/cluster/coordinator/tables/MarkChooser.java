@@ -36,7 +36,14 @@ final class MarkChooser {
   /**
    * @param restMillis the least time before the table is looked at again
    */
-  record Decision(Placement placement, @Nullable Mark mark, long restMillis) {}
+  record Decision(Placement placement, @Nullable Mark mark, long restMillis) {
+    /** Every start has the base, as only a lane knows for certain whether it has started blank. */
+    Decision above(long seqBase) {
+      return mark instanceof Mark.Start start
+          ? new Decision(placement, start.withSeqBase(seqBase), restMillis)
+          : this;
+    }
+  }
 
   private record Audit(int layout, List<TableName> parents) {}
 

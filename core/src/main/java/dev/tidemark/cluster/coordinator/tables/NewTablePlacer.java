@@ -49,11 +49,12 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
                 .mapToObj(index -> route(included.get(index), objections.get(index).isEmpty()))
                 .toList());
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
+    long seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
     Map<Arrival, Mark> marks = new HashMap<>();
     for (int index = 0; index < included.size(); index++) {
       Arrival table = included.get(index);
       Tombstone buried = tombstones.get(table.shape().name());
-      Tombstone namesake = buried == null ? null : buried.dated();
+      Tombstone namesake = buried == null ? null : buried.above(seqBase);
       marks.put(table, mark(table, routes.get(index).placement(), objections.get(index), namesake));
     }
     return marks;

@@ -62,7 +62,7 @@ final class Placements {
     return tables.stream()
         .map(table -> tombstones.get(table.table()))
         .filter(Objects::nonNull)
-        .<Mark>map(tombstone -> new Mark.Revive(tombstone.dated()))
+        .<Mark>map(Mark.Revive::new)
         .toList();
   }
 
@@ -127,14 +127,14 @@ final class Placements {
     route(added);
   }
 
-  /** Takes back the buried tables that a merger has reopened, so that they are retired again. */
+  /** Takes back the buried tables whose topics have lost records, so that an operator sees them. */
   void exhume(ProgressView progress) {
     route(
         IntStream.range(0, shards)
             .mapToObj(progress::shard)
             .flatMap(Optional::stream)
             .flatMap(report -> report.lanes().stream())
-            .filter(lane -> lane.freshSeq() != 0 && lane.state() != TableState.RETIRED)
+            .filter(lane -> lane.state() == TableState.FAILED && !lane.retry())
             .filter(lane -> !placed.containsKey(lane.placement().table()))
             .map(lane -> new Route(0, lane.placement()))
             .distinct()

@@ -3,7 +3,8 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
@@ -143,7 +144,7 @@ public final class TableReconciler implements AutoCloseable {
 
   /** Then the tables only seem to be the first, and the config was written before some came. */
   private boolean isCatalogRebuilt() {
-    return catalog.binding().filter(bound -> Epochs.lostCatalogs(bound.epoch()) > 0).isPresent();
+    return catalog.binding().filter(bound -> bound.history().seqBase() > 0).isPresent();
   }
 
   private boolean mayHaveKey(Listing table) {
@@ -156,8 +157,9 @@ public final class TableReconciler implements AutoCloseable {
    * source, or this session is still on the former one, which only a new session can tell.
    */
   private void requireBoundSource() {
-    if (catalog.binding().filter(bound -> !bound.isUnknown()).stream()
-        .anyMatch(bound -> !bound.identity().equals(session.identity()))) {
+    Optional<Catalog.Binding> binding = catalog.binding();
+    binding.ifPresent(bound -> Halts.heed(bound, Halt::isOfAll));
+    if (binding.filter(bound -> !bound.identity().equals(session.identity())).isPresent()) {
       throw new SourceException("the relay and the coordinator are on different databases");
     }
   }
@@ -270,12 +272,12 @@ public final class TableReconciler implements AutoCloseable {
       List<PendingTable> batch =
           pendingTables.subList(from, Math.min(pendingTables.size(), from + BATCH_TABLES));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
-      decisionWriter.file(choose(batch, binding.get().epoch()), nowMillis);
+      decisionWriter.file(choose(batch, binding.get()), nowMillis);
     }
     decisionWriter.finish(nowMillis);
   }
 
-  private List<Decision> choose(List<PendingTable> batch, int epoch) {
+  private List<Decision> choose(List<PendingTable> batch, Catalog.Binding binding) {
     ExclusionReview review =
         new ExclusionReview(
             session,
@@ -303,8 +305,9 @@ public final class TableReconciler implements AutoCloseable {
                 taken.review(
                     table,
                     review.of(descriptions.getOrDefault(table.name(), new Description.Dropped()))),
-                epoch,
+                binding.epoch(),
                 guard))
+        .map(decision -> decision.above(binding.history().seqBase()))
         .toList();
   }
 

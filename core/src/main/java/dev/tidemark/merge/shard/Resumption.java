@@ -1,0 +1,37 @@
+package dev.tidemark.merge.shard;
+
+import dev.tidemark.merge.delivery.Findings;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where a shard's new owner goes on from. That is a checkpoint of the present epoch which the
+ * topics agree with, or the very beginning if nothing has ever been committed. There is no third
+ * way.
+ */
+record Resumption(
+    Checkpoint checkpoint, Checkpoint.Place place, Findings findings, boolean isSaved) {
+  /**
+   * @throws JournalLostException if there is no such place
+   */
+  static Resumption of(ShardLog log, int epoch) {
+    Optional<ShardLog.Saved> saved = log.recover();
+    if (saved.isEmpty()) {
+      if (log.lastReport().isPresent()) {
+        throw new JournalLostException("Kafka has lost the checkpoints");
+      }
+      Checkpoint.Place start = new Checkpoint.Place(JournalPosition.START, 0);
+      return new Resumption(Checkpoint.FIRST, start, log.takeOver(List.of()), false);
+    }
+    Checkpoint checkpoint = Checkpoint.decode(saved.get().state());
+    if (checkpoint.at().epoch() < epoch && !checkpoint.merger().lanes().isEmpty()) {
+      throw JournalLostException.ofEarlierEpoch();
+    }
+    Findings findings = log.takeOver(checkpoint.merger().started());
+    if (!findings.overtaken().isEmpty()) {
+      throw new JournalLostException(
+          "the checkpoints in Kafka are older than the records in " + findings.overtaken());
+    }
+    return new Resumption(checkpoint, Checkpoint.Place.decode(saved.get().place()), findings, true);
+  }
+}

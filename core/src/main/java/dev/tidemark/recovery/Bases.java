@@ -1,0 +1,46 @@
+package dev.tidemark.recovery;
+
+import dev.tidemark.model.progress.LaneProgress;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Numbers above any that were used before a loss. They go by the clock, as that holds even if every
+ * record of the earlier ones is gone.
+ */
+public final class Bases {
+  /** Faster than any lane emits, and slow enough to stay below 2^53 until the 2090s. */
+  private static final long SEQS_PER_MILLI = 4000;
+
+  /** More than a lane sends between two commits. */
+  private static final long TAIL_SEQS = 250 * SEQS_PER_MILLI;
+
+  /** Longer than the clock stays near a stored seq, where a base adds only a part of the time. */
+  private static final long NEAR_MILLIS = 2000;
+
+  private static final long ORIGIN_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+  private Bases() {}
+
+  /**
+   * A base for seq. The last one may have gone by a faster clock. Then the time is added to what is
+   * stored, which clears any uncommitted records and still gives each try its own base.
+   */
+  public static long seq(Collection<LaneProgress> lanes, long lastBase, long wallMillis) {
+    long stored =
+        lanes.stream()
+            .mapToLong(lane -> Math.max(lane.seq(), lane.earlySeq()))
+            .reduce(lastBase, Math::max);
+    long millis = Math.max(0, wallMillis - ORIGIN_MILLIS);
+    long byTime = millis * SEQS_PER_MILLI;
+    return stored > byTime + 4 * TAIL_SEQS
+        ? stored + TAIL_SEQS + millis
+        : Math.max(byTime, stored + TAIL_SEQS + millis % NEAR_MILLIS);
+  }
+
+  static int epoch(int highestFound, long wallMillis) {
+    long minutes = TimeUnit.MILLISECONDS.toMinutes(wallMillis - ORIGIN_MILLIS);
+    return Math.toIntExact(Math.max(highestFound + 1L, minutes));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tidemark.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Lane;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What is recorded of the lanes of shards that start blank.
+ *
+ * @param present the tables that will start again
+ * @param shapes as consumers were last told
+ */
+record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shape> shapes) {
+  private static final String ERROR =
+      "it was gone or left out when its history was lost, so its topic may lack its last changes,"
+          + " and this report its last records";
+
+  /**
+   * One for every table of these shards, by which a namesake knows that it must begin above the
+   * base. Only an absent table is buried, and only if no other shard has yet to retire it.
+   */
+  List<Tombstone> tombstones(Collection<TableRecord> tables) {
+    return tables.stream()
+        .filter(table -> table.placement().shards().stream().anyMatch(shards::contains))
+        .map(table -> Tombstone.of(table.placement(), ends(table) ? table.relations() : List.of()))
+        .toList();
+  }
+
+  private boolean ends(TableRecord table) {
+    return !present.contains(table.name()) && shards.containsAll(table.placement().shards());
+  }
+
+  /** Those of the shard's absent tables. Such a table gets no record in its own topic. */
+  List<Lane> lastReports(ShardProgress report) {
+    return report.lanes().stream()
+        .filter(lane -> lane.settings() != null && !present.contains(lane.placement().table()))
+        .map(lane -> ended(report, lane))
+        .toList();
+  }
+
+  private Lane ended(ShardProgress report, LaneProgress lane) {
+    TableName name = lane.placement().table();
+    Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
+    LaneProgress last =
+        lane.state() == TableState.RETIRED ? lane : lane.cutOff(report.pos(), ERROR);
+    return new Lane(
+            new Capture(shape, lane.placement(), requireNonNull(lane.settings()), List.of()),
+            lane.lane(),
+            lane.freshSeq(),
+            new ShardProgress(
+                report.shard(),
+                report.epoch(),
+                report.pos(),
+                report.commitMicros(),
+                0,
+                false,
+                List.of(last)))
+        .describingEarly(lane.earlySeq() + 1, null);
+  }
+}

@@ -1,0 +1,185 @@
+package dev.tidemark.recovery;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog.Binding;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.History;
+import dev.tidemark.follow.relay.WrongSourceException;
+import dev.tidemark.merge.shard.BlankShard;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.SourceException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Starts the halted shards blank, or all of them in a new epoch.
+ *
+ * <p>The halt stays in the catalog until the last step, so a run that is cut short is simply made
+ * again. Each step that binds must directly follow the run's own last one, and a shard is written
+ * only after it was fenced under that binding. So of two runs at once, only the later has effect.
+ */
+public final class NewEpoch {
+  private static final String OWNER = "new-epoch";
+  private static final Halt UNFINISHED = Halt.ofAll("a new epoch has been begun, and not finished");
+
+  private final Remains remains;
+  private final Catalog catalog;
+  private final Session session;
+  private final String address;
+  private final Survey survey;
+  private final LongSupplier wallMillis;
+
+  /** {@code address} is that of the session's source. */
+  public NewEpoch(
+      Config config, Remains remains, Session session, String address, LongSupplier wallMillis) {
+    this.remains = remains;
+    this.session = session;
+    this.address = address;
+    this.wallMillis = wallMillis;
+    catalog = remains.catalog();
+    survey = new Survey(config, remains, session);
+  }
+
+  public Optional<Halt> halt() {
+    return survey.halt();
+  }
+
+  /** Throws if the session's database is not this pipeline's to take. */
+  public Prospect prospect() {
+    survey.binding().ifPresent(this::requireAdmitted);
+    return survey.prospect();
+  }
+
+  /** Does what was shown, unless the pipeline's halt has changed since. */
+  public void begin(Prospect shown) {
+    Optional<Binding> last = bindingOf(shown);
+    boolean whole = shown.shards().isEmpty();
+    Binding halted = whole ? raiseEpoch(last) : requireCompared(last.orElseThrow());
+    List<Integer> shards =
+        whole ? IntStream.range(0, remains.shards()).boxed().toList() : shown.shards();
+    List<ShardProgress> reports = shards.stream().map(this::fence).toList();
+    List<LaneProgress> lanes = reports.stream().flatMap(one -> one.lanes().stream()).toList();
+    History history = halted.history();
+    long stored =
+        catalog.tombstones().values().stream()
+            .flatMap(dead -> Stream.concat(dead.seqs().stream(), dead.earlySeqs().stream()))
+            .reduce(Math.max(history.seqBase(), remains.describedSeq()), Math::max);
+    long seqBase = Bases.seq(lanes, stored, wallMillis.getAsLong());
+    Binding based = bind(halted.with(new History(seqBase, whole, history.halt())));
+
+    Set<TableName> present = survey.included().keySet();
+    Endings endings = new Endings(shards, present, remains.lastShapes());
+    if (!shown.absent().isEmpty()) {
+      var _ = session.release(shown.absent());
+    }
+    catalog.bury(endings.tombstones(catalog.tables().values()));
+    for (ShardProgress report : reports) {
+      try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
+        // This writes, so no replica that is behind can answer.
+        bind(based);
+        BlankShard.commit(
+            report.shard(),
+            log,
+            based,
+            () -> whole ? 0 : present(),
+            report.paused(),
+            endings.lastReports(report));
+      }
+    }
+    bind(based.with(based.history().with(null)));
+  }
+
+  /**
+   * Lifts the halt that was shown, for which nothing is known to be lost. Every table gets a gap.
+   */
+  public void acceptGap(Prospect shown) {
+    Halt.Unproved run = shown.unproved();
+    Binding binding = bindingOf(shown).orElseThrow();
+    bind(binding.with(binding.history().with(null), run.boot(), run.provedPos()));
+  }
+
+  private Optional<Binding> bindingOf(Prospect shown) {
+    Optional<Binding> binding = survey.binding();
+    if (!shown.halt().equals(binding.isPresent() ? binding.get().halt() : halt())) {
+      throw overtaken();
+    }
+    return binding;
+  }
+
+  /** The source's note of the epoch outlasts Kafka, and shows a backup of an earlier one. */
+  private Binding raiseEpoch(Optional<Binding> last) {
+    last.ifPresent(this::requireAdmitted);
+    session.setUp();
+    int highest =
+        survey.reports().stream()
+            .mapToInt(ShardProgress::epoch)
+            .reduce(Catalog.epochOf(session.noteCatalogReach(0)), Math::max);
+    Binding next =
+        new Binding(
+            address,
+            session.identity(),
+            Bases.epoch(
+                Math.max(highest, last.map(Binding::epoch).orElse(0)), wallMillis.getAsLong()),
+            last.map(bound -> bound.revision() + 1).orElse(0),
+            0,
+            "",
+            session.boot(),
+            0,
+            new History(last.map(bound -> bound.history().seqBase()).orElse(0L), true, UNFINISHED));
+    if (last.isPresent()) {
+      bind(next);
+    } else {
+      remains.rebuildCatalog(next);
+    }
+    Binding bound =
+        catalog.binding().filter(now -> now.halt().isPresent()).orElseThrow(NewEpoch::overtaken);
+    var _ = session.noteCatalogReach(catalog.reach());
+    return bound;
+  }
+
+  /** Only in a run that a relay has accepted is the present position above all that was emitted. */
+  private Binding requireCompared(Binding binding) {
+    if (session.boot() != binding.boot()) {
+      throw new SourceException(
+          "the source has restarted, and no node has read its log since; start one, and try again");
+    }
+    return binding;
+  }
+
+  private void requireAdmitted(Binding binding) {
+    if (!binding.admits(address, session.identity())) {
+      throw new WrongSourceException(binding.address(), address);
+    }
+  }
+
+  private ShardProgress fence(int shard) {
+    try (ShardLog log = remains.openShard(shard, OWNER)) {
+      return log.lastReport().orElse(ShardProgress.none(shard));
+    }
+  }
+
+  private long present() {
+    return session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+  }
+
+  private Binding bind(Binding next) {
+    if (!catalog.bind(next).equals(next)) {
+      throw overtaken();
+    }
+    return next;
+  }
+
+  private static SourceException overtaken() {
+    return new SourceException("the pipeline's state has changed meanwhile; try again");
+  }
+}

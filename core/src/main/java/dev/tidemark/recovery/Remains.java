@@ -1,0 +1,35 @@
+package dev.tidemark.recovery;
+
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import java.util.Map;
+
+/** What Kafka still has of a pipeline. */
+public interface Remains {
+  int shards();
+
+  /** Whether {@link #catalog} throws until it has been rebuilt. */
+  boolean isCatalogLost();
+
+  Catalog catalog();
+
+  /**
+   * Fills a lost catalog with the placements that other topics tell of, and with this binding. Its
+   * epoch is raised above any that the catalog is known to have had.
+   */
+  void rebuildCatalog(Catalog.Binding binding);
+
+  ProgressView progress();
+
+  /** Each table's columns and key, as consumers were last told. */
+  Map<TableName, Shape> lastShapes();
+
+  /** The highest seq at which any lane has been described. It is so wherever its seq jumps. */
+  long describedSeq();
+
+  /** Fences the shard's earlier owners. */
+  ShardLog openShard(int shard, String owner);
+}

@@ -1,0 +1,35 @@
+package dev.tidemark.recovery;
+
+import dev.tidemark.follow.journal.Halt;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does for {@code on_lost_history = "restart"} what an operator would. It is the coordinator's. */
+public final class Restarter {
+  private static final Logger LOG = LoggerFactory.getLogger(Restarter.class);
+
+  /** Shards find a common loss one by one, and are best started together. */
+  private static final long INTERVAL_MILLIS = 2000;
+
+  private Optional<Halt> seen = Optional.empty();
+  private long nextMillis = Long.MIN_VALUE;
+
+  public void step(NewEpoch epoch, long nowMillis) {
+    if (nowMillis < nextMillis) {
+      return;
+    }
+    nextMillis = nowMillis + INTERVAL_MILLIS;
+    Optional<Halt> before = seen;
+    seen = epoch.halt();
+    if (seen.isPresent() && (seen.get().isOfAll() || seen.equals(before))) {
+      Prospect prospect = epoch.prospect();
+      // Such a table's owner has asked to be the one who lets its new columns in.
+      if (prospect.halt().isPresent() && prospect.reshaped().isEmpty()) {
+        LOG.warn(
+            "As {}, {} tables are copied again", seen.get().reason(), prospect.copied().size());
+        epoch.begin(prospect);
+      }
+    }
+  }
+}

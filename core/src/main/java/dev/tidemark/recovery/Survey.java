@@ -1,0 +1,108 @@
+package dev.tidemark.recovery;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog.Binding;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Session.Listing;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Compares what is left of a pipeline with its source. It changes nothing. */
+public record Survey(Config config, Remains remains, Session session) {
+
+  public Prospect prospect() {
+    Optional<Halt> halt = halt();
+    List<Integer> shards = halt.map(_ -> scope()).orElse(List.of());
+    Map<TableName, Listing> included = included();
+    List<LaneProgress> lanes =
+        reports().stream()
+            .filter(report -> shards.isEmpty() || shards.contains(report.shard()))
+            .flatMap(report -> report.lanes().stream())
+            .filter(lane -> lane.state() != TableState.RETIRED)
+            .toList();
+    List<TableName> known =
+        lanes.stream().map(lane -> lane.placement().table()).distinct().sorted().toList();
+    List<TableName> copied =
+        shards.isEmpty()
+            ? List.copyOf(included.keySet())
+            : known.stream().filter(included::containsKey).toList();
+    return new Prospect(
+        halt,
+        shards,
+        copied,
+        known.stream().filter(name -> !included.containsKey(name)).toList(),
+        reshaped(copied.stream().map(included::get).toList()));
+  }
+
+  Optional<Halt> halt() {
+    return remains.isCatalogLost()
+        ? Optional.of(Halt.LOST_CATALOG)
+        : binding().flatMap(Binding::halt);
+  }
+
+  /** Empty if the catalog is lost, or no relay has run. */
+  Optional<Binding> binding() {
+    return remains.isCatalogLost() ? Optional.empty() : remains.catalog().binding();
+  }
+
+  /** The shards that can start blank while others go on in the same epoch; empty if none can. */
+  List<Integer> scope() {
+    return binding()
+        .filter(bound -> !bound.history().isNew())
+        .flatMap(Binding::halt)
+        .map(Halt::shards)
+        .filter(halted -> halted.size() < remains.shards())
+        .orElse(List.of());
+  }
+
+  List<ShardProgress> reports() {
+    return IntStream.range(0, remains.shards())
+        .boxed()
+        .flatMap(shard -> remains.progress().shard(shard).stream())
+        .toList();
+  }
+
+  Map<TableName, Listing> included() {
+    return session.list().stream()
+        .filter(table -> config.includes(table.name()))
+        .collect(toMap(Listing::name, table -> table, (first, _) -> first, TreeMap::new));
+  }
+
+  private List<TableName> reshaped(List<Listing> tables) {
+    List<Long> stopping =
+        tables.stream()
+            .filter(table -> config.table(table.name()).stopOnSchemaChange())
+            .map(Listing::relation)
+            .toList();
+    if (stopping.isEmpty()) {
+      return List.of();
+    }
+    Map<TableName, Shape> told = remains.lastShapes();
+    return session.shapes(stopping).stream()
+        .filter(shape -> !outline(told.getOrDefault(shape.name(), shape)).equals(outline(shape)))
+        .map(Shape::name)
+        .sorted()
+        .toList();
+  }
+
+  /** As much of a shape as consumers are told. */
+  private static List<?> outline(Shape shape) {
+    List<Column> columns = shape.columns();
+    return List.of(
+        columns.stream().map(Column::name).toList(),
+        columns.stream().map(Column::type).toList(),
+        shape.key());
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.merge.shard.JournalLostException;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.recovery.Bases;
+import dev.tidemark.recovery.NewEpoch;
+import dev.tidemark.recovery.Prospect;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.SourceException;
+import java.util.List;
+
+/**
+ * Does what {@code status} asks for, and nothing else. Two may be at work at once, each with a
+ * clock of its own, and any of their calls may fail.
+ */
+final class Operator {
+  static final String NAME = "operator";
+
+  private final Simulation simulation;
+  private final World world;
+  private final Broker broker;
+  private final Database database;
+  private final Host host;
+  private final int clockErrorMillis;
+
+  Operator(Simulation simulation, int number) {
+    this.simulation = simulation;
+    world = simulation.world;
+    broker = simulation.broker;
+    database = simulation.database;
+    host = new Host(NAME + number);
+    clockErrorMillis = world.pick(List.of(0, 0, -7_200_000, 7_200_000));
+  }
+
+  void start() {
+    world.spawn(host, this::work);
+  }
+
+  private void work() {
+    while (true) {
+      world.sleep(100 + world.random.nextInt(1500));
+      try {
+        if (broker.catalogLost || (broker.binding != null && broker.binding.halt().isPresent())) {
+          recover();
+        } else {
+          copyFailedTables();
+        }
+      } catch (SourceException | Broker.Unreachable | JournalLostException e) {
+        world.count("command failed");
+      }
+    }
+  }
+
+  private void recover() {
+    SimulatedSource source = new SimulatedSource(database, host);
+    try (Session session = source.connect(host.name)) {
+      NewEpoch epoch =
+          new NewEpoch(
+              simulation.setup.config(),
+              new SimulatedRemains(broker, host),
+              session,
+              source.address(),
+              this::wallMillis);
+      Prospect prospect = epoch.prospect();
+      if (prospect.halt().map(Halt::unproved).isPresent()
+          && database.restoredMicros < 0
+          && (!simulation.setup.canTruncate() || world.chance(0.5))) {
+        epoch.acceptGap(prospect);
+        world.count("gap accepted");
+      } else if (prospect.halt().isPresent()) {
+        epoch.begin(prospect);
+        world.count(prospect.shards().isEmpty() ? "new epoch" : "shard started blank");
+      }
+    }
+  }
+
+  private void copyFailedTables() {
+    SimulatedPipeline progress = new SimulatedPipeline(broker, host);
+    List<Placement> failed =
+        broker.shards.stream()
+            .flatMap(shard -> shard.lanes.values().stream())
+            .filter(lane -> lane.state() == TableState.FAILED && !lane.retry())
+            .map(LaneProgress::placement)
+            .distinct()
+            .toList();
+    for (Placement table : failed) {
+      long base = Bases.seq(progress.lanes(table), 0, wallMillis());
+      broker.oracle.excuses.copyAfresh(table.table(), base);
+      world.count("fresh copy of a damaged table");
+      long txid = database.begin();
+      Slice mark = Slice.of(new Mark.FreshCopy(table, base).encode());
+      database.log(txid, List.of(log -> log.mark(mark)));
+      database.running.remove(txid);
+    }
+  }
+
+  /** Only a clock can tell how far a restored Kafka had come, so it must then be right. */
+  private long wallMillis() {
+    return world.wallMillis() + (simulation.mayRestoreKafka ? 0 : clockErrorMillis);
+  }
+}

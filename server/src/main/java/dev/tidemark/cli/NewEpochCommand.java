@@ -1,0 +1,101 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.config.Sources;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.recovery.NewEpoch;
+import dev.tidemark.recovery.Prospect;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.status.Units;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "new-epoch",
+    description = "After a lost history, lists the tables to copy again, or starts that.")
+final class NewEpochCommand implements Runnable {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption configOption;
+
+  @Option(names = "--yes", description = "Empties those tables downstream, and copies them again.")
+  private boolean confirmed;
+
+  @Option(
+      names = "--accept-gap",
+      description =
+          "Repairs the tables instead, if the source was only restarted without its slot.")
+  private boolean acceptsGap;
+
+  @Override
+  public void run() {
+    Config config = configOption.loadRunning();
+    try (Pipeline pipeline = Pipeline.open(config)) {
+      if (pipeline.catalogLoss().isEmpty()
+          && !(pipeline.exists() && pipeline.catalog().binding().isPresent())) {
+        throw new IllegalStateException("no node has read the source's log yet; start one");
+      }
+      Source source = Sources.open(config);
+      if (pipeline.catalogLoss().isEmpty()) {
+        pipeline.catalog().binding().ifPresent(bound -> source.expect(bound.primary()));
+      }
+      if (confirmed) {
+        pipeline.create();
+      }
+      try (Session session = source.connect(Source.COMMAND)) {
+        run(new NewEpoch(config, pipeline, session, source.address(), System::currentTimeMillis));
+      }
+    }
+  }
+
+  private void run(NewEpoch epoch) {
+    PrintWriter out = spec.commandLine().getOut();
+    Prospect prospect = epoch.prospect();
+    if (acceptsGap) {
+      var _ = prospect.unproved();
+      out.println("Every table gets a gap, and is repaired.");
+    } else {
+      describe(prospect, out);
+    }
+    if (!confirmed) {
+      out.println("Nothing was changed. To go on, add --yes.");
+      return;
+    }
+    if (acceptsGap) {
+      epoch.acceptGap(prospect);
+    } else {
+      epoch.begin(prospect);
+    }
+    out.println("Done. To see the tables go live, run tidemark status --wait-live.");
+  }
+
+  private static void describe(Prospect prospect, PrintWriter out) {
+    out.println(
+        prospect
+            .halt()
+            .map(halt -> "Stopped, as " + halt.reason() + ".")
+            .orElse("The pipeline has not stopped, and needs this only if you know of a loss."));
+    if (!prospect.shards().isEmpty()) {
+      out.println("Only the tables of the shards " + prospect.shards() + " are concerned.");
+    }
+    list("Emptied downstream, and copied again:", prospect.copied(), out);
+    list("Gone or no longer included, and left as they are:", prospect.absent(), out);
+    list(
+        "Set to stop at a change of schema, and copied with other columns:",
+        prospect.reshaped(),
+        out);
+  }
+
+  private static void list(String heading, List<TableName> tables, PrintWriter out) {
+    if (!tables.isEmpty()) {
+      out.println(heading);
+      tables.forEach(table -> out.println("  " + Units.printable(table.toString())));
+    }
+  }
+}
