@@ -12,6 +12,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.ExclusionMemory;
 import dev.tidemark.source.ExclusionRules;
 import dev.tidemark.source.Exclusions;
+import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.SourceOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -266,7 +267,8 @@ public record Config(
         source.maxConnections(),
         new Exclusions(exclusionRules(), ExclusionMemory.NONE),
         new MissedExclusions(source.include(), source.exclude()),
-        new SourceOptions.Patterns(source.include().patterns(), source.exclude().patterns()));
+        new SourceOptions.Patterns(source.include().patterns(), source.exclude().patterns()),
+        () -> MarkKey.OF_THIS_PROCESS);
   }
 
   /** By section, for those that exclude any. */

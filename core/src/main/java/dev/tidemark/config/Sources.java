@@ -16,11 +16,14 @@ public final class Sources {
     return open(config.sourceOptions());
   }
 
-  /** For reading rows: a column stays out wherever the catalog says that it is withheld. */
+  /**
+   * For reading rows and writing marks. A column stays out wherever the catalog says that it is
+   * withheld.
+   */
   public static Source open(Config config, Catalog catalog) {
     Exclusions exclusions =
         new Exclusions(config.exclusionRules(), new CatalogMemory(config, catalog));
-    return open(config.sourceOptions().with(exclusions));
+    return open(config.sourceOptions().with(exclusions, catalog::markKey));
   }
 
   private static Source open(SourceOptions options) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * What a source is told about the pipeline that uses it.
@@ -29,7 +30,8 @@ public record SourceOptions(
     int maxConnections,
     Exclusions exclusions,
     ExclusionCheck exclusionCheck,
-    Patterns patterns) {
+    Patterns patterns,
+    Supplier<MarkKey> markKey) {
 
   /**
    * Which tables are captured, for a source that must decide while no node runs. A {@code *} stands
@@ -57,10 +59,15 @@ public record SourceOptions(
         maxConnections,
         Exclusions.of(excludedColumns),
         ExclusionCheck.NONE,
-        new Patterns(List.of("*"), List.of()));
+        new Patterns(List.of("*"), List.of()),
+        () -> MarkKey.OF_THIS_PROCESS);
   }
 
   public SourceOptions with(Exclusions others) {
+    return with(others, markKey);
+  }
+
+  public SourceOptions with(Exclusions others, Supplier<MarkKey> key) {
     return new SourceOptions(
         url,
         replicas,
@@ -72,7 +79,8 @@ public record SourceOptions(
         maxConnections,
         others,
         exclusionCheck,
-        patterns);
+        patterns,
+        key);
   }
 
   /** Whether the table is included, and has excluded columns. */

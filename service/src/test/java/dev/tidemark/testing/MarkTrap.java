@@ -2,7 +2,7 @@ package dev.tidemark.testing;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.postgres.log.MarkCipher;
@@ -38,24 +38,22 @@ public interface MarkTrap {
   }
 
   default void setIn(TestNode node) {
-    node.toSource().watch(() -> new Connection(this));
+    node.toSource().watch(() -> new Connection(this, node));
   }
 
   /** One connection's traffic. A session sends nothing until its last request is answered. */
   final class Connection implements TcpProxy.Watcher {
-    /** The row in which PostgreSQL tells a session the secret, before its first mark. */
-    private static final Pattern SECRET = Pattern.compile("\0\2\0\0\0@([0-9a-f]{64})");
-
     /** An encrypted mark, which PostgreSQL's driver sends in hexadecimal or after its length. */
     private static final Pattern ENCRYPTED =
         Pattern.compile("\\\\x(02[0-9a-f]+)|\0(?=(...)\2)", Pattern.DOTALL);
 
     private final MarkTrap trap;
-    private volatile MarkCipher cipher;
+    private final TestNode node;
     private volatile Mark.Low sent;
     private volatile Mark.Low answered;
 
-    private Connection(MarkTrap trap) {
+    private Connection(MarkTrap trap, TestNode node) {
+      this.node = node;
       this.trap = trap;
     }
 
@@ -63,10 +61,6 @@ public interface MarkTrap {
     public void passing(boolean request, byte[] bytes, int length) {
       String text = new String(bytes, 0, length, ISO_8859_1);
       if (!request) {
-        Matcher secret = SECRET.matcher(cipher == null ? text : "");
-        if (secret.find()) {
-          cipher = new MarkCipher(HexFormat.of().parseHex(secret.group(1)));
-        }
         answered = sent;
         return;
       }
@@ -76,7 +70,7 @@ public interface MarkTrap {
         answered = null;
         trap.afterLow(logged);
       }
-      text = cipher == null ? text : decrypted(text);
+      text += decrypted(text);
       if (find("Low", text) instanceof Mark.Low low) {
         trap.beforeLow(low);
         sent = low;
@@ -89,21 +83,22 @@ public interface MarkTrap {
       StringBuilder marks = new StringBuilder();
       byte[] bytes = request.getBytes(ISO_8859_1);
       for (Matcher found = ENCRYPTED.matcher(request); found.find(); ) {
-        try {
-          Slice mark =
-              found.group(1) != null
-                  ? Slice.of(HexFormat.of().parseHex(found.group(1)))
-                  : Slice.of(
-                      Arrays.copyOfRange(
-                          bytes,
-                          found.start() + 4,
-                          found.start()
-                              + 4
-                              + Math.min(
-                                  bytes.length, ByteBuffer.wrap(bytes).getInt(found.start()))));
-          marks.append(new String(cipher.decrypt(mark).toArray(), ISO_8859_1));
-        } catch (DamagedDataException notAMark) {
-          // Other parameters can begin as a mark does.
+        Slice mark =
+            found.group(1) != null
+                ? Slice.of(HexFormat.of().parseHex(found.group(1)))
+                : Slice.of(
+                    Arrays.copyOfRange(
+                        bytes,
+                        found.start() + 4,
+                        found.start()
+                            + 4
+                            + Math.min(
+                                bytes.length, ByteBuffer.wrap(bytes).getInt(found.start()))));
+        // Other parameters can begin as a mark does.
+        if (Envelope.isIntact(mark)) {
+          new MarkCipher(node.markKey().bytes())
+              .decrypt(mark)
+              .ifPresent(plain -> marks.append(new String(plain.toArray(), ISO_8859_1)));
         }
       }
       return marks.toString();

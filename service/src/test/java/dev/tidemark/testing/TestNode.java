@@ -2,7 +2,10 @@ package dev.tidemark.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.config.Config;
+import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.local.JavaProcess;
+import dev.tidemark.source.MarkKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -21,6 +24,7 @@ public final class TestNode implements AutoCloseable {
   private Map<String, String> environment = Map.of();
   private volatile JavaProcess process;
   private volatile boolean exitExpected;
+  private MarkKey markKey;
 
   TestNode(
       Path directory,
@@ -42,6 +46,16 @@ public final class TestNode implements AutoCloseable {
   /** Null in a rig with several brokers. */
   public TcpProxy toKafka() {
     return toKafka;
+  }
+
+  /** Read from Kafka once, so ask only when the node has written a mark. */
+  synchronized MarkKey markKey() {
+    if (markKey == null) {
+      try (Pipeline pipeline = Pipeline.open(Config.parse(config.apply(this)))) {
+        markKey = pipeline.catalog().markKey();
+      }
+    }
+    return markKey;
   }
 
   /** The only folder that the node writes to. */

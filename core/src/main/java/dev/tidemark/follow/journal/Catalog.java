@@ -12,6 +12,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
+import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.Primary;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,6 +39,14 @@ public interface Catalog {
    * writes, so neither it nor a later call can be answered by a replica that was behind before it.
    */
   Binding bind(Binding binding);
+
+  /**
+   * The first caller makes it, and a rebuilt catalog has another. Every mark needs it, so it is as
+   * of the last call of another method, and waits for none.
+   */
+  default MarkKey markKey() {
+    return MarkKey.OF_THIS_PROCESS;
+  }
 
   /** Each name's record, in the order of their latest writes. Those that are archived lack. */
   Map<TableName, TableRecord> tables();

@@ -10,6 +10,7 @@ import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Withholding;
+import dev.tidemark.source.MarkKey;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     where the placements' topics may have been written to without one.
  * @param basis the offset up to which its writer had read; null if it holds whatever came before
  * @param snapshot present if the record replaces all before it
+ * @param markKey stands if it is the first, or comes with a binding that does
  */
 record CatalogRecord(
     @Nullable Binding binding,
@@ -28,7 +30,8 @@ record CatalogRecord(
     @JsonProperty("claims") @Nullable Map<String, String> ownedTopics,
     @Nullable Long basis,
     @Nullable Snapshot snapshot,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Withholding> withholdings) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Withholding> withholdings,
+    @Nullable MarkKey markKey) {
   private static final int VERSION = StateVersion.PRESENT;
 
   CatalogRecord(
@@ -37,7 +40,11 @@ record CatalogRecord(
       @Nullable Map<String, String> ownedTopics,
       @Nullable Long basis,
       @Nullable Snapshot snapshot) {
-    this(binding, tables, ownedTopics, basis, snapshot, List.of());
+    this(binding, tables, ownedTopics, basis, snapshot, List.of(), null);
+  }
+
+  CatalogRecord with(MarkKey key) {
+    return new CatalogRecord(binding, tables, ownedTopics, basis, snapshot, withholdings, key);
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.MarkKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,6 +34,7 @@ final class CatalogState {
   final Withholdings withholdings = new Withholdings();
   private final NameFilter archived;
   private @Nullable Binding binding;
+  private @Nullable MarkKey markKey;
 
   CatalogState(byte[] archived) {
     this.archived = new NameFilter(archived);
@@ -40,6 +42,10 @@ final class CatalogState {
 
   Optional<Binding> binding() {
     return Optional.ofNullable(binding);
+  }
+
+  @Nullable MarkKey markKey() {
+    return markKey;
   }
 
   Map<TableName, TableRecord> tables() {
@@ -75,7 +81,11 @@ final class CatalogState {
 
   void apply(CatalogRecord record) {
     Binding offered = record.binding();
-    if (offered != null && (binding == null || offered.supersedes(binding))) {
+    boolean binds = offered != null && (binding == null || offered.supersedes(binding));
+    if (record.markKey() != null && (markKey == null || binds)) {
+      markKey = record.markKey();
+    }
+    if (offered != null && binds) {
       if (binding != null && binding.epoch() != offered.epoch()) {
         forgetRelations();
       }
@@ -147,7 +157,8 @@ final class CatalogState {
             ids,
             basis,
             new CatalogRecord.Snapshot(names.save(), formerNames()),
-            withholdings.all()));
+            withholdings.all(),
+            markKey));
   }
 
   /** In another history of the source, a relation's id may be that of any other table. */

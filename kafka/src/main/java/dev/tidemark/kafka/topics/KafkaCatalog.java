@@ -23,6 +23,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
+import dev.tidemark.source.MarkKey;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,6 +71,9 @@ public final class KafkaCatalog implements Catalog {
   private Fetches.@Nullable Fetched last;
   private boolean lost;
 
+  /** That of {@link #state}, for those who must not wait for the lock. */
+  private volatile @Nullable MarkKey markKey;
+
   /** Of the last record that has raised the {@link #reach}. */
   private long reachOffset;
 
@@ -100,6 +104,20 @@ public final class KafkaCatalog implements Catalog {
     // Also if it changes nothing: a deposed leader still answers reads, but can take no write.
     append(new CatalogRecord(wanted, List.of(), Map.of(), null, null));
     return state.binding().orElseThrow();
+  }
+
+  @Override
+  public MarkKey markKey() {
+    MarkKey known = markKey;
+    return known != null ? known : findMarkKey();
+  }
+
+  private synchronized MarkKey findMarkKey() {
+    MarkKey found;
+    while ((found = catchUp().markKey()) == null) {
+      append(new CatalogRecord(null, List.of(), Map.of(), null, null).with(MarkKey.random()));
+    }
+    return found;
   }
 
   @Override
@@ -168,7 +186,7 @@ public final class KafkaCatalog implements Catalog {
     catchUp();
     for (List<Withholding> some :
         records.stream().gather(Gatherers.windowFixed(WITHHOLDINGS_PER_RECORD)).toList()) {
-      append(new CatalogRecord(null, List.of(), Map.of(), null, null, some));
+      append(new CatalogRecord(null, List.of(), Map.of(), null, null, some, null));
     }
     return records.stream().allMatch(state.withholdings::has);
   }
@@ -339,7 +357,10 @@ public final class KafkaCatalog implements Catalog {
     }
     int epoch = unmatched.stream().mapToInt(Receipt::epoch).reduce(epoch(), Math::max);
 
-    append(new CatalogRecord(next.above(epoch), salvage(salvaged, dead), null, null, null));
+    // Some nodes may remember a key that others can no longer read.
+    append(
+        new CatalogRecord(next.above(epoch), salvage(salvaged, dead), null, null, null)
+            .with(MarkKey.random()));
   }
 
   /** The records that add these to what is left. A table's latest placement counts. */
@@ -437,6 +458,7 @@ public final class KafkaCatalog implements Catalog {
         offset = record.offset() + 1;
       }
     }
+    markKey = state.markKey();
     if (outdated) {
       throw new UpgradeNeededException();
     }

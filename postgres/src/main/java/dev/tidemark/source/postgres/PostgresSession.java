@@ -51,7 +51,7 @@ final class PostgresSession implements Session {
   private final StandbyReads standbyReads;
   private final Protection protection;
   private final GrantWatch grantWatch;
-  private @Nullable MarkWriter markWriter;
+  private final MarkWriter markWriter;
   private final Set<Long> unlockable = new HashSet<>();
   private @Nullable Copier copier;
 
@@ -72,6 +72,7 @@ final class PostgresSession implements Session {
         new PostgresProtection(
             database, names, watchdog, standbyReads, failover, options.maxConnections());
     grantWatch = new GrantWatch(database, names);
+    markWriter = new MarkWriter(database, names, options.markKey());
     identity = database.identity();
   }
 
@@ -192,25 +193,17 @@ final class PostgresSession implements Session {
 
   @Override
   public long mark(List<byte[]> marks) {
-    return markWriter().write(marks);
+    return markWriter.write(marks);
   }
 
   @Override
   public void request(List<byte[]> marks) {
-    markWriter().request(marks);
+    markWriter.request(marks);
   }
 
   @Override
   public long noteCatalogReach(long reach) {
     return database.number(names.sql("SELECT @name@.catalog_reach(?)"), reach);
-  }
-
-  private MarkWriter markWriter() {
-    database.requireIdle();
-    if (markWriter == null) {
-      markWriter = new MarkWriter(database, names);
-    }
-    return markWriter;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.Exclusions;
+import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
@@ -46,7 +47,8 @@ final class StandbyRate {
                 100,
                 Exclusions.of(_ -> Set.of()),
                 ExclusionCheck.NONE,
-                new SourceOptions.Patterns(List.of("*"), List.of())));
+                new SourceOptions.Patterns(List.of("*"), List.of()),
+                () -> MarkKey.OF_THIS_PROCESS));
     Shape shape;
     try (Session session = source.connect("rate")) {
       Session.Listing largest =

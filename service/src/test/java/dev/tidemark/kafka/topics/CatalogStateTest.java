@@ -9,6 +9,7 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
+import dev.tidemark.source.MarkKey;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +33,8 @@ class CatalogStateTest {
 
   @BeforeEach
   void captureCards() {
-    apply(new CatalogRecord(binding(1), List.of(CAPTURED), Map.of(), null, null, List.of(PAN)));
+    apply(
+        new CatalogRecord(binding(1), List.of(CAPTURED), Map.of(), null, null, List.of(PAN), null));
   }
 
   @Test
@@ -45,11 +47,26 @@ class CatalogStateTest {
   }
 
   @Test
+  void theFirstKeyStandsUntilTheCatalogIsRebuilt() {
+    MarkKey first = MarkKey.random();
+    MarkKey rebuilt = MarkKey.random();
+
+    apply(new CatalogRecord(null, List.of(), Map.of(), null, null).with(first));
+    apply(new CatalogRecord(null, List.of(), Map.of(), null, null).with(MarkKey.random()));
+    bind(2);
+    assertThat(state.markKey()).isEqualTo(first);
+
+    apply(new CatalogRecord(binding(3), List.of(), null, null, null).with(rebuilt));
+    apply(new CatalogRecord(binding(3), List.of(), null, null, null).with(MarkKey.random()));
+    assertThat(state.markKey()).isEqualTo(rebuilt);
+  }
+
+  @Test
   void ofTwoRevisionsOfOneVersionTheFirstStands() {
     Withholding first = PAN.with(List.of(), PAN.columns()).next();
     Withholding second = PAN.with(List.of(), List.of()).next();
 
-    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(first, second)));
+    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(first, second), null));
 
     assertThat(state.withholdings.all()).containsExactly(first);
   }
@@ -57,7 +74,7 @@ class CatalogStateTest {
   @Test
   void aBuriedTableWithNoRenamedColumnLeavesNothing() {
     Withholding plain = PAN.with(PAN.formerNames(), PAN.columns().subList(0, 1)).next();
-    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(plain)));
+    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(plain), null));
     apply(
         new CatalogRecord(
             null,

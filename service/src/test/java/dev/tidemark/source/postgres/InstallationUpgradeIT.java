@@ -14,10 +14,13 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.log.MarkCipher;
 import dev.tidemark.testing.PostgresServer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +67,31 @@ class InstallationUpgradeIT {
       assertThat(tail.confirmedAtLeast()).isEqualTo(confirmed);
       assertThat(tail.confirmedBefore()).as("it does not vouch for the source").isZero();
     }
+  }
+
+  /** The old nodes may write until the script ends their relay, and even after that. */
+  @Test
+  void marksWithoutAKeyCountUntilTheFirstNewRelay() throws IOException {
+    install("0.4.0", administrator.role());
+    administrator.setUp();
+    String secret = run("SELECT encode(secret, 'hex') FROM @name@.tidemark_state");
+    MarkCipher former = new MarkCipher(HexFormat.of().parseHex(secret));
+    IntConsumer mark =
+        number ->
+            run(
+                "SELECT @name@.mark(ARRAY['\\x%s'::bytea])"
+                    .formatted(
+                        HexFormat.of().formatHex(former.encrypt(new byte[] {(byte) number}))));
+    mark.accept(8);
+    database.log();
+    mark.accept(9);
+    database.disconnect();
+    administrator.setUp();
+
+    assertThat(database.events())
+        .filteredOn(Marked.class::isInstance)
+        .containsExactly(
+            new Marked(Slice.of(new byte[] {1, 7})), new Marked(Slice.of(new byte[] {8})));
   }
 
   @Test

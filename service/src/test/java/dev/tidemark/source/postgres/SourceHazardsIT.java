@@ -8,7 +8,6 @@ import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
-import dev.tidemark.source.LogRecorder.Marked;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.io.IOException;
@@ -81,27 +80,6 @@ class SourceHazardsIT {
 
     assertThat(problems).contains(role + " can read Tidemark's secret");
     assertThat(underASuperuser).contains(role + " can read Tidemark's secret");
-  }
-
-  @Test
-  @KnownIssue("a member of pg_read_all_data can forge marks")
-  void aRoleThatMayOnlyReadCannotForgeAMark() {
-    database.events();
-    String role = "reader_" + database.name;
-    database.execute("CREATE ROLE " + role + " IN ROLE pg_read_all_data");
-
-    database
-        .client()
-        .execute(
-            "SET ROLE " + role,
-            names.sql(
-                """
-                SELECT pg_logical_emit_message(true, '@name@',
-                  sha256(secret || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body)
-                FROM @name@.tidemark_state, (SELECT '\\x014d0107'::bytea) t (body)
-                """));
-
-    assertThat(database.events()).noneMatch(Marked.class::isInstance);
   }
 
   @Test

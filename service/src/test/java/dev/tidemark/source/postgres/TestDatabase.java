@@ -12,6 +12,7 @@ import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
@@ -44,6 +45,7 @@ final class TestDatabase implements AutoCloseable {
   final List<String> acceptedRisks = new ArrayList<>();
   final List<String> replicas = new ArrayList<>();
   int maxConnections = 16;
+  MarkKey markKey = MarkKey.OF_THIS_PROCESS;
   private final Deque<AutoCloseable> open = new ArrayDeque<>();
   private Client client;
   private Session session;
@@ -75,7 +77,8 @@ final class TestDatabase implements AutoCloseable {
             maxConnections,
             Exclusions.of(this::excludedColumnsOf),
             ExclusionCheck.NONE,
-            new SourceOptions.Patterns(List.of("*"), List.of())));
+            new SourceOptions.Patterns(List.of("*"), List.of()),
+            () -> markKey));
   }
 
   private Set<String> excludedColumnsOf(TableName table) {

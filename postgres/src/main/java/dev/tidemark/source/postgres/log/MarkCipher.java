@@ -3,11 +3,11 @@ package dev.tidemark.source.postgres.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.ByteReader;
-import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Optional;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
@@ -15,16 +15,15 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Encrypts marks. The bounds of a chunk are values of its rows, and PostgreSQL gives every logical
- * message to every reader of the log, whichever tables that reader was set up for. For one thread.
+ * Encrypts marks, which also proves who wrote them. The bounds of a chunk are values of its rows,
+ * and PostgreSQL gives every logical message to every reader of the log. For one thread.
  *
  * <pre>
  * envelope of version 2: nonce: 12 bytes | the mark under AES-256-GCM | tag: 16 bytes
- * key = HMAC-SHA-256(the secret that signs messages, "marks")
+ * key = HMAC-SHA-256(the pipeline's key, "marks")
  * </pre>
  */
 public final class MarkCipher {
-  /** Releases up to 0.3.0 logged a mark as it is, which is an envelope of version 1. */
   private static final int VERSION = 2;
 
   private static final int NONCE_BYTES = 12;
@@ -51,24 +50,35 @@ public final class MarkCipher {
   public byte[] encrypt(byte[] mark) {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
-    return Envelope.seal(VERSION, Slice.of(nonce), run(Cipher.ENCRYPT_MODE, nonce, Slice.of(mark)));
+    try {
+      return Envelope.seal(
+          VERSION, Slice.of(nonce), run(Cipher.ENCRYPT_MODE, nonce, Slice.of(mark)));
+    } catch (AEADBadTagException e) {
+      throw new AssertionError("only decryption tests a tag", e);
+    }
   }
 
-  /** A mark that was logged in clear comes back as it is. */
-  public Slice decrypt(Slice logged) {
-    if (new ByteReader(logged).readByte() < VERSION) {
-      return logged;
+  /** Empty unless it was encrypted with this key. */
+  public Optional<Slice> decrypt(Slice logged) {
+    if (logged.length() < EXTRA_BYTES
+        || !Envelope.isIntact(logged)
+        || Envelope.version(logged) != VERSION) {
+      return Optional.empty();
     }
     ByteReader body = new ByteReader(Envelope.open("a mark", VERSION, logged));
-    return run(Cipher.DECRYPT_MODE, body.read(NONCE_BYTES).toArray(), body.rest());
+    try {
+      return Optional.of(run(Cipher.DECRYPT_MODE, body.read(NONCE_BYTES).toArray(), body.rest()));
+    } catch (AEADBadTagException otherKey) {
+      return Optional.empty();
+    }
   }
 
-  private Slice run(int mode, byte[] nonce, Slice input) {
+  private Slice run(int mode, byte[] nonce, Slice input) throws AEADBadTagException {
     try {
       cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
       return Slice.of(cipher.doFinal(input.array(), input.offset(), input.length()));
     } catch (AEADBadTagException e) {
-      throw new DamagedDataException("a mark was encrypted with another key", e);
+      throw e;
     } catch (GeneralSecurityException e) {
       throw new AssertionError("the key and the nonce have lengths that AES-GCM takes", e);
     }

@@ -26,9 +26,6 @@ import java.security.NoSuchAlgorithmException;
 public final class Messages {
   public static final int MAX_PAYLOAD_BYTES = 16 << 20;
 
-  /** The SQL expression for the secret. */
-  public static final String SECRET = "(SELECT secret FROM @name@.tidemark_state)";
-
   private static final int VERSION = 1;
   private static final int SIGNATURE_BYTES = 32;
   private static final int HEADER_BYTES = SIGNATURE_BYTES + 2;
@@ -38,17 +35,22 @@ public final class Messages {
   private final SecretWatch secretWatch;
   private final String guard;
   private final boolean readsSpares;
-  private final MarkCipher cipher;
+  private final MarkReader marks;
   private final MessageDigest sha256;
 
   Messages(
-      Names names, Secrets secrets, SecretWatch secretWatch, String guard, boolean readsSpares) {
+      Names names,
+      Secrets secrets,
+      SecretWatch secretWatch,
+      MarkReader marks,
+      String guard,
+      boolean readsSpares) {
     this.readsSpares = readsSpares;
     this.prefix = names.object();
     this.secrets = secrets;
     this.secretWatch = secretWatch;
     this.guard = guard;
-    cipher = new MarkCipher(secrets.present());
+    this.marks = marks;
     try {
       sha256 = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
@@ -83,7 +85,7 @@ public final class Messages {
     int kind = body.readByte();
     Slice payload = body.rest();
     switch (kind) {
-      case 'M' -> transaction.addMark(cipher.decrypt(payload));
+      case 'M' -> marks.read(payload, pos).ifPresent(transaction::addMark);
       case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);
       case 'U' -> transaction.addLostGrants(LostGrants.parse(payload));
       case 'S' -> {

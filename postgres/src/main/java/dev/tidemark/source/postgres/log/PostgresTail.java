@@ -105,7 +105,9 @@ public final class PostgresTail implements LogTail {
     boolean readsSpares = database.test(names.sql("SELECT @name@.spares_readable()"));
     Secrets secrets = Secrets.read(database, names);
     SecretWatch secretWatch = new SecretWatch(connect, names, secrets, end);
-    Messages messages = new Messages(names, secrets, secretWatch, guard, readsSpares);
+    long keylessUntil = database.number(names.sql("SELECT @name@.keyless_until()"));
+    MarkReader marks = new MarkReader(options.markKey().get(), secrets, keylessUntil);
+    Messages messages = new Messages(names, secrets, secretWatch, marks, guard, readsSpares);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     database.execute(RAISE_DECODING_MEMORY);
     database.execute(

@@ -246,7 +246,10 @@ public record ServerChecks(Database database, Names names, SourceOptions options
         .toList();
   }
 
-  /** Superusers and roles that may read the log are trusted, as they could drop the slot anyway. */
+  /**
+   * Superusers and roles that may read the log are trusted, as they could drop the slot anyway.
+   * Nodes run beside the others, or a grant to an analyst would stop the pipeline.
+   */
   private void forgers(List<Problem> problems) {
     for (String reader :
         database.query(
@@ -259,11 +262,13 @@ public record ServerChecks(Database database, Names names, SourceOptions options
             ORDER BY 1
             """,
             row -> row.getString(1))) {
-      problems.add(
-          Problem.note(
-              "%s can read Tidemark's secret through pg_read_all_data, and so forge marks that change the output"
+      Problem risk =
+          risk(
+              "secret_readers",
+              "%s can read Tidemark's secret through pg_read_all_data, and so announce DDL that never happened"
                   .formatted(reader),
-              "unless you trust it, grant it SELECT on your own schemas instead"));
+              "grant it SELECT on your own schemas instead");
+      problems.add(new Problem(risk.cause(), risk.remedy(), false, risk.tolerated()));
     }
   }
 

@@ -104,6 +104,18 @@ BEGIN
             AND (confirmed_flush_lsn - '0/0' <= kept OR @name@.slot_confirmed() IS NOT NULL));
 END $$;
 
+-- Up to where marks count without the pipeline's key, as the nodes of an earlier release had none.
+-- Those may be at work while this script runs, so 1 leaves it to the first relay of this release.
+CREATE SEQUENCE IF NOT EXISTS @name@.keyless_pos MINVALUE 0;
+SELECT setval('@name@.keyless_pos', 1)
+WHERE to_regproc('@name@.on_ddl') IS NOT NULL AND to_regproc('@name@.keyless_until') IS NULL;
+
+CREATE OR REPLACE FUNCTION @name@.keyless_until() RETURNS bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT CASE last_value WHEN 1 THEN setval('@name@.keyless_pos', (pg_current_wal_insert_lsn() - '0/0')::bigint)
+         ELSE last_value END
+  FROM @name@.keyless_pos $$;
+
 -- A change of the system catalog that leaves nothing behind, and fires no event trigger.
 CREATE OR REPLACE FUNCTION @name@.touch_catalog() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -121,7 +133,8 @@ BEGIN
   LOCK @name@.tidemark_turn IN EXCLUSIVE MODE;
   reached := pg_current_wal_insert_lsn() - '0/0';
   IF @name@.known_floor() IS NULL THEN
-    PERFORM @name@.keep_floor(reached) FROM pg_replication_slots
+    -- A new slot has no backlog, and may be in another log.
+    PERFORM @name@.keep_floor(reached), setval('@name@.keyless_pos', 0) FROM pg_replication_slots
     WHERE slot_name = '@name@' AND database = current_database() AND confirmed_flush_lsn - '0/0' = slot_pos;
   END IF;
   RETURN @name@.known_floor();

@@ -1,0 +1,80 @@
+# Trust: what the source cannot prove is a gap or a refusal
+
+These decisions share a rule and no mechanism.
+
+## Who can write a mark
+
+**The problem.** Any role may log a message, so a secret in the database signed Tidemark's. A member of `pg_read_all_data` can read every relation.
+A test's role read the secret, signed a mark, and the relay delivered it. A forged high mark covers a range with no rows, and the table is then `exact` without them.
+
+| option | why not |
+|---|---|
+| Hide the secret | [Tried, and undone](bugs/readers-can-forge-marks.md). Only row-level security stops that role, and it would fail the role's `pg_dump`. |
+| Derive a key from the id of the catalog's topic | It needs no record. But ids are in brokers' logs, and a copy of Kafka has others, so the backlog's marks would vanish unnoticed. |
+| Bind each mark to its transaction's id as well | The writer would need the id first. A node that freezes between the two calls then holds a transaction open, and with it every barrier. |
+| Keep the key's hash in the source, so that a stale writer fails | More SQL, and a writer can as well ask its catalog before each mark, which is one read of a field. |
+| **Encrypt marks with a random key that only the catalog holds (chosen)** | Marks were under AES-GCM already, so only the key's origin changes. The writer no longer reads the secret at all. |
+
+The first record of a key stands, and whoever first needs one writes it. Commands read it as nodes do.
+
+**Replays.** The outer signature covers the transaction's id, but that role can sign again what it has seen. It cannot read the log. It can read the operator's requests
+that no relay has confirmed yet, and so repeat a `resnapshot` or a `pause`. Every mark may be written twice or late in any case, and says what it was based on.
+
+**A lost catalog** takes the key along. The next one is new, and the relay ignores the backlog's marks, as it should: they speak of placements that are gone.
+That also keeps a pipeline on an empty Kafka from obeying its former life.
+
+**An upgrade.** The backlog holds marks with no key, and some shards may have obeyed one that others have yet to get. They count up to a position that the source keeps.
+My first plan had the set-up script take that position. But the old relay reads on until the script's end, so the journal's last transaction could be a heartbeat that the new relay ignores,
+and that looks like a restore. So the first new relay takes it. A new slot sets it to zero, as a dump carries it into another log.
+
+**The remainder.** A role that can read the secret can still announce DDL that never happened, or log a message that stops the relay until the slot is dropped,
+because the triggers must sign while no node runs and PostgreSQL has no place that is closed to that role. An announcement only freezes a table, and rows come only from the log and from reads under real marks.
+I dropped a plan to turn malformed messages into gaps. Nobody forges one by accident, and one who means to has many fields to spoil.
+So `check` fails for such a role unless `secret_readers` is accepted. Nodes do not, or a grant to an analyst would stop the pipeline at its next restart.
+
+## A synced slot
+
+A slot whose saved snapshot could not be looked for was trusted, and could miss a table's changes for good. It is now replaced, which is a gap, and `check` says so beforehand.
+The price is a gap at each failover until the administrator has `pg_monitor`.
+
+A standby's new copy waits for the primary's `catalog_xmin`, which overlapping writes hold still until the catalog changes. The coordinator now calls `touch_catalog()` every 5 s while the source has standbys and
+a failover is not known to be lossless. **One call is not enough,** as I first thought: it helps only after a record of running transactions that is later than the copy.
+In the test the slot stood still for the 20 s allowed without the calls, and the whole test took 8.6 s with them. Asking whether a copy is temporary would save calls, but a standby need not be in `source.url`.
+
+## Debezium beside Tidemark
+
+Debezium forwards every logical message to a topic, and stalls in silence if it may not create that. **The cause cannot be removed.** `pgoutput` sends messages to every reader that asks, whatever its publication.
+Rows of a table of marks would go to every publication `FOR ALL TABLES`, which halted subscribers in 0.3.0.
+Nothing in the database shows whether a connector has `message.prefix.exclude.list`. So the script and the first node refuse a database that Debezium reads until the risk `debezium` is accepted.
+It is known by its connection's name or its slot's. Other idle slots, and a connector that comes later, get a note: a running pipeline must not stop for them.
+
+## pglogical
+
+It finds rows only by the identity's index, so `REPLICA IDENTITY FULL` took a subscription down. Its own tables would list only what has been synchronized, and a table can join a set at the provider at any time.
+So no table is altered in a database with that extension and an origin that is not PostgreSQL's own. The operator can set the identity on tables that it does not fill.
+Spock, pgactive and BDR are treated alike, as they descend from it. Only pglogical was run.
+
+## Autovacuum
+
+It gives way only to one who has waited for `deadlock_timeout`, 1 s, and the script waited for 500 ms. A longer wait for the exclusive lock would hold the table's writers up for as long.
+The script now first waits for `SHARE UPDATE EXCLUSIVE`, behind which no writer queues. So does the trigger that takes the identity back.
+A table that stays in use no longer keeps the later ones from being prepared; the script fails at its end, and names it.
+
+## A bloated table
+
+100 MB with 10 rows, on a disk that needs 160 s for it, was never copied. There were two causes.
+- The estimate of 10 MB a row made it a table of huge rows, which is read in one statement. A row's part in the heap is at most a page, so the estimate now has that floor, and the table is scanned in pieces.
+- A statement that was silent for 120 s counted as failed, and its retry met the same empty pages. Pieces would not cure that for dead index entries, or for a role that may not select `ctid`.
+  A silent read now asks the server whether its process is at work, as the relay does. With no limit at all, a dead connection behind a proxy would hang for good.
+
+It was then live after 248 s. That is more than one pass, as the planner races pieces that give no row for seconds.
+
+## The timeline
+
+Every connection called `pg_walfile_name`, which Aurora may refuse. The control file has the same number: a promotion writes it to `min_recovery_end_timeline`, and the next checkpoint to `timeline_id`.
+Standbys were asked in that way already, so one query is left. The test withdraws the function, and asks before and after that checkpoint. Nothing was run on Aurora.
+
+## BEGIN inside a transaction
+
+Seen once, and **not reproduced.** Reading found one path that left a transaction open, an error other than the source's while a snapshot began, but its callers close the connection. That path now rolls back too.
+The design no longer depends on finding them all. The server says after each statement whether a transaction is open, and a snapshot, a token or a mark that finds one closes the connection and fails.

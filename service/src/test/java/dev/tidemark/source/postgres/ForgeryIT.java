@@ -1,0 +1,74 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.source.MarkKey;
+import dev.tidemark.source.SourceAdmin.Problem;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.log.MarkCipher;
+import dev.tidemark.testing.PostgresServer;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What a role can do that may read everything, the secret of Tidemark's messages included. */
+class ForgeryIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  /** Takes the kind of a message, and an expression for its payload. */
+  static final String FORGERY =
+      """
+      SELECT pg_logical_emit_message(true, '@name@',
+        sha256(secret || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body)
+      FROM @name@.tidemark_state, (SELECT '\\x01'::bytea || '%s'::bytea || %s) t (body)
+      """;
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final Names names = Names.of(database.name);
+  private final String role = "reader_" + database.name;
+
+  @Test
+  void aRoleThatMayOnlyReadCannotForgeAMark() {
+    database.events();
+    database.execute("CREATE ROLE " + role + " IN ROLE pg_read_all_data");
+    TestDatabase.Client reader = database.client().execute("SET ROLE " + role);
+    String secret =
+        reader.query(names.sql("SELECT encode(secret, 'hex') FROM @name@.tidemark_state"));
+    byte[] underSecret = new MarkCipher(HexFormat.of().parseHex(secret)).encrypt(new byte[] {7});
+
+    for (String payload :
+        List.of("0107", "", "02", "03".repeat(50), HexFormat.of().formatHex(underSecret))) {
+      reader.execute(names.sql(FORGERY).formatted("M", "decode('" + payload + "', 'hex')"));
+    }
+
+    assertThat(database.events()).isEmpty();
+  }
+
+  @Test
+  void theMarksOfALostCatalogAreIgnoredAndAnOpenSessionTakesTheNewKey() {
+    database.log().close();
+    database.forgetLog();
+    database.session().mark(List.of(new byte[] {7}));
+
+    database.markKey = MarkKey.random();
+
+    assertThat(database.events()).isEmpty();
+  }
+
+  @Test
+  void checkRefusesSuchARoleUnlessItIsAcceptedButNodesRun() {
+    database.execute("CREATE ROLE " + role + " LOGIN IN ROLE pg_read_all_data");
+    try {
+      assertThat(database.source().admin().check())
+          .singleElement()
+          .matches(problem -> !problem.tolerated() && problem.remedy().contains("secret_readers"));
+      database.events();
+
+      database.acceptedRisks.add("secret_readers");
+      assertThat(database.source().admin().check()).singleElement().matches(Problem::tolerated);
+    } finally {
+      database.execute("DROP ROLE " + role);
+    }
+  }
+}
