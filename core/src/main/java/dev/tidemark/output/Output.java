@@ -1,6 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.TableName;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +24,9 @@ public interface Output {
 
   /** No record from here on may be seen unless the next commit is made. */
   default void withhold() {}
+
+  /** Gives up those of the table's records so far that their topics have refused. */
+  default void discard(TableName table) {}
 
   /** For records that an earlier owner of the shard has been given. None of them is written. */
   default Output muted() {

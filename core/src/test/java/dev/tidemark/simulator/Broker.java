@@ -48,7 +48,10 @@ final class Broker {
     int owner;
   }
 
+  static final String PARKED = "parked";
+
   final World world;
+  final Refusals refusals;
   final Oracle oracle;
   final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
@@ -70,6 +73,7 @@ final class Broker {
   Broker(World world, Oracle oracle, int shardCount) {
     this.world = world;
     this.oracle = oracle;
+    refusals = new Refusals(world);
     journaled = world.new Bell();
     sharedTopic = world.chance(0.3);
     commitMillis = world.pick(List.of(0, 30, 100));
@@ -81,7 +85,10 @@ final class Broker {
   OutputPartition partition(Destination destination) {
     Topics topics = shards.get(destination.partition());
     return topics.output.computeIfAbsent(
-        destination, _ -> new OutputPartition(world, sent -> store(topics, sent)));
+        destination,
+        _ ->
+            new OutputPartition(
+                world, destination.topic().equals(PARKED) ? null : sent -> store(topics, sent)));
   }
 
   Destination destination(TableName table, boolean early, int shard) {

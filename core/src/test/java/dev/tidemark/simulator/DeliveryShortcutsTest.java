@@ -16,9 +16,15 @@ class DeliveryShortcutsTest {
   enum Shortcut {
     COMMIT_ON_TOP_OF_A_HOLE(
         "OUTPUT_GOES_BACK",
-        "merge/delivery/Delivery",
-        "begin.isBefore(next.getOrDefault(to, begin))",
+        "merge/delivery/Ledger",
+        "begin.lacks(next.getOrDefault(to, begin))",
         "false"),
+    OVERTAKE_PARKED_RECORDS(
+        "REFUSE_WRITES", "merge/delivery/Parking", "backlogs.containsKey(item.track())", "false"),
+    FORGET_PARKED_RECORDS(
+        "REFUSE_WRITES KILL", "merge/delivery/Parking", "backlogs.putAll(saved);", ""),
+    REPORT_PARKED_RECORDS(
+        "REFUSE_WRITES", "merge/delivery/Delivery", "parkedLanes.correct(report)", "report"),
     TAKE_OVER_A_HOLE(
         "OUTPUT_GOES_BACK KILL",
         "merge/delivery/Takeover",

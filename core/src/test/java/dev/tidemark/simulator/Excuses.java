@@ -86,6 +86,7 @@ final class Excuses {
 
   private final Map<TableName, Set<Long>> freshBases = new HashMap<>();
   private boolean hasLostCatalog;
+  private boolean hasRefusedWrites;
 
   private record Live(long generation, long micros) {}
 
@@ -102,6 +103,21 @@ final class Excuses {
   void lose(int shard, Lost what) {
     long savedPos = saves.getOrDefault(shard, Save.NONE).before;
     losses.add(new Loss(shard, what, database.micros(), database.pos, savedPos));
+  }
+
+  /** That excuses parked records, and no gap and no repair. */
+  void refuseWrites() {
+    hasRefusedWrites = true;
+  }
+
+  boolean allowsParking() {
+    return hasRefusedWrites;
+  }
+
+  /** No consumer has had those, so the oracle's count of early falls behind. */
+  boolean mayHaveLostParked(int shard) {
+    return hasRefusedWrites
+        && losses.stream().anyMatch(loss -> loss.shard == shard && loss.what == Lost.OUTPUT);
   }
 
   void loseCatalog() {

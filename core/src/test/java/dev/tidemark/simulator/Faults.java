@@ -36,7 +36,8 @@ final class Faults {
     DELETE_TAIL,
     OUTPUT_GOES_BACK,
     RENAME_OR_REFUSE,
-    RESTORE_KAFKA
+    RESTORE_KAFKA,
+    REFUSE_WRITES
   }
 
   private static final double SHARE_OF_KINDS = 0.25;
@@ -151,6 +152,11 @@ final class Faults {
       case DELETE_TAIL -> {
         shard.output.values().forEach(this::deleteTail);
         inject(world.pick(List.of(Kind.KILL, Kind.PAUSE)));
+      }
+      case REFUSE_WRITES -> {
+        excuses.refuseWrites();
+        TableName table = world.pick(simulation.setup.names());
+        broker.refusals.begin(broker.destination(table, world.chance(0.15), 0).topic(), until);
       }
       case LOSE_BINDING -> loseBinding();
       case RENAME_OR_REFUSE -> {

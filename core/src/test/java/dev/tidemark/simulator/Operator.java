@@ -84,7 +84,8 @@ final class Operator {
     List<Placement> failed =
         broker.shards.stream()
             .flatMap(shard -> shard.lanes.values().stream())
-            .filter(lane -> lane.state() == TableState.FAILED && !lane.retry())
+            .filter(
+                lane -> lane.state() == TableState.FAILED && !lane.retry() && lane.parked() == null)
             .map(LaneProgress::placement)
             .distinct()
             .toList();

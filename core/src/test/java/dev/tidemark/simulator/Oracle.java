@@ -123,7 +123,11 @@ final class Oracle {
       world.count("early");
       long last = earlySeqs.getOrDefault(sent.id(), 0L);
       require(
-          row.seq() == last + 1 || (row.seq() > last && followsABase(sent)), "early seq: %s", sent);
+          row.seq() == last + 1
+              || (row.seq() > last && excuses.mayHaveLostParked(shard))
+              || (row.seq() > last && followsABase(sent)),
+          "early seq: %s",
+          sent);
       earlySeqs.put(sent.id(), row.seq());
 
       return;
@@ -232,8 +236,8 @@ final class Oracle {
             "a gap goes on though each change is an event: %s",
             lane);
         require(
-            earlier.state() != TableState.LIVE
-                || lane.state() == TableState.LIVE
+            mergedState(earlier) != TableState.LIVE
+                || mergedState(lane) == TableState.LIVE
                 || excuses.allowsRepair(lane.placement()),
             "a second copy that no fault explains: %s",
             lane);
@@ -259,21 +263,37 @@ final class Oracle {
       long earlySeq = earlySeqs.getOrDefault(id, 0L);
 
       require(
-          lane.earlySeq() <= earlySeq || excuses.isBase(id.table(), lane.earlySeq()),
+          lane.earlySeq() <= earlySeq
+              || excuses.mayHaveLostParked(report.shard())
+              || excuses.isBase(id.table(), lane.earlySeq()),
           "progress is ahead of early: %s",
           lane);
-      // A lane that has started blank counts nothing until its start.
-      boolean blank = excuses.hasBeenBlank(report.shard()) && lane.settings() == null;
+      // A lane that has started blank counts nothing until its start has been delivered.
+      boolean blank =
+          excuses.hasBeenBlank(report.shard())
+              && (lane.settings() == null || (lane.parked() != null && lane.seq() == 0));
       require(
-          (lane.seq() >= mirror.seq && countsAll(id, report)) || blank,
+          (lane.seq() >= mirror.seq && (lane.parked() != null || countsAll(id, report))) || blank,
           "progress has gone back: %s",
           lane);
+      if (lane.parked() != null) {
+        world.count("lane shown as parked");
+        require(excuses.allowsParking(), "nothing was refused: %s", lane);
+        require(
+            lane.seq() == (earlier == null ? 0 : earlier.seq())
+                || excuses.hasBeenBlank(report.shard()),
+            "a report counts parked records: %s",
+            lane);
+      }
       world.count("state " + lane.state());
       if (lane.gap() != null) {
         world.count("gap");
       }
       require(
-          lane.state() != TableState.FAILED || lane.retry() || excuses.allowsDamage(report.shard()),
+          lane.state() != TableState.FAILED
+              || lane.retry()
+              || lane.parked() != null
+              || excuses.allowsDamage(report.shard()),
           "a table failed: %s",
           lane.error());
     }
@@ -305,6 +325,10 @@ final class Oracle {
             IntStream.of(history));
       }
     });
+  }
+
+  private static TableState mergedState(LaneProgress lane) {
+    return lane.parked() == null ? lane.state() : lane.parked().state();
   }
 
   /** P2, once the faults are over and every table is live. */

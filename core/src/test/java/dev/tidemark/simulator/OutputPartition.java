@@ -17,11 +17,14 @@ final class OutputPartition {
   /** Differs in a topic that was made again. */
   int topicId = 1;
 
-  /** The records that its owner has made for transactions that are yet to be committed. */
+  /** The records that its owner has written in a transaction that is yet to be committed. */
   final List<Oracle.Sent> uncommitted = new ArrayList<>();
 
   private final World world;
+
+  /** Null for parked records, which no consumer reads. */
   private final Consumer<Oracle.Sent> consumer;
+
   private final Set<Oracle.LaneId> holes = new HashSet<>();
 
   OutputPartition(World world, Consumer<Oracle.Sent> consumer) {
@@ -32,7 +35,7 @@ final class OutputPartition {
   /** Stores a committed transaction's records and its marker. */
   void commit(List<Oracle.Sent> records) {
     append(records);
-    uncommitted.subList(0, Math.min(records.size(), uncommitted.size())).clear();
+    uncommitted.clear();
     log.append(new Stored(null, false));
   }
 
@@ -76,10 +79,12 @@ final class OutputPartition {
 
   private void append(List<Oracle.Sent> records) {
     for (Oracle.Sent record : records) {
-      if (holes.remove(record.id()) && record.row().op() != Op.TRUNCATE) {
+      if (consumer != null && holes.remove(record.id()) && record.row().op() != Op.TRUNCATE) {
         throw new AssertionError("a record on top of a hole: " + record);
       }
-      consumer.accept(record);
+      if (consumer != null) {
+        consumer.accept(record);
+      }
       log.append(new Stored(record, false));
     }
   }

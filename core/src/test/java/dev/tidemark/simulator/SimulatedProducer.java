@@ -54,13 +54,13 @@ final class SimulatedProducer implements Takeover.Partitions {
   public Set<Destination> destinations() {
     Set<Destination> all = new TreeSet<>();
     started.forEach(table -> all.add(broker.destination(table.table(), false, shard)));
-    all.add(early());
+    all.add(broker.destination(null, true, shard));
     return all;
   }
 
   @Override
-  public Destination early() {
-    return broker.destination(null, true, shard);
+  public long parkedStart() {
+    return broker.call(host, broker.partition(new Destination(Broker.PARKED, shard)).log::start);
   }
 
   @Override
@@ -78,6 +78,7 @@ final class SimulatedProducer implements Takeover.Partitions {
     destinations.forEach(one ->
         ends.put(
             one, new Offsets.Next(broker.partition(one).topicId, broker.partition(one).log.end())));
+    ends.keySet().removeIf(broker.refusals::denies);
     return ends;
   }
 

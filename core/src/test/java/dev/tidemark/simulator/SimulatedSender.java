@@ -1,18 +1,20 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.merge.delivery.Delivery;
-import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.delivery.Outlet;
 import dev.tidemark.merge.shard.Places;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -27,40 +29,46 @@ final class SimulatedSender {
   private final World world;
   private final Host host;
   private final Broker.Topics topics;
-  private final SimulatedProducer producer;
-  private final Delivery delivery = new Delivery();
+  private final SimulatedOutlet outlet;
+  private final Delivery<Oracle.Sent> delivery;
   private final World.Bell changed;
-  private final Deque<Turn> turns = new ArrayDeque<>();
-  private final Map<Destination, List<Oracle.Sent>> transaction = new TreeMap<>();
+  private final Deque<Runnable> turns = new ArrayDeque<>();
   private Turn open = new Turn();
   private boolean stopped;
 
   SimulatedSender(Broker broker, Host host, int shard, SimulatedProducer producer) {
     this.broker = broker;
     this.host = host;
-    this.producer = producer;
+    outlet = new SimulatedOutlet(broker, host, shard, producer);
+    delivery = new Delivery<>(outlet);
     world = broker.world;
     topics = broker.shards.get(shard);
     changed = world.new Bell();
     world.spawn(host, this::work);
   }
 
-  Delivery delivery() {
+  Delivery<Oracle.Sent> delivery() {
     return delivery;
   }
 
   /** As a full batch does, a record may leave before the next flush. */
-  void write(Destination destination, Oracle.Sent record) {
-    open.records.computeIfAbsent(destination, _ -> new ArrayList<>()).add(record);
+  void write(Oracle.Sent record) {
+    open.records.add(outlet.item(record, 0));
     if (world.chance(0.05)) {
       flush();
     }
   }
 
   private void flush() {
-    turns.add(open);
+    Turn turn = open;
+    turns.add(() -> delivery.deliver(turn));
     open = new Turn();
     changed.fire();
+  }
+
+  void discard(TableName table) {
+    flush();
+    turns.add(() -> delivery.discard(table.toString()));
   }
 
   void commit(Commit commit) {
@@ -91,17 +99,17 @@ final class SimulatedSender {
     try {
       while (true) {
         await(() -> !turns.isEmpty());
-        delivery.deliver(turns.element());
+        turns.element().run();
         turns.remove();
         changed.fire();
       }
-    } catch (Broker.Unreachable | Delivery.HoleException e) {
+    } catch (Broker.Unreachable | HoleException e) {
       close();
     }
   }
 
-  private final class Turn implements Delivery.Turn {
-    private final Map<Destination, List<Oracle.Sent>> records = new TreeMap<>();
+  private final class Turn implements Delivery.Turn<Oracle.Sent> {
+    private final List<Outlet.Item<Oracle.Sent>> records = new ArrayList<>();
     private Commit commit;
 
     @Override
@@ -109,55 +117,30 @@ final class SimulatedSender {
       return commit != null;
     }
 
-    /** The records are appended with their marker, and nothing of this shard's can come between. */
+    /** Any partition may refuse something, so all are left to the outlet. */
     @Override
-    public Map<Destination, Written> write() {
-      records.forEach(
-          (to, more) -> transaction.computeIfAbsent(to, _ -> new ArrayList<>()).addAll(more));
-      Map<Destination, Written> written = new TreeMap<>();
+    public Delivery.Sent<Oracle.Sent> write(Set<Destination> leftOut) {
       if (commits()) {
-        producer
-            .ends(transaction.keySet())
-            .forEach((to, at) ->
-                written.put(
-                    to,
-                    new Written(
-                        at.topicId(), at.offset(), at.offset() + transaction.get(to).size())));
+        broker.travel(host);
       }
-      return written;
+      return new Delivery.Sent<>(Map.of(), records);
     }
 
     @Override
     public void commit(Offsets offsets) {
       // Commits that wait are made together, as a node's are.
       world.sleep(world.stormy && turns.size() < 3 ? broker.commitMillis : 0);
-      broker.call(host, () -> store(transaction, offsets));
-      transaction.clear();
+      broker.call(host, () -> store(offsets));
       commit.trim().run();
     }
 
-    private Void store(Map<Destination, List<Oracle.Sent>> included, Offsets offsets) {
-      producer.checkOwner();
-      for (Destination to : included.keySet()) {
-        Offsets.Next end = offsets.next().get(to);
-        OutputPartition partition = broker.partition(to);
-        if (end.topicId() == partition.topicId
-            && partition.log.end() + included.get(to).size() + 1 < end.offset()) {
-          throw new Broker.Unreachable("the partition has gone back under the transaction");
-        }
-      }
-      included.forEach((to, more) -> {
-        OutputPartition partition = broker.partition(to);
-        partition.commit(more);
-        if (offsets.next().get(to).topicId() != partition.topicId) {
-          // They were written before the topic was made again, and have gone with the old one.
-          partition.log.trim(partition.log.end());
-        }
-      });
+    private Void store(Offsets offsets) {
+      outlet.commit(offsets);
       topics.place = commit.place();
       topics.offsets = offsets.encode();
       topics.state = commit.state() == null ? topics.state : commit.state();
-      ShardProgress progress = commit.progress();
+      ShardProgress progress =
+          commit.progress() == null ? null : delivery.correct(commit.progress());
       if (host.name.startsWith(Operator.NAME)) {
         topics.report = progress;
         topics.lanes.clear();

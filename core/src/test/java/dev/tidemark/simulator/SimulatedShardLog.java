@@ -15,6 +15,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Op;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One owner's hold on a simulated shard. */
@@ -145,6 +147,16 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
+  public Set<String> parkedTables() {
+    return sender.delivery().parkedTables();
+  }
+
+  @Override
+  public void discard(TableName table) {
+    sender.discard(table);
+  }
+
+  @Override
   public void afterNextCommit(Runnable action) {
     afterCommit.add(action);
   }
@@ -246,13 +258,7 @@ final class SimulatedShardLog implements ShardLog, Output {
 
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
     Oracle.Sent sent = new Oracle.Sent(id, capture.placement().lanes(), early, row, ending);
-    Destination destination = broker.destination(capture.name(), early, shard);
-    // What a deposed owner makes reaches nobody, so it need not be alike.
-    if (producer.isOwner()) {
-      broker.oracle.sent(sent);
-      broker.partition(destination).uncommitted.add(sent);
-    }
-    sender.write(destination, sent);
+    sender.write(sent);
   }
 
   @Override

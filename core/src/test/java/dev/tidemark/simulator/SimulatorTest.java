@@ -35,6 +35,7 @@ class SimulatorTest {
           "Kafka restored",
           "kept rows",
           "kept rows whole",
+          "lane shown as parked",
           "late start",
           "refused before its start",
           "REPAIR DELETE",

@@ -262,6 +262,11 @@ public final class Pipeline implements Remains, AutoCloseable {
     tables.review();
   }
 
+  /** Lets the pipeline use these tables' topics, though they were deleted and made again. */
+  public void readoptTopics(List<Placement> placements) {
+    tables.readopt(placements);
+  }
+
   /** Why the table's topic must not be written to, as of this process's last look at it. */
   public Optional<String> topicRefusal(Placement table) {
     return tables.refusal(table.topic());

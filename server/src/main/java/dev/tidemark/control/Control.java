@@ -75,6 +75,9 @@ public final class Control implements AutoCloseable {
     List<Placement> doubtful =
         tables.stream().filter(table -> !fresh && anyLane(table, needsFresh)).toList();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    if (fresh) {
+      reader.pipeline().readoptTopics(tables);
+    }
     requireEffect(
         request(
             tables.stream()

@@ -154,13 +154,15 @@ final class RoleSupervisor {
       roles.addAll(coordinatorRoles.roleSupervisor());
     }
     for (int shard : Roles.shards(self, roster)) {
-      RefusedWrites refusals = new RefusedWrites(pipeline.name());
       roles.add(
           new Role(
               shardRole(shard),
               0,
               this::leased,
-              () -> refusals.run(() -> merger(shard)),
+              () -> {
+                ShardRunner runner = merger(shard);
+                return new Run(runner::step, runner::close);
+              },
               () -> {}));
     }
     return roles;

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A denial passes neither for a missing topic, nor for the rest of an earlier denial. */
+/** A denial holds up no other table, and does not pass for a missing topic. */
 class DeniedTopicsIT extends OnGuardedKafka {
   @BeforeAll
   static void startKafka(@TempDir Path directory) {
@@ -21,32 +21,7 @@ class DeniedTopicsIT extends OnGuardedKafka {
   }
 
   @Test
-  void shortDenialsDoNotAddUp() throws Exception {
-    table("people", 10);
-    configure(GuardedKafka.NODE);
-    up();
-    operator.ok("status", "--wait-live=60");
-
-    for (int id = 11; id <= 12; id++) {
-      AclBinding denial = kafka.deny(topic("people"), AclOperation.WRITE);
-      sql("INSERT INTO people VALUES (%d)".formatted(id));
-      Thread.sleep(17_000);
-      assertThat(kafka.read(topic("people"))).hasSize(id - 1);
-      kafka.revoke(denial);
-
-      int rows = id;
-      Programs.await(
-          "the insert has arrived, or is given up",
-          () ->
-              kafka.read(topic("people")).size() == rows
-                  || operator.ok("status").contains("resnapshot"));
-      assertThat(kafka.read(topic("people"))).hasSize(id);
-      await("people", "live");
-    }
-  }
-
-  @Test
-  void topicsThatAreDeniedTogetherWaitTogether() throws Exception {
+  void deniedTopicsHoldUpNoOtherAndLoseNothing() throws Exception {
     List<String> denied = List.of("pay", "leave", "reviews");
     for (String table : denied) {
       table(table, 1);
@@ -60,14 +35,21 @@ class DeniedTopicsIT extends OnGuardedKafka {
     up();
     operator.ok("status", "--wait-live=60");
 
-    denied.forEach(table -> kafka.deny(topic(table), AclOperation.WRITE));
+    List<AclBinding> denials =
+        denied.stream().map(table -> kafka.deny(topic(table), AclOperation.WRITE)).toList();
     long start = System.nanoTime();
     sql("INSERT INTO pay VALUES (2); INSERT INTO leave VALUES (2); INSERT INTO reviews VALUES (2)");
     sql("INSERT INTO ledger VALUES (2)");
     while (kafka.read(topic("ledger")).size() < 2) {
-      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(80));
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(20));
       Thread.sleep(500);
     }
+    denied.forEach(table -> assertThat(await(table, "failed")).contains("denied"));
+    sql("INSERT INTO pay VALUES (3)");
+
+    denials.forEach(kafka::revoke);
+    denied.forEach(table -> await(table, "live"));
+    assertThat(denied).map(table -> kafka.read(topic(table)).size()).containsExactly(3, 2, 2);
   }
 
   @Test

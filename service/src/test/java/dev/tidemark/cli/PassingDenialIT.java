@@ -2,7 +2,6 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.util.Map;
@@ -36,9 +35,7 @@ class PassingDenialIT extends OnGuardedKafka {
     await("people", "live");
   }
 
-  /** A denial of over 30 s ends the same way. */
   @Test
-  @KnownIssue("a record that its topic refuses costs the table a gap and a truncate")
   void aRecordThatWasTooLargeArrivesOnceTheLimitIsRaised() throws Exception {
     table("people", 10);
     configure(GuardedKafka.NODE, "\"topic.max.message.bytes\" = '200000'");
@@ -49,13 +46,13 @@ class PassingDenialIT extends OnGuardedKafka {
     await("people", "failed");
 
     kafka.set(topic("people"), "max.message.bytes", "2000000");
-    operator.ok("resnapshot", "people");
-    operator.ok("status", "--wait-live=60");
+    await("people", "live");
 
     assertThat(
             kafka.read(topic("people")).stream()
                 .filter(record -> record.value().contains("insert"))
                 .count())
         .isOne();
+    assertThat(kafka.read(topic("people"))).hasSize(11);
   }
 }

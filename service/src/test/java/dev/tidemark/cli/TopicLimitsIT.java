@@ -26,7 +26,7 @@ class TopicLimitsIT extends OnGuardedKafka {
   }
 
   @Test
-  void batchesFitTheirTopicAndARefusalFailsOneTable() throws Exception {
+  void batchesFitTheirTopicAndARefusalHoldsUpOneTable() throws Exception {
     table("many", 200_000);
     List<String> victims = List.of("large", "keyless", "denied");
     for (String table : victims) {
@@ -48,11 +48,7 @@ class TopicLimitsIT extends OnGuardedKafka {
         INSERT INTO denied VALUES (0);
         UPDATE many SET phone = md5(phone) WHERE id < 50000
         """);
-    // The whole shard shows the denial for as long as it waits for that to pass.
-    Programs.await(
-        "each has failed by itself",
-        () -> victims.stream().allMatch(table -> await(table, "failed").contains("resnapshot")));
-    assertThat(await("large", "failed")).contains("max.message.bytes", "resnapshot");
+    assertThat(await("large", "failed")).contains("max.message.bytes", "records are kept");
     assertThat(await("keyless", "failed")).contains("cleanup.policy");
     assertThat(await("denied", "failed")).contains("denied to this Kafka user");
     operator.ok("down");
@@ -63,10 +59,11 @@ class TopicLimitsIT extends OnGuardedKafka {
     kafka.set(topic("large"), "max.message.bytes", "2000000");
     kafka.set(topic("keyless"), "cleanup.policy", "delete");
     kafka.revoke(denial);
-    operator.ok("resnapshot", victims.toArray(String[]::new));
-    operator.ok("status", "--wait-live=60");
+    victims.forEach(table -> await(table, "live"));
     operator.ok("verify", victims.toArray(String[]::new));
-    assertThat(operator.tail("keyless").toString()).contains("truncate");
+    assertThat(operator.tail("keyless")).hasSize(12);
+    assertThat(kafka.read(topic("large"))).hasSize(11);
+    assertThat(kafka.read(topic("denied"))).hasSize(11);
   }
 
   @Test

@@ -6,7 +6,6 @@ import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -113,11 +112,9 @@ class PartitionGoesBackIT {
     commit(dropped.pipeline, dropped.log, 45);
     putBack(List.of(dropped));
 
-    dropped.takeOver(List.of());
-    var _ = catchThrowable(() -> dropped.commitUpTo(5, 5));
-    dropped.takeOver();
-
-    assertThat(dropped.seqs()).containsExactly(1L, 2L);
+    assertThat(dropped.takeOver(List.of()).findings.holes().topics())
+        .containsExactly(dropped.table.topic());
+    assertThat(dropped.takeOver().findings.holes().tables()).containsExactly("public.t");
   }
 
   @Test

@@ -5,9 +5,9 @@ import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
@@ -75,46 +75,52 @@ class RemadeTopicIT {
   }
 
   @Test
-  void norAfterItsFirstWriterHasDied() {
-    var always = new KafkaOptions("s", brokers.getFirst().bootstrap(), Map.of(), 2, false);
-    try (Pipeline pipeline = Pipeline.open(always);
+  void oneThatHasRecordsIsTakenOnlyAtTheOperatorsWord() {
+    try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "s", Map.of());
         Admin admin = Admin.create(pipeline.clientProperties())) {
-      pipeline.create();
       Placement table = Samples.placement("s", "t", 0);
       create(pipeline, table);
-      try (ShardLog log = takeOver(pipeline, table)) {
-        write(log, table, 1);
-        Observe.commit(pipeline, log, 1);
-      }
-
       remake(admin, table, 3);
       leaveAnAbortedRecord(pipeline, table);
       try (ShardLog log = takeOver(pipeline, table)) {
-        write(log, table, 2);
-        Observe.commit(pipeline, log, 2);
+        write(log, table, 1);
+        Observe.commit(pipeline, log, 1);
+        assertThat(log.parkedTables()).containsExactly("public.t");
+        assertThat(Observe.committed(pipeline, table.topic(), 0)).isEmpty();
+        assertThat(retention(admin, table)).isNotEqualTo("-1");
+
+        pipeline.readoptTopics(List.of(table));
+        for (long pos = 2; !log.parkedTables().isEmpty() && pos < 1000; pos++) {
+          Observe.commit(pipeline, log, pos);
+        }
       }
 
+      Observe.await(() -> Observe.committed(pipeline, table.topic(), 0).size() == 1);
       assertThat(retention(admin, table)).isEqualTo("-1");
     }
   }
 
   @Test
-  void norUnderARunningMerger() {
+  void oneThatHadRecordsOfItsTableIsAHole() {
     try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "u", Map.of());
         Admin admin = Admin.create(pipeline.clientProperties())) {
       Placement table = Samples.placement("u", "t", 0);
       create(pipeline, table);
       try (ShardLog log = takeOver(pipeline, table)) {
         write(log, table, 1);
-        Observe.commit(pipeline, log, 1);
+        Observe.commit(pipeline, log, 1, Samples.live(Samples.capture(table, Format.JSON), 1));
 
         remake(admin, table, 3);
-        Observe.commit(pipeline, log, 2);
         write(log, table, 3);
-        Observe.commit(pipeline, log, 3);
+        assertThatThrownBy(() -> Observe.commit(pipeline, log, 3))
+            .hasMessageContaining(table.topic());
       }
 
-      assertThat(retention(admin, table)).isEqualTo("-1");
+      try (ShardLog log = pipeline.openShard(0, "node")) {
+        log.recover();
+        assertThat(log.takeOver(List.of(table)).holes().tables()).containsExactly("public.t");
+      }
+      assertThat(Observe.committed(pipeline, table.topic(), 0)).isEmpty();
     }
   }
 

@@ -7,7 +7,6 @@ import static dev.tidemark.output.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
@@ -263,7 +262,6 @@ class TopicsIT extends OnOneBroker {
   }
 
   @Test
-  @KnownIssue("a running node takes a topic that a hidden pipeline has made again for its own")
   void soDoesARunningNode() throws Exception {
     Placement table = lane("orders", Format.JSON).capture().placement();
     makeAgainAsAHiddenPipeline(table.topic());
@@ -330,7 +328,7 @@ class TopicsIT extends OnOneBroker {
   void destroyRemovesOnlyThePipelinesTopics() throws Exception {
     lane("orders", Format.JSON);
     admin.createTopics(List.of(new NewTopic(name + ".foreign", 1, (short) 1))).all().get();
-    assertThat(pipeline.destroy(true)).hasSize(10).contains(name + ".public.orders");
+    assertThat(pipeline.destroy(true)).hasSize(11).contains(name + ".public.orders");
     await(() -> pipeline.destroy(false).isEmpty());
     assertThat(pipeline.exists()).isFalse();
     assertThat(admin.listTopics().names().get())
@@ -375,7 +373,7 @@ class TopicsIT extends OnOneBroker {
   }
 
   private void assertTheRemedyIsNamed() {
-    String remedy = "tidemark resnapshot new-epoch";
+    String remedy = "tidemark new-epoch";
     assertThat(pipeline.check())
         .singleElement()
         .extracting(Problem::fix)

@@ -84,7 +84,7 @@ public final class CommitScan {
 
   /** The saved offset, with all that has been read as seen. */
   Offsets.Next checked() {
-    return new Offsets.Next(saved.topicId(), saved.offset(), Math.max(saved.seen(), next));
+    return saved.seenTo(next);
   }
 
   /** Retention or compaction may have taken aborted records before {@code offset}. */

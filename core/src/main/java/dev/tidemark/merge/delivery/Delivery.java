@@ -1,74 +1,113 @@
 package dev.tidemark.merge.delivery;
 
-import dev.tidemark.failure.Retryable;
-import java.util.HashMap;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Puts each of an owner's records into the transaction that saves its place, together with the
- * offset at which each partition then ends. For one thread.
+ * Puts each of an owner's records into the transaction that saves its place: into its topic or, if
+ * that refuses it, among the parked ones. For one thread, unless a method says otherwise.
+ *
+ * @param <R> as in {@link Outlet}
  */
-public final class Delivery {
+public final class Delivery<R> {
   /** Records that are ready to go, and perhaps a commit of all records up to their end. */
-  public interface Turn {
-    /** Stores its records in the open transaction, and returns where they are. */
-    Map<Destination, Written> write();
+  public interface Turn<R> {
+    /**
+     * Stores its records in the open transaction, in bulk. It leaves out these partitions, and the
+     * rest of each that refuses something.
+     */
+    Sent<R> write(Set<Destination> leftOut);
 
     boolean commits();
 
-    /** Returns once the next transaction may begin. */
+    /**
+     * Stores its reports as {@link #correct} gives them, and commits. Returns once the next
+     * transaction may begin.
+     */
     void commit(Offsets offsets);
   }
 
-  /**
-   * Where some of an owner's records are in a partition, were there nothing between them.
-   *
-   * @param topicId as in {@link Offsets.Next}
-   * @param end the offset after the last
-   */
-  public record Written(int topicId, long offset, long end) {
-    /**
-     * These and the next. If the partition went back between them, the two seem to begin earlier.
-     */
-    public Written and(Written later) {
-      return new Written(later.topicId, later.offset - (end - offset), later.end);
-    }
+  /** Where a turn's records are, and those that it has left out, in order. */
+  public record Sent<R>(Map<Destination, Written> written, List<Outlet.Item<R>> rest) {}
+
+  private final Outlet<R> outlet;
+  private final Ledger ledger = new Ledger();
+  private final Parking<R> parking;
+
+  /** The partitions of the lanes in the latest full report, until the ledger has heard of it. */
+  private final AtomicReference<@Nullable Set<Destination>> used = new AtomicReference<>();
+
+  private volatile ParkedLanes parkedLanes;
+  private boolean inTransaction;
+
+  public Delivery(Outlet<R> outlet) {
+    this.outlet = outlet;
+    parking = new Parking<>(outlet, ledger);
+    parkedLanes = new ParkedLanes(outlet, Map.of(), Optional.empty());
   }
 
-  /** This owner must commit no more. The next takeover finds out what has been lost. */
-  public static final class HoleException extends RuntimeException implements Retryable {
-    private static final long serialVersionUID = 1;
-
-    HoleException(Destination in) {
-      super("cannot write to Kafka: the topic " + in.topic() + " has lost its last records");
+  public void deliver(Turn<R> turn) {
+    if (!inTransaction) {
+      inTransaction = true;
+      parking.drain();
     }
-  }
-
-  private final SortedMap<Destination, Offsets.Next> next = new TreeMap<>();
-  private final Map<Destination, Written> uncommitted = new HashMap<>();
-
-  public void deliver(Turn turn) {
-    turn.write().forEach((to, written) -> uncommitted.merge(to, written, Written::and));
+    Sent<R> sent =
+        turn.write(parking.backlogs().keySet().stream().map(Track::to).collect(Collectors.toSet()));
+    sent.written().forEach(ledger::note);
+    parking.route(sent.rest());
     if (turn.commits()) {
-      uncommitted.forEach(this::advance);
-      uncommitted.clear();
-      turn.commit(new Offsets(new TreeMap<>(next)));
+      Set<Destination> inUse = used.getAndSet(null);
+      if (inUse != null) {
+        ledger.release(to -> !inUse.contains(to));
+      }
+      parkedLanes = parkedLanes.with(parking.backlogs());
+      turn.commit(new Offsets(ledger.close(), new TreeMap<>(parking.backlogs())));
+      inTransaction = false;
+      parking.trim();
     }
   }
 
-  /** These partitions have come this far. */
-  void goOnFrom(Map<Destination, Offsets.Next> ends) {
-    next.putAll(ends);
+  /** Gives the table's parked records up, as of the next commit. Call it between turns. */
+  public void discard(String table) {
+    parking.discard(table);
   }
 
-  private void advance(Destination to, Written written) {
-    Offsets.Next begin = new Offsets.Next(written.topicId(), written.offset());
-    if (begin.isBefore(next.getOrDefault(to, begin))) {
-      throw new HoleException(to);
+  /** The report that consumers are to get for the merger's. For any thread, during a commit. */
+  public ShardProgress correct(ShardProgress report) {
+    ShardProgress corrected = parkedLanes.correct(report);
+    if (corrected.full()) {
+      Set<Destination> inUse = new HashSet<>(Set.of(outlet.early(), outlet.parked()));
+      corrected.lanes().stream()
+          .filter(lane -> lane.state() != TableState.RETIRED)
+          .forEach(lane -> inUse.add(outlet.destination(lane)));
+      used.set(inUse);
     }
-    // The commit's marker will take one more offset.
-    next.put(to, new Offsets.Next(written.topicId(), written.end() + 1));
+    return corrected;
+  }
+
+  /** The tables that had parked records at the last commit. For any thread. */
+  public Set<String> parkedTables() {
+    return parkedLanes.tables();
+  }
+
+  /** Call before the first turn. A {@code hidden} partition is checked once it takes a write. */
+  void goOnFrom(Offsets saved, Map<Destination, LongPredicate> hidden, long parkedEnd) {
+    ledger.goOnFrom(saved.next(), hidden);
+    parking.goOnFrom(saved.backlogs(), parkedEnd);
+    parkedLanes = parkedLanes.with(saved.backlogs());
+  }
+
+  Outlet<R> outlet() {
+    return outlet;
   }
 }

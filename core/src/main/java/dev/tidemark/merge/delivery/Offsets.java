@@ -10,14 +10,16 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Where a commit's output ends in each partition.
+ * Where a commit's output ends in each partition, and which of it is parked. Numbers are varints
+ * unless a width is given.
  *
  * <pre>
- * body      = partition*
- * partition = sized topic | varint index | topic id: 4 bytes | varint offset | varint seen - offset
+ * body      = partitions | partition* | backlog*
+ * partition = sized topic | index | topic id: 4 | offset | seen - offset | released: 1
+ * backlog   = sized topic | index | sized table | from | end | bytes | sized reason
  * </pre>
  */
-public record Offsets(SortedMap<Destination, Next> next) {
+public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlog> backlogs) {
   public static final int VERSION = 2;
 
   /**
@@ -25,47 +27,76 @@ public record Offsets(SortedMap<Destination, Next> next) {
    *
    * @param topicId a hash of the topic's id, as an offset means nothing in a topic that was made
    *     again; zero if it is not known
-   * @param seen a takeover has found that marker, and nothing committed from there up to this
+   * @param seen that marker has been found, and nothing committed from there up to this
+   * @param isReleased whether all its lanes have retired since, so that its topic may be deleted
    */
-  public record Next(int topicId, long offset, long seen) {
+  public record Next(int topicId, long offset, long seen, boolean isReleased) {
     static final Next START = new Next(0, 0);
 
     public Next(int topicId, long offset) {
-      this(topicId, offset, offset);
+      this(topicId, offset, offset, false);
+    }
+
+    Next seenTo(long end) {
+      return new Next(topicId, offset, Math.max(seen, end), isReleased);
+    }
+
+    Next released() {
+      return new Next(topicId, offset, seen, true);
     }
 
     boolean isInTopicOf(Next other) {
       return topicId != 0 && topicId == other.topicId;
     }
 
-    /** Whether the same topic is known to have come further than this. */
-    boolean isBefore(Next other) {
-      return isInTopicOf(other) && offset < other.offset;
+    /** Whether a partition that ends here has lost records: its last ones, or its whole topic. */
+    boolean lacks(Next saved) {
+      return isInTopicOf(saved)
+          ? offset < saved.offset
+          : topicId != 0 && saved.topicId != 0 && !saved.isReleased;
     }
   }
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter(16 + 48 * next.size());
+    out.writeVarLong(next.size());
     next.forEach((destination, at) -> {
-      out.writeSized(Slice.utf8(destination.topic()));
-      out.writeVarLong(destination.partition());
+      destination.write(out);
       out.writeInt(at.topicId());
       out.writeVarLong(at.offset());
       out.writeVarLong(at.seen() - at.offset());
+      out.writeByte(at.isReleased() ? 1 : 0);
+    });
+    backlogs.forEach((track, backlog) -> {
+      track.to().write(out);
+      out.writeSized(Slice.utf8(track.table()));
+      out.writeVarLong(backlog.from());
+      out.writeVarLong(backlog.end());
+      out.writeVarLong(backlog.bytes());
+      out.writeSized(Slice.utf8(backlog.reason()));
     });
     return Envelope.seal(VERSION, out.slice());
   }
 
   public static Offsets decode(Slice sealed) {
     ByteReader in = new ByteReader(Envelope.open("a commit's offsets", VERSION, sealed));
-    SortedMap<Destination, Next> next = new TreeMap<>();
-    while (in.hasMore()) {
-      var destination =
-          new Destination(requireNonNull(in.readSized()).text(), (int) in.readVarLong());
+    Offsets offsets = new Offsets(new TreeMap<>(), new TreeMap<>());
+    for (long left = in.readVarLong(); left > 0; left--) {
+      Destination destination = Destination.read(in);
       int topicId = in.readInt();
       long offset = in.readVarLong();
-      next.put(destination, new Next(topicId, offset, offset + in.readVarLong()));
+      offsets.next.put(
+          destination, new Next(topicId, offset, offset + in.readVarLong(), in.readByte() != 0));
     }
-    return new Offsets(next);
+    while (in.hasMore()) {
+      offsets.backlogs.put(
+          new Track(Destination.read(in), text(in)),
+          new Backlog(in.readVarLong(), in.readVarLong(), in.readVarLong(), text(in)));
+    }
+    return offsets;
+  }
+
+  private static String text(ByteReader in) {
+    return requireNonNull(in.readSized()).text();
   }
 }

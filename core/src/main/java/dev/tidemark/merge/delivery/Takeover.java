@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,14 +17,14 @@ public final class Takeover {
     /** All that an earlier owner can have written to. */
     Set<Destination> destinations();
 
-    /** The one of them that has early changes. */
-    Destination early();
-
     /** The tables whose rows are in this partition. */
     Set<String> tablesIn(Destination destination);
 
     /** Leaves out those that are missing or denied. */
     Map<Destination, Offsets.Next> ends(Set<Destination> destinations);
+
+    /** The oldest offset of the partition of parked records, which is made if it is missing. */
+    long parkedStart();
 
     /** Commits these in place of the last commit's. */
     void save(Offsets offsets);
@@ -31,8 +32,10 @@ public final class Takeover {
     /** Reads each partition until its scan is done, unless it is missing or denied. */
     void read(Map<Destination, CommitScan> scans);
 
-    /** No commit is known in this partition's present topic, which a broker may have made. */
-    default void distrust(Destination destination) {}
+    /**
+     * The partition's present topic has had a commit, so it is none that a broker has just made.
+     */
+    default void trust(Destination destination) {}
 
     long journalEnd();
   }
@@ -40,11 +43,11 @@ public final class Takeover {
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
 
   private final Partitions partitions;
-  private final Delivery delivery;
+  private final Delivery<?> delivery;
   private final Set<Destination> wentBack = new TreeSet<>();
   private final Map<Destination, CommitScan> scans = new TreeMap<>();
 
-  public Takeover(Partitions partitions, Delivery delivery) {
+  public Takeover(Partitions partitions, Delivery<?> delivery) {
     this.partitions = partitions;
     this.delivery = delivery;
   }
@@ -54,19 +57,27 @@ public final class Takeover {
     Set<Destination> all = partitions.destinations();
     SortedMap<Destination, Offsets.Next> counted =
         new TreeMap<>(saved == null ? Map.of() : saved.next());
+    SortedMap<Track, Backlog> backlogs = saved == null ? new TreeMap<>() : saved.backlogs();
+    Destination parked = delivery.outlet().parked();
+    long parkedStart = backlogs.isEmpty() ? 0 : partitions.parkedStart();
+    if (backlogs.values().stream().anyMatch(backlog -> backlog.from() < parkedStart)) {
+      wentBack.add(parked);
+    }
     Set<Destination> watched = new TreeSet<>(all);
     watched.addAll(counted.keySet());
+    watched.add(parked);
     Map<Destination, Offsets.Next> ends = partitions.ends(watched);
     for (Destination one : watched) {
       Offsets.Next end = ends.getOrDefault(one, Offsets.Next.START);
       Offsets.Next at = counted.getOrDefault(one, Offsets.Next.START);
-      if (end.isBefore(at)) {
+      if (one.equals(parked) && backlogs.isEmpty()) {
+        counted.remove(one);
+      } else if (end.lacks(at)) {
         wentBack.add(one);
       } else if (end.isInTopicOf(at)) {
         scans.put(one, new CommitScan(at, end.offset()));
-      } else if (all.contains(one)) {
-        partitions.distrust(one);
-      } else {
+        partitions.trust(one);
+      } else if (at.isReleased()) {
         // A table that was dropped and forgotten is watched for as long as its topic lasts.
         counted.remove(one);
       }
@@ -86,15 +97,33 @@ public final class Takeover {
     // What shows a hole, or that there is none, may be deleted before this owner's first commit.
     counted.replaceAll((one, at) -> wentBack.contains(one) ? outOfReach(at) : at);
     if (saved != null && !counted.equals(saved.next())) {
-      partitions.save(new Offsets(new TreeMap<>(counted)));
+      partitions.save(new Offsets(new TreeMap<>(counted), backlogs));
     }
     counted.keySet().removeAll(wentBack);
-    delivery.goOnFrom(counted);
+    Map<Destination, LongPredicate> hidden = new TreeMap<>();
+    counted.forEach((one, at) -> hidden.put(one, end -> agrees(one, at, end)));
+    hidden.keySet().removeAll(ends.keySet());
+    Holes holes = holes(wentBack.remove(parked) ? backlogs.keySet() : Set.of());
+    // Nothing may follow a hole, and a fresh copy does not need what was parked before it.
+    SortedMap<Track, Backlog> kept = new TreeMap<>(backlogs);
+    kept.keySet().removeIf(track -> !counted.containsKey(parked) || wentBack.contains(track.to()));
+    delivery.goOnFrom(
+        new Offsets(counted, kept), hidden, ends.getOrDefault(parked, Offsets.Next.START).offset());
     return new Findings(
-        wentBack.isEmpty() ? aborted : Aborted.UNKNOWN,
-        holes(),
+        holes.equals(Holes.NONE) ? aborted : Aborted.UNKNOWN,
+        holes,
         overtaken,
         partitions.journalEnd());
+  }
+
+  /** A topic that was made again, and may be, has nothing to agree with. */
+  private boolean agrees(Destination one, Offsets.Next saved, long end) {
+    Offsets.Next now = partitions.ends(Set.of(one)).getOrDefault(one, Offsets.Next.START);
+    CommitScan scan = new CommitScan(saved, end);
+    if (now.isInTopicOf(saved)) {
+      partitions.read(Map.of(one, scan));
+    }
+    return now.topicId() != 0 && !scan.wentBack() && !scan.isOvertaken();
   }
 
   private Aborted aborted(
@@ -124,7 +153,7 @@ public final class Takeover {
     return new Offsets.Next(at.topicId(), Long.MAX_VALUE);
   }
 
-  private Holes holes() {
+  private Holes holes(Set<Track> unparked) {
     Set<String> topics = new TreeSet<>();
     Set<String> tables = new TreeSet<>();
     for (Destination one : wentBack) {
@@ -132,7 +161,15 @@ public final class Takeover {
       topics.add(one.topic());
       tables.addAll(partitions.tablesIn(one));
     }
-    boolean inEarly = topics.remove(partitions.early().topic());
+    Destination early = delivery.outlet().early();
+    for (Track track : unparked) {
+      LOG.warn("The parked records of {} have been lost", track.table());
+      topics.add(track.to().topic());
+      if (!track.to().equals(early)) {
+        tables.add(track.table());
+      }
+    }
+    boolean inEarly = topics.remove(early.topic());
     return new Holes(topics, tables, inEarly);
   }
 }

@@ -42,6 +42,7 @@ final class LaneReporter {
         lane.alteredBy,
         copy != null && copy.isComplete(),
         known ? lane.lane().freshSeq() : 0,
-        lane.standing.disowned);
+        lane.standing.disowned,
+        null);
   }
 }

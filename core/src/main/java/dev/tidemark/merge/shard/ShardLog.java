@@ -73,6 +73,11 @@ public interface ShardLog extends AutoCloseable {
     return Long.MAX_VALUE;
   }
 
+  /** The tables whose records wait for their topics, which each commit tries again. */
+  default Set<String> parkedTables() {
+    return Set.of();
+  }
+
   /** Runs the action, on any thread, once the next commit is complete. A mirror never does. */
   default void afterNextCommit(Runnable action) {}
 

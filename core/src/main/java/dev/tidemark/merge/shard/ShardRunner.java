@@ -4,15 +4,16 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.Halts;
+import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.TableEvent;
-import dev.tidemark.model.table.Placement;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One owner's run of a shard, from taking it over until a call throws. */
@@ -43,7 +44,6 @@ public final class ShardRunner implements AutoCloseable {
   private final Function<JournalLostException, RuntimeException> onLoss;
 
   private volatile Consumer<TableEvent> listener = _ -> {};
-  private volatile long storedEmitted = -1;
   private JournalPosition reported;
   private long committedEmitted;
   private long committedSourceMillis;
@@ -166,16 +166,6 @@ public final class ShardRunner implements AutoCloseable {
     return this;
   }
 
-  /** As {@link Merger#avoid}. */
-  public void avoid(Merger.Refusal refusal) {
-    merger.avoid(refusal);
-  }
-
-  /** As {@link Merger#refusals}, for the next run. */
-  public List<Merger.Refusal> refusals(Predicate<Placement> tables, String reason) {
-    return merger.refusals(tables, reason);
-  }
-
   /** Whether the replay is over, and no transaction is half merged. */
   public boolean isAtRest() {
     return replayer.isAtRest();
@@ -184,11 +174,6 @@ public final class ShardRunner implements AutoCloseable {
   /** How many seqs the shard has used, up to where this run has come. */
   public long emitted() {
     return merger.emitted();
-  }
-
-  /** As {@link #emitted}, at this run's last complete commit; negative before its first. */
-  public long storedEmitted() {
-    return storedEmitted;
   }
 
   /** The bytes of windows that this run has spilled to disk. */
@@ -208,7 +193,12 @@ public final class ShardRunner implements AutoCloseable {
     boolean afterChunk = merger.isEventful() && merger.emitted() != plannedEmitted;
     if (replayer.isAtRest() && (afterChunk || nowMillis >= plannedMillis + PLAN_MILLIS)) {
       long pos = replayer.here().cursor().pos();
-      planning.plan(merger.copies(), pos, Math.min(pos, log.storedPos()), nowMillis);
+      // Their copies would only fill the topic of parked records, and a repair would miss those.
+      Set<String> parked = log.parkedTables();
+      List<CopyView> copies = new ArrayList<>(merger.copies());
+      copies.removeIf(
+          copy -> !parked.isEmpty() && parked.contains(copy.capture().name().toString()));
+      planning.plan(copies, pos, Math.min(pos, log.storedPos()), nowMillis);
       plannedMillis = nowMillis;
       plannedEmitted = merger.emitted();
     }
@@ -250,14 +240,15 @@ public final class ShardRunner implements AutoCloseable {
     // A saved lane does not say whether its gap has been reported, so it must have been.
     boolean report =
         save || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
-    boolean awaited = commitIsOwed || merger.emitted() != committedEmitted;
+    boolean awaited =
+        commitIsOwed
+            || merger.emitted() != committedEmitted
+            || (nowMillis >= committedMillis + PROGRESS_MILLIS && !log.parkedTables().isEmpty());
     if (!save && !report && !awaited) {
       return;
     }
     Checkpoint checkpoint = save ? replayer.checkpoint() : null;
     merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
-    long emitted = merger.emitted();
-    log.afterNextCommit(() -> storedEmitted = emitted);
     log.commit(
         new Checkpoint.Place(here, merger.emitted(), false, replayer.isFurthest()).encode(),
         checkpoint == null ? null : checkpoint.encode(),

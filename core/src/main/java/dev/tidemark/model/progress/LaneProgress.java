@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param checksKeys whether its repair has covered every row, and only awaits a key check
  * @param freshSeq as in its records
  * @param disowned whether its table was truncated or renamed, and its rows await their deletes
+ * @param parked null unless it is shown as failed because a topic has yet to take some records
  */
 public record LaneProgress(
     Placement placement,
@@ -60,7 +61,8 @@ public record LaneProgress(
     long alteredBy,
     boolean checksKeys,
     long freshSeq,
-    boolean disowned) {
+    boolean disowned,
+    @Nullable Parked parked) {
 
   public LaneProgress(
       Placement placement,
@@ -118,7 +120,8 @@ public record LaneProgress(
         alteredBy,
         checksKeys,
         freshSeq,
-        false);
+        false,
+        null);
   }
 
   /** As retired with this error, with no word of what came after {@code pos}. */
@@ -151,7 +154,47 @@ public record LaneProgress(
         alteredBy,
         checksKeys,
         freshSeq,
-        false);
+        false,
+        null);
+  }
+
+  /**
+   * As failed, counting only the records that an earlier report has, or none if that is null.
+   *
+   * @param deliveredPos up to here, those include all its events
+   */
+  public LaneProgress parkedSince(
+      @Nullable LaneProgress before, long deliveredPos, long bytes, String why) {
+    return new LaneProgress(
+        placement,
+        lane,
+        TableState.FAILED,
+        relation,
+        layout,
+        settings,
+        generation,
+        before == null ? 0 : before.seq,
+        before == null ? 0 : before.earlySeq,
+        before == null ? 1 : before.firstSeq,
+        before == null ? Digest.EMPTY : before.digest,
+        null,
+        copiedRows,
+        copiedBytes,
+        estimatedRows,
+        paused,
+        false,
+        error == null ? why : why + ". Also: " + error,
+        false,
+        gap,
+        eventsTo == null ? deliveredPos : Math.min(eventsTo, deliveredPos),
+        "",
+        0,
+        refusedRelation,
+        alteredBy,
+        false,
+        before == null ? 0 : before.freshSeq,
+        disowned,
+        new Parked(bytes, state));
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */
@@ -195,6 +238,9 @@ public record LaneProgress(
 
   /** The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}. */
   public record Frozen(long lastSeq, Digest digest) {}
+
+  /** {@code state} is the one that the lane has once these records have been delivered. */
+  public record Parked(long bytes, TableState state) {}
 
   /** Commits above {@code from} and up to {@code to} were never captured one by one. */
   public record Gap(long from, long to) {}

@@ -117,6 +117,8 @@ public final class ProgressJson {
 
   private record ParentReport(String schema, String name) {}
 
+  private record ParkedReport(long bytes, TableState state) {}
+
   private record GapReport(long from, long to) {}
 
   private record LaneReport(
@@ -151,6 +153,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksKeys,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
+      @Nullable ParkedReport parked,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
@@ -174,6 +177,7 @@ public final class ProgressJson {
       Placement placement = lane.placement();
       Settings settings = lane.settings();
       LaneProgress.Gap gap = lane.gap();
+      LaneProgress.Parked parked = lane.parked();
       LaneProgress.Frozen frozen = lane.frozen();
       return new LaneReport(
           placement.table().toString(),
@@ -209,6 +213,7 @@ public final class ProgressJson {
           lane.checksKeys(),
           lane.freshSeq(),
           lane.disowned(),
+          parked == null ? null : new ParkedReport(parked.bytes(), parked.state()),
           placement.shared(),
           lane.paused(),
           lane.waiting(),
@@ -287,7 +292,8 @@ public final class ProgressJson {
           alteredBy,
           checksKeys,
           freshSeq,
-          disowned);
+          disowned,
+          parked == null ? null : new LaneProgress.Parked(parked.bytes(), parked.state()));
     }
   }
 }

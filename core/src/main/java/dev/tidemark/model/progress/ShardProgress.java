@@ -38,6 +38,11 @@ public record ShardProgress(
     this(shard, epoch, 1, pos, commitMicros, changes, full, lanes, false, null);
   }
 
+  public ShardProgress withLanes(List<LaneProgress> others) {
+    return new ShardProgress(
+        shard, epoch, unnamedEpoch, pos, commitMicros, changes, full, others, paused, rollCall);
+  }
+
   /** Says nothing of any lane. */
   public static ShardProgress none(int shard) {
     return new ShardProgress(shard, 0, 0, 0, 0, true, List.of());

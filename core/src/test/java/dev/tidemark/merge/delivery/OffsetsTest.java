@@ -12,9 +12,15 @@ import org.junit.jupiter.api.Test;
 class OffsetsTest {
   @Test
   void savedBytesKeepTheirMeaning() {
-    byte[] saved = Envelope.seal(2, Slice.of(HexFormat.of().parseHex("027403ffffffff800102")));
+    byte[] saved =
+        Envelope.seal(
+            2,
+            Slice.of(HexFormat.of().parseHex("01027403ffffffff80010201" + "0274030261050709026e")));
+    Destination to = new Destination("t", 3);
     Offsets offsets =
-        new Offsets(new TreeMap<>(Map.of(new Destination("t", 3), new Offsets.Next(-1, 128, 130))));
+        new Offsets(
+            new TreeMap<>(Map.of(to, new Offsets.Next(-1, 128, 130, true))),
+            new TreeMap<>(Map.of(new Track(to, "a"), new Backlog(5, 7, 9, "n"))));
 
     assertThat(Offsets.decode(Slice.of(saved))).isEqualTo(offsets);
     assertThat(offsets.encode()).isEqualTo(saved);

@@ -64,15 +64,24 @@ class RefilledHoleTest {
   void committedRecordsBeyondTheSavedOffsetShowOlderCheckpointsToEachOwner() {
     kafka.log.addAll(List.of(Stored.RECORD, Stored.COMMIT));
     for (int owners = 0; owners < 2; owners++) {
-      assertThat(new Takeover(kafka, new Delivery()).run(kafka.saved).overtaken())
+      assertThat(
+              new Takeover(kafka, new Delivery<>(new NoOutlet(EARLY))).run(kafka.saved).overtaken())
           .containsExactly(TOPIC.topic());
     }
   }
 
   @Test
-  void aHoleEndsWithItsTopic() {
-    kafka.loseTheLastCommit();
+  void aTopicThatWasMadeAgainIsAHoleToEachOwner() {
+    kafka.topicId++;
+    kafka.log.clear();
+
     assertThat(takeOver().tables()).containsExactly("public.t");
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void unlessItsTablesHadRetired() {
+    kafka.saved.next().replaceAll((_, at) -> at.released());
     kafka.topicId++;
     kafka.log.clear();
 
@@ -81,7 +90,7 @@ class RefilledHoleTest {
 
   /** The owner ends before it has merged anything. */
   private Holes takeOver() {
-    return new Takeover(kafka, new Delivery()).run(kafka.saved).holes();
+    return new Takeover(kafka, new Delivery<>(new NoOutlet(EARLY))).run(kafka.saved).holes();
   }
 
   /** One table's partition, with two commits of one record each. */
@@ -90,7 +99,7 @@ class RefilledHoleTest {
         new ArrayList<>(List.of(Stored.RECORD, Stored.COMMIT, Stored.RECORD, Stored.COMMIT));
     private int topicId = 1;
     private int start;
-    private Offsets saved = new Offsets(new TreeMap<>(ends(Set.of(TOPIC))));
+    private Offsets saved = new Offsets(new TreeMap<>(ends(Set.of(TOPIC))), new TreeMap<>());
 
     void loseTheLastCommit() {
       log.subList(2, 4).clear();
@@ -136,8 +145,8 @@ class RefilledHoleTest {
     }
 
     @Override
-    public Destination early() {
-      return EARLY;
+    public long parkedStart() {
+      return 0;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.common;
 
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.TableException;
 import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
@@ -14,50 +13,40 @@ import org.jspecify.annotations.Nullable;
 public final class RefusedWriteException extends PipelineException {
   private static final long serialVersionUID = 1;
 
-  private final String topic;
   private final String[] topics;
-  private final ApiException error;
-  private final @Nullable String table;
 
-  /** {@code table} is null unless Kafka objects to one record, and that has a table's header. */
-  public RefusedWriteException(String topic, @Nullable String table, ApiException error) {
-    this(List.of(topic), table, error);
-  }
+  /** Null if Kafka has not been asked. */
+  private final @Nullable ApiException error;
 
   /** It is about the first of the topics, which have all given the same answer. */
-  public RefusedWriteException(List<String> topics, @Nullable String table, ApiException error) {
-    super("the topic " + topics.getFirst() + explain(error));
-    this.topic = topics.getFirst();
+  public RefusedWriteException(List<String> topics, ApiException error) {
+    this("the topic " + topics.getFirst() + explain(error), topics, error);
+  }
+
+  private RefusedWriteException(String message, List<String> topics, @Nullable ApiException error) {
+    super(message);
     this.topics = topics.toArray(String[]::new);
-    this.table = table;
     this.error = error;
   }
 
-  public String topic() {
-    return topic;
+  /** For a topic that must not be written to, though Kafka might allow it. */
+  public static RefusedWriteException ofUnfit(String topic, String reason) {
+    return new RefusedWriteException(reason, List.of(topic), null);
   }
 
-  /** {@link #topic}, and the others that refused their parts of the same write. */
+  /** All that have refused their parts of the same write. */
   public List<String> topics() {
     return List.of(topics);
   }
 
-  /** Whether a right is missing, as it may be for a moment while rules are replaced. */
-  public boolean isDenial() {
-    return error instanceof TopicAuthorizationException;
+  /** The same, of only this one of its topics. */
+  public RefusedWriteException about(String topic) {
+    return error == null ? this : new RefusedWriteException(List.of(topic), error);
   }
 
-  /** Whether this table's records cannot be written. */
-  public boolean concerns(Placement placement) {
-    return table == null
-        ? placement.topic().equals(topic)
-        : placement.table().toString().equals(table);
-  }
-
-  /** Whether it is about a topic that a whole shard needs, whichever of its tables were to fail. */
-  public boolean concernsAll(String pipeline) {
-    TopicNames names = new TopicNames(pipeline);
-    return table == null && (names.fixed().contains(topic) || names.shared().equals(topic));
+  /** Whether the topic would take no other record either. */
+  public boolean isOfAll() {
+    return error == null || error instanceof TopicAuthorizationException;
   }
 
   /** Whether one record is over the limit of the topic or of its broker. */
@@ -70,7 +59,7 @@ public final class RefusedWriteException extends PipelineException {
     return isTooLarge()
         ? new TableException(
             "a row is too large for the topic %s; shorten it, exclude its large column, or raise that topic's max.message.bytes"
-                .formatted(topic))
+                .formatted(topics[0]))
         : this;
   }
 

@@ -6,6 +6,7 @@ public enum Topic {
   JOURNAL("_journal", 100),
   STAGING("_staging", 100),
   WINDOWS("_windows", 100),
+  PARKED("_parked", 100),
   PROGRESS("progress", 16),
   SCHEMAS("schemas", 16),
   EARLY("early", 256),

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.merge.delivery.Offsets;
@@ -11,6 +12,7 @@ import dev.tidemark.merge.shard.ShardLog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A shard's saved state, place and {@link Offsets}, in its partition of the checkpoint topic. The
  * key says which a record is. The value of the first two is an envelope around the id of the
  * journal topic, 16 bytes, and the caller's bytes: offsets mean nothing in a journal that has been
- * created anew.
+ * created anew. Each owner first writes a claim, whose value is any bytes of its own.
  */
 public final class Checkpoints {
   private static final int VERSION = 1;
@@ -35,6 +37,7 @@ public final class Checkpoints {
 
   private static final Slice OFFSETS = Slice.utf8("offsets");
   private static final Slice STATE = Slice.utf8("state");
+  private static final Slice CLAIM = Slice.utf8("claim");
   private static final Slice PLACE = Slice.utf8("place");
 
   /** {@code journal} is zero if the state and the place refer to different journals. */
@@ -56,7 +59,30 @@ public final class Checkpoints {
     batch.add(OFFSETS, Slice.of(offsets.encode()));
   }
 
-  /** Call only after fencing, as an open transaction would be waited for. */
+  static void writeClaim(BatchBuilder batch, Slice claim) {
+    batch.add(CLAIM, claim);
+  }
+
+  /**
+   * A leader that has been replaced still answers reads, from its old copy, but can acknowledge no
+   * write. So this believes only records among which it finds the claim.
+   */
+  static Optional<Found> readThrough(
+      Slice claim, Consumer<Predicate<ConsumerRecord<byte[], byte[]>>> read) {
+    AtomicBoolean isClaimed = new AtomicBoolean();
+    Optional<Found> found =
+        latest(visitor ->
+            read.accept(record -> {
+              isClaimed.compareAndSet(false, claim.equals(Slice.of(record.value())));
+              return visitor.test(record);
+            }));
+    if (!isClaimed.get()) {
+      throw new PipelineException("a broker that is behind answered for a shard's checkpoints");
+    }
+    return found;
+  }
+
+  /** For one who owns nothing. It waits for an open transaction. */
   static Optional<Found> read(CommittedReads reads, TopicPartition partition) {
     return latest(visitor -> reads.committed(partition, 0, visitor));
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class Commits {
   private final int shardCount;
   private final Topics topics;
   private final PendingBatches pendingBatches;
+  private final UnaryOperator<ShardProgress> correct;
   private Map<TopicPartition, Long> trims = Map.of();
   private final List<Runnable> actions = new ArrayList<>();
 
@@ -37,7 +39,13 @@ final class Commits {
   private long fullReportOffset = NONE;
   private long earlierFullReportOffset = NONE;
 
-  Commits(int shard, Topics topics, PendingBatches pendingBatches) {
+  /** {@code correct} is given each report once the output before it is stored or parked. */
+  Commits(
+      int shard,
+      Topics topics,
+      PendingBatches pendingBatches,
+      UnaryOperator<ShardProgress> correct) {
+    this.correct = correct;
     this.shard = shard;
     shardCount = topics.shards();
     this.topics = topics;
@@ -90,8 +98,11 @@ final class Commits {
             true,
             batch -> {
               batch.header(Headers.POS, progress.pos());
-              batch.add(null, Slice.of(ProgressJson.encode(progress, shardCount, schemas)));
+              batch.add(
+                  null,
+                  Slice.of(ProgressJson.encode(correct.apply(progress), shardCount, schemas)));
             });
+    pendingBatch.defer();
     if (progress.full()) {
       pendingBatch.whenStored(offset -> {
         earlierFullReportOffset = fullReportOffset;

@@ -44,6 +44,7 @@ final class KafkaOutput implements Output {
   private final PendingBatches pendingBatches;
   private final TopicPartition early;
   private final TopicPartition schemas;
+  private final Consumer<String> discard;
   private final Set<OutputSplitter> holding = new HashSet<>();
 
   /** Also read by the sender's thread, when a topic has gone missing. */
@@ -63,7 +64,13 @@ final class KafkaOutput implements Output {
   private record Writer(
       Lane lane, Headers.Fixed headers, OutputSplitter splitter, Codec earlyCodec) {}
 
-  KafkaOutput(PendingBatches pendingBatches, TopicPartition early, TopicPartition schemas) {
+  /** {@code discard} is given a table's name on the sender's thread, between two turns. */
+  KafkaOutput(
+      PendingBatches pendingBatches,
+      TopicPartition early,
+      TopicPartition schemas,
+      Consumer<String> discard) {
+    this.discard = discard;
     this.pendingBatches = pendingBatches;
     this.early = early;
     this.schemas = schemas;
@@ -152,6 +159,11 @@ final class KafkaOutput implements Output {
     long bytes = SCHEMA_BYTES_PER_COLUMN * (2L + lane.capture().shape().columns().size());
     pendingBatches.add(
         schemas, bytes, true, batch -> SchemaJson.write(lane, seq, pos, batch.about(headers)));
+  }
+
+  @Override
+  public void discard(TableName table) {
+    pendingBatches.interpose(() -> discard.accept(table.toString()));
   }
 
   /** An arrow record's rows wait for one another, and a commit inside a transaction leaves some. */

@@ -6,8 +6,8 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.read.TailReader;
-import dev.tidemark.kafka.protocol.send.Committer;
 import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.CommitScan;
@@ -21,8 +21,8 @@ import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * A shard's partitions of output, for a takeover. It borrows the client and the committer from
- * their sender, which has had no turn yet.
+ * A shard's partitions of output, for a takeover. It borrows the client and the transaction from
+ * their sender, which has had no turn yet or is the caller.
  *
  * @param tables has every partition, with the tables whose rows are in it
  * @param save makes the pending batch that saves offsets with the last commit's place
@@ -30,9 +30,9 @@ import org.apache.kafka.common.TopicPartition;
 record KafkaPartitions(
     BrokerClient brokerClient,
     Topics topics,
-    Committer committer,
+    OpenTransaction transaction,
     Map<TopicPartition, Set<String>> tables,
-    Destination early,
+    TopicPartition parked,
     TopicPartition journal,
     Function<Offsets, PendingBatch> save)
     implements Takeover.Partitions {
@@ -54,12 +54,12 @@ record KafkaPartitions(
 
   @Override
   public void save(Offsets offsets) {
-    committer.commitAlone(save.apply(offsets));
+    transaction.commitAlone(save.apply(offsets));
   }
 
   @Override
-  public void distrust(Destination destination) {
-    committer.distrust(partition(destination));
+  public void trust(Destination destination) {
+    transaction.trust(partition(destination));
   }
 
   @Override
@@ -67,6 +67,12 @@ record KafkaPartitions(
     Map<TopicPartition, CommitScan> byPartition = new HashMap<>();
     scans.forEach((destination, scan) -> byPartition.put(partition(destination), scan));
     new TailReader(brokerClient, topics, byPartition).read();
+  }
+
+  @Override
+  public long parkedStart() {
+    topics.id(parked.topic());
+    return topics.extent(parked).start();
   }
 
   @Override

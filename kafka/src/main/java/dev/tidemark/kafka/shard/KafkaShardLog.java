@@ -7,13 +7,14 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Committer;
-import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.kafka.protocol.send.ProducerFencer;
@@ -52,6 +53,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** One owner's hold on a shard: its sender, and readers of its journal and staging. */
@@ -61,14 +63,13 @@ public final class KafkaShardLog implements ShardLog {
   private final int patienceMillis;
   private final Topics topics;
   private final Catalog catalog;
-  private final TableTopicSet tables;
   private final CommittedReads reads;
   private final BrokerClientPool brokerClients;
   private final Transactions transactions;
   private final Clients clients;
   private final BrokerClient brokerClient;
-  private final Committer committer;
-  private final Delivery delivery = new Delivery();
+  private final OpenTransaction transaction;
+  private final Delivery<LooseRecord> delivery;
   private final Sender sender;
   private final PendingBatches pendingBatches;
   private final Commits commits;
@@ -89,7 +90,6 @@ public final class KafkaShardLog implements ShardLog {
       TableTopicSet tables) {
     this.shard = shard;
     this.catalog = catalog;
-    this.tables = tables;
     this.topics = topics;
     this.reads = reads;
     brokerClients = clients.brokerClients();
@@ -105,14 +105,22 @@ public final class KafkaShardLog implements ShardLog {
               new ProducerFencer.Past(
                   this::written, () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
+      var upkeep = new ShardTopics(topics, tables, this::captures);
+      transaction = new OpenTransaction(brokerClient, brokerClients, transactions, upkeep);
+      delivery =
+          new Delivery<>(
+              new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports));
       var bookkeeping =
           new Committer.Bookkeeping(
               partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
-              this::pendingBatchOf,
-              this::recreateTopics,
-              this::mendTopics);
-      committer = new Committer(brokerClient, brokerClients, transactions, delivery, bookkeeping);
-      sender = new Sender("sender-" + shard, committer, clients.buffers());
+              partition(Topic.PROGRESS),
+              this::pendingBatchOf);
+      bookkeeping.partitions().forEach(transaction::trust);
+      sender =
+          new Sender(
+              "sender-" + shard,
+              new Committer(delivery, transaction, bookkeeping),
+              clients.buffers());
     } catch (RuntimeException e) {
       brokerClient.close();
       throw PipelineException.of("open shard " + shard, e);
@@ -123,8 +131,10 @@ public final class KafkaShardLog implements ShardLog {
             clients.settings().compression(),
             clients.encoders(),
             clients.buffers().batchBytes());
-    commits = new Commits(shard, topics, pendingBatches);
-    output = new KafkaOutput(pendingBatches, partition(Topic.EARLY), partition(Topic.SCHEMAS));
+    commits = new Commits(shard, topics, pendingBatches, delivery::correct);
+    output =
+        new KafkaOutput(
+            pendingBatches, partition(Topic.EARLY), partition(Topic.SCHEMAS), delivery::discard);
     windowStore = new KafkaWindowStore(shard, clients, topics);
     store.forget(shard);
     staging =
@@ -138,7 +148,12 @@ public final class KafkaShardLog implements ShardLog {
   public Optional<Saved> recover() {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     topics.id(checkpoints.topic()); // Makes the topic anew if it has been deleted.
-    Optional<Checkpoints.Found> read = Checkpoints.read(reads, checkpoints);
+    Slice claim = Slice.utf8(Uuid.randomUuid().toString());
+    PendingBatch claiming = PendingBatch.uncompressed(checkpoints, clients.encoders());
+    claiming.add(claim.length(), false, batch -> Checkpoints.writeClaim(batch, claim));
+    transaction.commitAlone(claiming);
+    Optional<Checkpoints.Found> read =
+        Checkpoints.readThrough(claim, visitor -> reads.committed(checkpoints, 0, visitor));
     read.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
     found = read.orElse(null);
     return read.map(Checkpoints.Found::saved);
@@ -163,9 +178,9 @@ public final class KafkaShardLog implements ShardLog {
           new KafkaPartitions(
               brokerClient,
               topics,
-              committer,
+              transaction,
               tablesByPartition(started),
-              Destinations.of(partition(Topic.EARLY)),
+              partition(Topic.PARKED),
               partition(Topic.JOURNAL),
               save);
       Findings findings =
@@ -206,11 +221,13 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public Optional<ShardProgress> lastReport() {
+    return reports().or(() -> hasRun() ? Optional.of(ShardProgress.none(shard)) : Optional.empty());
+  }
+
+  private Optional<ShardProgress> reports() {
     LatestProgress latest = new LatestProgress();
     readOwn(Topic.PROGRESS, value -> latest.add(ProgressJson.decode(value)));
-    return latest
-        .shard(shard)
-        .or(() -> hasRun() ? Optional.of(ShardProgress.none(shard)) : Optional.empty());
+    return latest.shard(shard);
   }
 
   @Override
@@ -299,6 +316,11 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
+  public Set<String> parkedTables() {
+    return delivery.parkedTables();
+  }
+
+  @Override
   public long storedPos() {
     return output.storedPos();
   }
@@ -339,7 +361,8 @@ public final class KafkaShardLog implements ShardLog {
   /** Every partition that an owner of this shard can have written to. */
   private Set<TopicPartition> written() {
     List<Placement> tables = catalog.routes().stream().map(Catalog.Route::placement).toList();
-    return partitions(tables, Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY);
+    return partitions(
+        tables, Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY, Topic.PARKED);
   }
 
   /**
@@ -359,23 +382,8 @@ public final class KafkaShardLog implements ShardLog {
     return partitions;
   }
 
-  /**
-   * The coordinator would do so too, but only after some records were committed under a broker's
-   * defaults.
-   */
-  private void mendTopics(Set<String> begun) {
-    if (topics.areUnvetted(begun, tables::ownedTopics)) {
-      topics.compaction().expect(output.captures());
-      topics.review();
-      tables.review();
-    }
-  }
-
-  private void recreateTopics() {
-    topics.createFixed();
-    List<Capture> written = output.captures();
-    topics.compaction().expect(written);
-    tables.recreate(written.stream().map(Capture::placement).toList());
+  private List<Capture> captures() {
+    return output.captures();
   }
 
   private TopicPartition partition(Topic topic) {

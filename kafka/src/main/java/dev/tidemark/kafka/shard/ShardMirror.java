@@ -68,12 +68,13 @@ public final class ShardMirror implements ShardLog {
             clients.settings().compression(),
             Runnable::run,
             clients.buffers().batchBytes());
-    commits = new Commits(shard, topics, pendingBatches);
+    commits = new Commits(shard, topics, pendingBatches, report -> report);
     output =
         new KafkaOutput(
             pendingBatches,
             names.partition(Topic.EARLY, shard),
-            names.partition(Topic.SCHEMAS, shard));
+            names.partition(Topic.SCHEMAS, shard),
+            _ -> {});
     windowStore =
         new KafkaWindowStore(shard, clients, topics) {
           @Override

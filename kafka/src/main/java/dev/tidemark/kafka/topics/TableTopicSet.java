@@ -37,7 +37,8 @@ import org.apache.kafka.common.Uuid;
  *
  * <p>A topic is the pipeline's once the catalog has its id, which is recorded while it is empty and
  * before any table starts in it. Where the catalog cannot know the id (an earlier release made the
- * topic, the catalog was restored, or the topic was copied), its oldest records decide.
+ * topic, the catalog was restored, or the topic was copied), its oldest records decide. One with
+ * another id and any record may be another pipeline's, so only an operator can {@link #readopt} it.
  */
 public final class TableTopicSet {
   static final String REMEDY = "give the pipeline another name, or delete that topic";
@@ -119,6 +120,29 @@ public final class TableTopicSet {
         .ifPresent(reason -> {
           throw new PipelineException(reason);
         });
+  }
+
+  /** As {@link #refusal}, of the topic itself, after a new look if the last has found one. */
+  public Optional<String> presentRefusal(String topic) {
+    if (refusals.containsKey(topic)) {
+      create(placements().stream().filter(one -> one.topic().equals(topic)).toList(), Map.of());
+    }
+    return Optional.ofNullable(refusals.get(topic));
+  }
+
+  /**
+   * Forgets the ids of those of these tables' topics that were made again, so their records decide.
+   */
+  public void readopt(List<Placement> placements) {
+    Map<String, Uuid> owned = ownedTopics();
+    catalog.recordOwned(
+        topics
+            .maker()
+            .visible(placements.stream().map(Placement::topic).distinct().toList())
+            .values()
+            .stream()
+            .filter(topic -> hasOtherId(topic, owned))
+            .collect(Collectors.toMap(TopicDescription::name, _ -> Uuid.ZERO_UUID)));
   }
 
   /** Looks for topics that were replaced, or lack replicas, and mends them if they are its own. */
@@ -211,10 +235,6 @@ public final class TableTopicSet {
                 used,
                 () -> owned));
     found.keySet().removeAll(foreignTopicCheck.writtenByOthers(found.values()));
-    // A node would have recorded the new id. The records may be those of a pipeline that is hidden.
-    List<TopicDescription> remade =
-        found.values().stream().filter(topic -> hasOtherId(topic, owned)).toList();
-    found.keySet().removeAll(foreignTopicCheck.written(remade));
     List<TopicDescription> unrecorded =
         found.values().stream()
             .filter(topic -> !topics.names().isFixed(topic.name()))
@@ -261,9 +281,18 @@ public final class TableTopicSet {
       refusals.compute(
           name,
           (_, _) ->
-              foreign.contains(name) ? foreignness(name) + "; " + REMEDY : unmended.get(name));
+              foreign.contains(name)
+                  ? objection(requireNonNull(found.get(name)), ownedTopics)
+                  : unmended.get(name));
     }
     return unmended;
+  }
+
+  private static String objection(TopicDescription foreign, Map<String, Uuid> ownedTopics) {
+    return hasOtherId(foreign, ownedTopics)
+        ? "the topic %s was deleted and made again; if no other pipeline uses it, run tidemark resnapshot --fresh"
+            .formatted(foreign.name())
+        : foreignness(foreign.name()) + "; " + REMEDY;
   }
 
   private static boolean isFit(
@@ -290,6 +319,7 @@ public final class TableTopicSet {
             .filter(topic -> foreign.contains(topic.name()))
             .filter(
                 topic -> ownedTopics.containsKey(topic.name()) || archived.contains(topic.name()))
+            .filter(topic -> !hasOtherId(topic, ownedTopics))
             .toList();
     plausible.forEach(topic -> foreign.remove(topic.name()));
     foreign.addAll(foreignTopicCheck.begunByOthers(plausible));

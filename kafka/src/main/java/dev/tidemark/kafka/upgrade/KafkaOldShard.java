@@ -112,7 +112,8 @@ final class KafkaOldShard implements OldStore.Shard {
   /** Nodes expect a commit's marker before each offset, so others are left to be found anew. */
   private ProducerRecord<byte[], byte[]> offsets() {
     boolean hold = !checkpoint.offsets().plain() && tails.arePassed();
-    Offsets offsets = new Offsets(hold ? checkpoint.offsets().next() : new TreeMap<>());
+    Offsets offsets =
+        new Offsets(hold ? checkpoint.offsets().next() : new TreeMap<>(), new TreeMap<>());
     return new ProducerRecord<>(
         topics.names().of(Topic.CHECKPOINTS),
         shard,

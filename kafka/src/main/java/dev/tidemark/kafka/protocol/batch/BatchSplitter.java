@@ -1,14 +1,11 @@
 package dev.tidemark.kafka.protocol.batch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -16,7 +13,6 @@ import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Takes apart a sealed batch that Kafka has refused. */
 public final class BatchSplitter {
@@ -24,14 +20,6 @@ public final class BatchSplitter {
 
   public static int records(MemoryRecords sealed) {
     return requireNonNull(sealed.firstBatch().countOrNull());
-  }
-
-  /** The table that the first record's header names. */
-  public static @Nullable String table(MemoryRecords sealed) {
-    try (var records = sealed.firstBatch().streamingIterator(BufferSupplier.NO_CACHING)) {
-      Header header = new RecordHeaders(records.next().headers()).lastHeader(Headers.TABLE.text());
-      return header == null ? null : new String(header.value(), UTF_8);
-    }
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.batch.BatchSplitter;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.merge.delivery.Written;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -17,7 +18,6 @@ import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -62,16 +62,27 @@ public final class Appends {
    */
   public Map<TopicPartition, Long> append(Map<TopicPartition, MemoryRecords> batches) {
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    Map<TopicPartition, Deque<MemoryRecords>> left = new LinkedHashMap<>();
-    batches.forEach((partition, batch) -> left.put(partition, new ArrayDeque<>(List.of(batch))));
+    offer(batches)
+        .forEach((partition, outcome) -> offsets.put(partition, outcome.orThrow().offset()));
+    return offsets;
+  }
+
+  /** As {@link #append}, but a refusal ends only its own partition's write. */
+  public Map<TopicPartition, Outcome> offer(Map<TopicPartition, MemoryRecords> batches) {
+    Map<TopicPartition, Write> all = new LinkedHashMap<>();
+    batches.forEach((partition, batch) -> all.put(partition, new Write(partition, batch)));
+    Map<TopicPartition, Write> left = new LinkedHashMap<>(all);
     Retries retries = brokerClient.retries("write to Kafka").ifTopicIsMissing(recreateTopics);
     while (!left.isEmpty()) {
-      Errors error = round(left, offsets, retries);
+      Errors error = round(left, retries);
+      left.values().removeIf(write -> write.parts.isEmpty());
       if (error != Errors.NONE) {
         retries.failed(error);
       }
     }
-    return offsets;
+    Map<TopicPartition, Outcome> outcomes = new LinkedHashMap<>();
+    all.forEach((partition, write) -> outcomes.put(partition, write.outcome));
+    return outcomes;
   }
 
   /** As {@link #append}, with no producer id, so a batch may be stored twice. */
@@ -82,65 +93,41 @@ public final class Appends {
   }
 
   /** Sends one request to each leader, and returns an error that may pass, if there was one. */
-  private Errors round(
-      Map<TopicPartition, Deque<MemoryRecords>> left,
-      Map<TopicPartition, Long> offsets,
-      Retries retries) {
+  private Errors round(Map<TopicPartition, Write> left, Retries retries) {
     Errors passing = Errors.NONE;
     Map<TopicPartition, Node> leaders = brokerClient.leaders(left.keySet());
     Map<Node, Request> requests = new HashMap<>();
     Map<Node, OptionalInt> limits = new HashMap<>();
-    Map<TopicPartition, Errors> errors = new HashMap<>();
-    for (Map.Entry<TopicPartition, Deque<MemoryRecords>> batch : left.entrySet()) {
-      Node leader = leaders.get(batch.getKey());
-      if (leader == null) {
-        passing = brokerClient.absence(batch.getKey());
-        errors.put(batch.getKey(), passing);
-        continue;
-      }
-      OptionalInt limit = limits.computeIfAbsent(leader, brokerClient.sizeLimits()::requestBytes);
-      if (limit.isEmpty()) {
-        passing = Errors.NETWORK_EXCEPTION;
-      } else {
-        TopicPartition partition = batch.getKey();
-        requests
-            .computeIfAbsent(leader, _ -> new Request(limit.getAsInt()))
-            .offer(partition, fitting(partition, batch.getValue(), limit.getAsInt()));
+    for (Write write : left.values()) {
+      Node leader = leaders.get(write.partition);
+      OptionalInt limit =
+          leader == null
+              ? OptionalInt.empty()
+              : limits.computeIfAbsent(leader, brokerClient.sizeLimits()::requestBytes);
+      if (leader == null || limit.isEmpty()) {
+        Errors error =
+            leader == null ? brokerClient.absence(write.partition) : Errors.NETWORK_EXCEPTION;
+        passing = write.passes(error) ? error : passing;
+      } else if (write.fit(limit.getAsInt())) {
+        requests.computeIfAbsent(leader, _ -> new Request(limit.getAsInt())).offer(write);
       }
     }
-    refuseIfDenied(errors);
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
     requests.forEach((leader, request) -> builders.put(leader, request.builder()));
     Map<Node, AbstractResponse> answers = brokerClient.call(builders);
-    Map<TopicPartition, PartitionProduceResponse> results = new LinkedHashMap<>();
     for (AbstractResponse answer : answers.values()) {
       for (var topic : ((ProduceResponse) answer).data().responses()) {
         for (var result : topic.partitionResponses()) {
-          TopicPartition partition = new TopicPartition(topic.name(), result.index());
-          results.put(partition, result);
-          errors.put(partition, Errors.forCode(result.errorCode()));
+          Write write = requireNonNull(left.get(new TopicPartition(topic.name(), result.index())));
+          Errors error = Errors.forCode(result.errorCode());
+          if (error == Errors.NONE) {
+            write.stored(result.baseOffset());
+            brokerClient.acknowledged(requireNonNull(leaders.get(write.partition)));
+            retries.progressed();
+          } else if (write.answeredWith(error)) {
+            passing = error;
+          }
         }
-      }
-    }
-    refuseIfDenied(errors);
-    for (Map.Entry<TopicPartition, PartitionProduceResponse> entry : results.entrySet()) {
-      TopicPartition partition = entry.getKey();
-      PartitionProduceResponse result = entry.getValue();
-      Errors error = Errors.forCode(result.errorCode());
-      Deque<MemoryRecords> parts = requireNonNull(left.get(partition));
-      if (error == Errors.NONE) {
-        parts.removeFirst();
-        if (parts.isEmpty()) {
-          left.remove(partition);
-        }
-        offsets.putIfAbsent(partition, result.baseOffset());
-        retries.progressed();
-      } else if (Retries.passes(error)) {
-        passing = error;
-      } else if (OBJECTIONS.contains(error)) {
-        narrow(partition, parts, error);
-      } else {
-        throw brokerClient.retries("write to " + partition).fatal(error);
       }
     }
     requests.forEach((leader, request) -> {
@@ -163,47 +150,92 @@ public final class Appends {
             .sorted(Comparator.comparing(topic -> !topic.contains("._")))
             .toList();
     if (!denied.isEmpty()) {
-      throw new RefusedWriteException(denied, null, Errors.TOPIC_AUTHORIZATION_FAILED.exception());
+      throw new RefusedWriteException(denied, Errors.TOPIC_AUTHORIZATION_FAILED.exception());
     }
   }
 
-  private void narrow(TopicPartition partition, Deque<MemoryRecords> parts, Errors error) {
-    MemoryRecords refused = parts.getFirst();
-    if (BatchSplitter.records(refused) == 1) {
-      throw new RefusedWriteException(
-          partition.topic(), BatchSplitter.table(refused), error.exception());
-    }
-    if (error != Errors.INVALID_RECORD) {
-      brokerClient.refusedBytes().merge(partition.topic(), refused.sizeInBytes(), Math::min);
-    }
-    cutFirst(parts, 2);
-  }
+  /** One partition's batch, of which the first part is sent next. */
+  private final class Write {
+    private final TopicPartition partition;
+    private final Deque<MemoryRecords> parts = new ArrayDeque<>();
+    private Outcome outcome = Outcome.NONE;
 
-  /**
-   * The next part to send, which fits a request, and is smaller than any that the topic has refused
-   * if it can be.
-   */
-  private MemoryRecords fitting(
-      TopicPartition partition, Deque<MemoryRecords> parts, int requestBytes) {
-    int refusedBytes =
-        Math.min(
-            requestBytes,
-            brokerClient.refusedBytes().getOrDefault(partition.topic(), Integer.MAX_VALUE));
-    while (parts.getFirst().sizeInBytes() >= refusedBytes
-        && BatchSplitter.records(parts.getFirst()) > 1) {
-      cutFirst(parts, parts.getFirst().sizeInBytes() / refusedBytes + 1);
-    }
-    if (parts.getFirst().sizeInBytes() > requestBytes) {
-      throw new RefusedWriteException(
-          partition.topic(),
-          BatchSplitter.table(parts.getFirst()),
-          Errors.MESSAGE_TOO_LARGE.exception());
-    }
-    return parts.getFirst();
-  }
+    /** How many copies of the first part have been sent, and may have been stored. */
+    private int inDoubt;
 
-  private static void cutFirst(Deque<MemoryRecords> parts, int into) {
-    BatchSplitter.cut(parts.removeFirst(), into).reversed().forEach(parts::addFirst);
+    Write(TopicPartition partition, MemoryRecords batch) {
+      this.partition = partition;
+      parts.add(batch);
+    }
+
+    /**
+     * Makes the first part fit a request, and smaller than any that the topic has refused if it can
+     * be. Returns false if it is refused for that.
+     */
+    boolean fit(int requestBytes) {
+      if (parts.getFirst().sizeInBytes() > requestBytes) {
+        // The broker has hung up on it without reading it.
+        inDoubt = 0;
+      }
+      int refusedBytes =
+          Math.min(
+              requestBytes,
+              brokerClient.refusedBytes().getOrDefault(partition.topic(), Integer.MAX_VALUE));
+      while (parts.getFirst().sizeInBytes() >= refusedBytes
+          && BatchSplitter.records(parts.getFirst()) > 1) {
+        cutFirst(parts.getFirst().sizeInBytes() / refusedBytes + 1);
+      }
+      if (parts.getFirst().sizeInBytes() > requestBytes) {
+        refuse(Errors.MESSAGE_TOO_LARGE);
+      }
+      return !parts.isEmpty();
+    }
+
+    void stored(long offset) {
+      long end = offset + BatchSplitter.records(parts.removeFirst());
+      Written written = new Written(brokerClient.topicId(partition.topic()), offset, end);
+      outcome = outcome.and(new Outcome(written, List.of(), null));
+      inDoubt = 0;
+    }
+
+    /** Returns whether the error may pass. */
+    boolean answeredWith(Errors error) {
+      inDoubt -= Retries.passes(error) ? 0 : 1;
+      return passes(error);
+    }
+
+    /** Deals with an error that does not pass. */
+    boolean passes(Errors error) {
+      if (Retries.passes(error)) {
+        return true;
+      } else if (OBJECTIONS.contains(error) && BatchSplitter.records(parts.getFirst()) > 1) {
+        if (error != Errors.INVALID_RECORD) {
+          brokerClient
+              .refusedBytes()
+              .merge(partition.topic(), parts.getFirst().sizeInBytes(), Math::min);
+        }
+        cutFirst(2);
+      } else if (OBJECTIONS.contains(error) || error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+        refuse(error);
+      } else {
+        throw brokerClient.retries("write to " + partition).fatal(error);
+      }
+      return false;
+    }
+
+    /** A transaction cannot go on without knowing whether it has a record, so it ends there. */
+    private void refuse(Errors error) {
+      var refusal = new RefusedWriteException(List.of(partition.topic()), error.exception());
+      if (inDoubt > 0 && transactionalId != null) {
+        throw refusal;
+      }
+      outcome = outcome.and(Outcome.leftOut(List.copyOf(parts), refusal));
+      parts.clear();
+    }
+
+    private void cutFirst(int into) {
+      BatchSplitter.cut(parts.removeFirst(), into).reversed().forEach(parts::addFirst);
+    }
   }
 
   private final class Request {
@@ -215,12 +247,15 @@ public final class Appends {
       roomBytes = Math.min(limitBytes, REQUEST_BYTES);
     }
 
-    void offer(TopicPartition partition, MemoryRecords batch) {
+    void offer(Write write) {
+      TopicPartition partition = write.partition;
+      MemoryRecords batch = write.parts.getFirst();
       long addedBytes = (long) batch.sizeInBytes() + partition.topic().length() + ENTRY_BYTES;
       if (bytes > 0 && bytes + addedBytes > roomBytes) {
         return;
       }
       bytes += addedBytes;
+      write.inDoubt++;
       topics
           .computeIfAbsent(
               partition.topic(), name -> new ProduceRequestData.TopicProduceData().setName(name))

@@ -182,6 +182,17 @@ public final class BrokerClient implements AutoCloseable {
     return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
   }
 
+  /** As {@link BrokerMonitor#witness}; null if there is none, or Kafka has given it up. */
+  @Nullable Node witness() {
+    heedBrokerMonitor();
+    int id = brokerMonitor.witness();
+    return id < 0 ? null : metadata.fetch().nodeById(id);
+  }
+
+  void acknowledged(Node broker) {
+    brokerMonitor.acknowledged(broker.id());
+  }
+
   /** Whether any broker answers this new client within a few seconds. */
   public boolean findsBroker() {
     long until = now() + FIND_MILLIS;

@@ -70,11 +70,16 @@ public final class TopicMetadata {
    * They include all but one of each partition's replicas. A write takes two replicas, so one that
    * is asked knows the leader that took the last. They are also most of the brokers, as a few that
    * are cut off do not know that a partition has been moved off them.
+   *
+   * <p>Even most brokers can be cut off, and only a write shows that: theirs wait for the replica
+   * that has replaced them. So the first to be asked is the one that has acknowledged the last.
    */
   static List<MetadataResponse> ofTwo(BrokerClient brokerClient, List<String> topics) {
     Retries retries = brokerClient.retries("ask two brokers about " + topics.getFirst());
-    while (true) {
-      Node first = brokerClient.anyBroker();
+    Node witness = brokerClient.witness();
+    for (Node first = witness != null ? witness : brokerClient.anyBroker();
+        ;
+        first = brokerClient.anyBroker()) {
       // An address to bootstrap from has no id, and may stand for any broker.
       if (first != null && first.id() >= 0) {
         List<MetadataResponse> answers =

@@ -80,13 +80,43 @@ public final class CommittedReads {
     read(partition, fromOffset, end, true, record -> record.offset() < end && visitor.test(record));
   }
 
+  /**
+   * As {@link #committed}, between offsets where no transaction is open. It visits nothing if the
+   * partition lacks any of them.
+   */
+  public void exactly(
+      TopicPartition partition,
+      long from,
+      long end,
+      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
+    Topics.Extent extent = topics.extent(partition);
+    if (extent.start() <= from && end <= extent.end()) {
+      read(
+          partition,
+          new Topics.Extent(from, end),
+          from,
+          end,
+          false,
+          record -> record.offset() < end && visitor.test(record));
+    }
+  }
+
   private void read(
       TopicPartition partition,
       long fromOffset,
       long end,
       boolean withAborted,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    Topics.Extent extent = topics.extent(partition);
+    read(partition, topics.extent(partition), fromOffset, end, withAborted, visitor);
+  }
+
+  private void read(
+      TopicPartition partition,
+      Topics.Extent extent,
+      long fromOffset,
+      long end,
+      boolean withAborted,
+      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
     long next = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
     long movedNanos = System.nanoTime();
     boolean stalled = false;

@@ -2,7 +2,7 @@ package dev.tidemark.kafka.protocol.send;
 
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
-import dev.tidemark.merge.delivery.Delivery.Written;
+import dev.tidemark.kafka.protocol.connection.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The batches are numbered, and the first goes alone. Once the broker holds that one, it refuses
  * a batch that overtakes another, so the order is safe whatever the timing. A refused batch is sent
- * again when the one before it is stored.
+ * again when the one before it is stored, and comes back if that one has come back.
  */
 final class Overlap {
   private record Departure(long nanos, int bytes) {}
 
   private record Flight(
-      CompletableFuture<Departure> departure, CompletableFuture<Written> stored) {}
+      CompletableFuture<Departure> departure, CompletableFuture<Outcome> stored) {}
 
   /**
    * A batch that is slower than this spends its time on the network: to the leader, and then to the
@@ -40,20 +40,20 @@ final class Overlap {
   private static final int MOST_IN_FLIGHT = 3;
 
   private final Function<EncodedBatch, MemoryRecords> number;
-  private final Function<MemoryRecords, Written> append;
+  private final Function<MemoryRecords, Outcome> append;
   private final Executor threads;
 
   /** The least that a kilobyte has taken, which is about what it takes with none ahead of it. */
   private final AtomicLong kilobyteNanos = new AtomicLong(Long.MAX_VALUE);
 
   /** The results of the last batches, the newest first. */
-  private final List<CompletableFuture<?>> recent = new ArrayList<>();
+  private final List<CompletableFuture<Outcome>> recent = new ArrayList<>();
 
   private @Nullable Flight last;
 
   Overlap(
       Function<EncodedBatch, MemoryRecords> number,
-      Function<MemoryRecords, Written> append,
+      Function<MemoryRecords, Outcome> append,
       Executor threads) {
     this.number = number;
     this.append = append;
@@ -61,11 +61,11 @@ final class Overlap {
   }
 
   /** Does not wait. The results complete in order, and all after a failed one fail too. */
-  CompletableFuture<Written> add(PendingBatch batch, LongConsumer release) {
+  CompletableFuture<Outcome> add(PendingBatch batch, LongConsumer release) {
     Flight before = last;
     CompletableFuture<Departure> departure = new CompletableFuture<>();
-    CompletableFuture<Written> stored =
-        room().thenApplyAsync(_ -> write(batch, departure, before, release), threads);
+    CompletableFuture<Outcome> stored =
+        room().thenApplyAsync(ahead -> write(batch, departure, before, ahead, release), threads);
     var _ =
         stored.exceptionally(failure -> {
           departure.completeExceptionally(failure);
@@ -79,23 +79,19 @@ final class Overlap {
     return stored;
   }
 
-  /** Whether all that was added is stored. */
-  boolean isIdle() {
-    return last == null || (last.stored().isDone() && !last.stored().isCompletedExceptionally());
-  }
-
   /** The next batch may leave once this is complete. Early in a run, that is the first batch. */
-  private CompletableFuture<?> room() {
+  private CompletableFuture<Outcome> room() {
     int inFlight = kilobyteNanos.get() > SLOW_KILOBYTE_NANOS ? MOST_IN_FLIGHT : 2;
     return recent.isEmpty()
-        ? CompletableFuture.completedFuture(null)
+        ? CompletableFuture.completedFuture(Outcome.NONE)
         : recent.get(Math.min(inFlight, recent.size()) - 1);
   }
 
-  private Written write(
+  private Outcome write(
       PendingBatch batch,
       CompletableFuture<Departure> departure,
       @Nullable Flight before,
+      Outcome ahead,
       LongConsumer release) {
     EncodedBatch encoded = batch.batch();
     int bytes = encoded.bytes().remaining();
@@ -105,7 +101,10 @@ final class Overlap {
     MemoryRecords records = number.apply(encoded);
     long startNanos = System.nanoTime();
     departure.complete(new Departure(startNanos, bytes));
-    Written stored = before == null ? append.apply(records) : appendAfter(before, records);
+    Outcome stored =
+        !ahead.rest().isEmpty()
+            ? Outcome.leftOut(List.of(records), null)
+            : before == null ? append.apply(records) : appendAfter(before, records);
     kilobyteNanos.accumulateAndGet((System.nanoTime() - startNanos) * 1024 / bytes, Math::min);
     batch.stored(stored.offset());
     release.accept(batch.bytes());
@@ -125,17 +124,18 @@ final class Overlap {
     }
   }
 
-  private Written appendAfter(Flight before, MemoryRecords records) {
+  private Outcome appendAfter(Flight before, MemoryRecords records) {
     try {
-      Written stored = append.apply(records);
+      Outcome stored = append.apply(records);
       before.stored().join();
       return stored;
     } catch (PipelineException e) {
       if (!(e.getCause() instanceof OutOfOrderSequenceException)) {
         throw e;
       }
-      before.stored().join();
-      return append.apply(records);
+      return before.stored().join().rest().isEmpty()
+          ? append.apply(records)
+          : Outcome.leftOut(List.of(records), null);
     }
   }
 }

@@ -31,6 +31,7 @@ public final class PendingBatch {
   private final List<LongConsumer> offsetListeners = new ArrayList<>();
   private long bytes;
   private boolean compressible;
+  private boolean isDeferred;
   private @Nullable CompletableFuture<EncodedBatch> encoding;
 
   public PendingBatch(TopicPartition partition, Compression compression, Executor encoders) {
@@ -64,6 +65,15 @@ public final class PendingBatch {
    */
   public void whenStored(LongConsumer listener) {
     offsetListeners.add(listener);
+  }
+
+  /** Keeps it from being encoded before its sender turns to it. */
+  public void defer() {
+    isDeferred = true;
+  }
+
+  boolean isDeferred() {
+    return isDeferred;
   }
 
   void stored(long offset) {

@@ -34,6 +34,9 @@ public final class PendingBatches {
 
     void write(Collection<PendingBatch> pendingBatches);
 
+    /** Runs the action once all that was handed over is written, and before anything later is. */
+    default void interpose(Runnable action) {}
+
     void commit(Collection<PendingBatch> pendingBatches, Runnable then);
   }
 
@@ -83,6 +86,12 @@ public final class PendingBatches {
         (long) (open.size() - 1) * GAP_MICROS_PER_PARTITION / 1000, byBytes, LONGEST_GAP_MILLIS);
   }
 
+  /** As {@link Outlet#interpose}, after the open pending batches too. */
+  public void interpose(Runnable action) {
+    sender.write(seal());
+    sender.interpose(action);
+  }
+
   public void commit(Runnable then) {
     recentBytes = 0;
     sender.commit(seal(), then);
@@ -95,7 +104,7 @@ public final class PendingBatches {
     openBytes = 0;
     for (PendingBatch pendingBatch : sealed) {
       // A smaller one stays open to its neighbours, as each batch waits for replication in turn.
-      if (pendingBatch.bytes() >= batchBytes / 2) {
+      if (pendingBatch.bytes() >= batchBytes / 2 && !pendingBatch.isDeferred()) {
         pendingBatch.encodeAhead();
       }
     }

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -276,7 +277,9 @@ public final class ProducerFencer {
     try {
       write(open, commit);
     } catch (PipelineException e) {
-      if (!(e.getCause() instanceof ClusterAuthorizationException)) {
+      // A server that lacks the request is like one that denies it.
+      if (!(e.getCause() instanceof ClusterAuthorizationException
+          || e.getCause() instanceof UnsupportedVersionException)) {
         throw e;
       }
       unwritten.put(open, commit);

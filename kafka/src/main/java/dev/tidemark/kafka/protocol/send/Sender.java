@@ -64,6 +64,8 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
 
   private record Write(PendingBatch pendingBatch) implements Job {}
 
+  private record Interposed(Runnable action) implements Job {}
+
   private record Commit(Runnable then) implements Job {}
 
   private final Worker worker;
@@ -71,7 +73,6 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   private final Thread thread;
   private final Deque<Job> jobs = new ArrayDeque<>();
 
-  private int waitingCommits;
   private long heldBytes;
   private @Nullable Throwable failure;
 
@@ -110,7 +111,12 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   public synchronized void commit(Collection<PendingBatch> pendingBatches, Runnable then) {
     write(pendingBatches);
     jobs.add(new Commit(then));
-    waitingCommits++;
+    notifyAll();
+  }
+
+  @Override
+  public synchronized void interpose(Runnable action) {
+    jobs.add(new Interposed(action));
     notifyAll();
   }
 
@@ -144,6 +150,8 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
         List<Job> taken = take();
         if (taken.isEmpty()) {
           worker.resume();
+        } else if (taken.getFirst() instanceof Interposed(Runnable action)) {
+          action.run();
         } else {
           worker.work(join(taken));
         }
@@ -165,12 +173,17 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     while (jobs.isEmpty() && !worker.canResume()) {
       wait();
     }
+    if (jobs.peek() instanceof Interposed) {
+      return List.of(jobs.remove());
+    }
     List<Job> taken = new ArrayList<>();
-    boolean commits = waitingCommits > 0;
-    while (commits ? waitingCommits > 0 : !jobs.isEmpty()) {
-      Job job = jobs.remove();
-      taken.add(job);
-      waitingCommits -= job instanceof Commit ? 1 : 0;
+    int throughCommit = 0;
+    while (!jobs.isEmpty() && !(jobs.peek() instanceof Interposed)) {
+      taken.add(jobs.remove());
+      throughCommit = taken.getLast() instanceof Commit ? taken.size() : throughCommit;
+    }
+    while (throughCommit > 0 && taken.size() > throughCommit) {
+      jobs.addFirst(taken.removeLast());
     }
     return taken;
   }
@@ -181,6 +194,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     for (Job job : taken) {
       switch (job) {
         case Commit(Runnable then) -> afterCommit.add(then);
+        case Interposed _ -> throw new IllegalStateException("an action is no part of a turn");
         case Write(PendingBatch pendingBatch) ->
             enqueue(queues, pendingBatch, buffers.batchBytes());
       }

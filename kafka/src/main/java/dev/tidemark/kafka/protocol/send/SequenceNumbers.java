@@ -24,4 +24,9 @@ final class SequenceNumbers {
     sequences.put(partition, DefaultRecordBatch.incrementSequence(sequence, batch.records()));
     return batch.seal(producer.producerId(), producer.producerEpoch(), sequence);
   }
+
+  /** This batch and all after it were certainly not stored, so their numbers are used again. */
+  void takeBack(TopicPartition partition, MemoryRecords first) {
+    sequences.put(partition, first.firstBatch().baseSequence());
+  }
 }

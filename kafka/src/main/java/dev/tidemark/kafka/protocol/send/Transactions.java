@@ -157,6 +157,11 @@ public final class Transactions {
     return sequenceNumbers.number(partition, batch);
   }
 
+  /** As {@link SequenceNumbers#takeBack}. */
+  void takeBack(TopicPartition partition, MemoryRecords first) {
+    sequenceNumbers.takeBack(partition, first);
+  }
+
   /** Call only when every batch has been acknowledged, with the offsets after the last ones. */
   void commit(Map<TopicPartition, Long> ends) {
     EndTxnRequestData request =

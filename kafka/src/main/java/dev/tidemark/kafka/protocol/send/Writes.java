@@ -3,19 +3,19 @@ package dev.tidemark.kafka.protocol.send;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.protocol.batch.BatchSplitter;
+import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
-import dev.tidemark.merge.delivery.Delivery.Written;
+import dev.tidemark.kafka.protocol.connection.Outcome;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,9 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the pending batches of a turn. They go in rounds of one batch for each partition, so a
- * retry cannot reorder anything. A partition with a backlog gets an {@link Overlap} instead, which
- * outwritten the turn, so that it holds up no other partition and is never left with nothing in
- * flight.
+ * retry cannot reorder anything. A partition with a backlog gets an {@link Overlap} instead, so
+ * that it is never left with nothing in flight. Nothing is stored behind a record that was refused.
  */
 final class Writes implements AutoCloseable {
   /** Less takes hardly longer than the round that the other partitions need anyway. */
@@ -43,7 +42,6 @@ final class Writes implements AutoCloseable {
   private final Function<BrokerClient, Appends> appends;
   private final BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal;
   private final BrokerClientPool spareClients;
-  private final Map<TopicPartition, Overlap> overlaps = new HashMap<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
 
@@ -59,44 +57,48 @@ final class Writes implements AutoCloseable {
     this.seal = seal;
   }
 
-  /**
-   * Empties the queues, and waits for the rounds but not for the backlogs. The result says where
-   * each partition's batches went.
-   */
-  CompletableFuture<Map<TopicPartition, Written>> store(
+  /** Empties the queues, and returns what each partition has made of its batches. */
+  Map<TopicPartition, Outcome> store(
       Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
     queues.values().forEach(queue -> queue.forEach(PendingBatch::encodeAhead));
-    overlaps.values().removeIf(Overlap::isIdle);
-    Map<TopicPartition, Written> written = new ConcurrentHashMap<>();
-    CompletableFuture<Map<TopicPartition, Written>> all =
-        CompletableFuture.completedFuture(written);
+    Map<TopicPartition, List<CompletableFuture<Outcome>>> overlapping = new HashMap<>();
     for (TopicPartition partition : List.copyOf(queues.keySet())) {
-      Overlap overlap = overlapFor(partition, requireNonNull(queues.get(partition)));
-      if (overlap != null) {
-        for (PendingBatch batch : requireNonNull(queues.remove(partition))) {
-          all =
-              all.thenCombine(
-                  overlap.add(batch, release),
-                  (_, stored) -> {
-                    written.merge(partition, stored, Written::and);
-                    return written;
-                  });
-        }
+      Deque<PendingBatch> queue = requireNonNull(queues.get(partition));
+      if (overlapping.size() < MOST_OVERLAPS
+          && (queue.size() > 1 || queue.getFirst().bytes() >= BACKLOG_BYTES)) {
+        Overlap overlap = overlap(partition);
+        overlapping.put(
+            partition, queue.stream().map(batch -> overlap.add(batch, release)).toList());
+        queue.clear();
+        queues.remove(partition);
       }
     }
+    Map<TopicPartition, Outcome> outcomes = new HashMap<>();
     while (!queues.isEmpty()) {
-      round(queues, release).forEach((at, stored) -> written.merge(at, stored, Written::and));
+      round(queues, release)
+          .forEach((at, outcome) -> {
+            outcomes.merge(at, outcome, Outcome::and);
+            Deque<PendingBatch> behind = outcome.refusal() == null ? null : queues.remove(at);
+            if (behind != null) {
+              outcomes.merge(at, leaveOut(behind, null, release), Outcome::and);
+            }
+          });
     }
-    return all;
+    overlapping.forEach(
+        (at, writes) -> writes.forEach(write -> outcomes.merge(at, await(write), Outcome::and)));
+    return outcomes;
   }
 
-  /** Throws what the write has thrown. An interrupt ends the wait. */
-  static <T> T await(CompletableFuture<T> write) {
-    try {
-      return write.get();
-    } catch (ExecutionException | InterruptedException e) {
-      throw PipelineException.of("write to Kafka", e);
+  /** Encodes the batches and hands them back, without numbers. */
+  static Outcome leaveOut(
+      Deque<PendingBatch> queue, @Nullable RefusedWriteException why, LongConsumer release) {
+    List<MemoryRecords> rest = new ArrayList<>();
+    for (PendingBatch batch : queue) {
+      rest.add(batch.batch().seal());
+      batch.stored(-1);
+      release.accept(batch.bytes());
     }
+    return Outcome.leftOut(rest, why);
   }
 
   @Override
@@ -105,45 +107,34 @@ final class Writes implements AutoCloseable {
     brokerClient.close();
   }
 
-  private @Nullable Overlap overlapFor(TopicPartition partition, Deque<PendingBatch> queue) {
-    boolean backlog = queue.size() > 1 || queue.getFirst().bytes() >= BACKLOG_BYTES;
-    if (!backlog || overlaps.size() >= MOST_OVERLAPS) {
-      return overlaps.get(partition);
+  /** Throws what the write has thrown. An interrupt ends the wait. */
+  private static Outcome await(CompletableFuture<Outcome> write) {
+    try {
+      return write.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw PipelineException.of("write to Kafka", e);
     }
-    return overlaps.computeIfAbsent(
-        partition,
-        _ ->
-            new Overlap(
-                batch -> seal.apply(partition, batch),
-                records ->
-                    spareClients.use(on ->
-                        requireNonNull(append(on, Map.of(partition, records)).get(partition))),
-                threads));
   }
 
-  private Map<TopicPartition, Written> round(
+  private Overlap overlap(TopicPartition partition) {
+    return new Overlap(
+        batch -> seal.apply(partition, batch),
+        records ->
+            spareClients.use(on ->
+                requireNonNull(appends.apply(on).offer(Map.of(partition, records)).get(partition))),
+        threads);
+  }
+
+  private Map<TopicPartition, Outcome> round(
       Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
     List<PendingBatch> heads = queues.values().stream().map(Deque::remove).toList();
     queues.values().removeIf(Deque::isEmpty);
     Map<TopicPartition, MemoryRecords> records = new LinkedHashMap<>();
     heads.forEach(
         head -> records.put(head.partition(), seal.apply(head.partition(), head.batch())));
-    Map<TopicPartition, Written> stored = append(brokerClient, records);
-    heads.forEach(head -> head.stored(requireNonNull(stored.get(head.partition())).offset()));
+    Map<TopicPartition, Outcome> outcomes = appends.apply(brokerClient).offer(records);
+    heads.forEach(head -> head.stored(requireNonNull(outcomes.get(head.partition())).offset()));
     release.accept(heads.stream().mapToLong(PendingBatch::bytes).sum());
-    return stored;
-  }
-
-  private Map<TopicPartition, Written> append(
-      BrokerClient on, Map<TopicPartition, MemoryRecords> batches) {
-    Map<TopicPartition, Written> stored = new HashMap<>();
-    appends
-        .apply(on)
-        .append(batches)
-        .forEach((partition, offset) -> {
-          long end = offset + BatchSplitter.records(requireNonNull(batches.get(partition)));
-          stored.put(partition, new Written(on.topicId(partition.topic()), offset, end));
-        });
-    return stored;
+    return outcomes;
   }
 }

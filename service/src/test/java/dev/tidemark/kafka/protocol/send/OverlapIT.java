@@ -61,7 +61,7 @@ class OverlapIT {
         transactions.join(Set.of(BUSY, QUIET), () -> {});
         var queues = Map.of(BUSY, batches(BUSY, 0, BATCHES + 1), QUIET, batches(QUIET, 0, 1));
 
-        assertThat(Writes.await(writes.store(new HashMap<>(queues), _ -> {})).get(BUSY).end())
+        assertThat(writes.store(new HashMap<>(queues), _ -> {}).get(BUSY).written().end())
             .isEqualTo(BATCHES + 1);
         transactions.commit(Map.of(BUSY, BATCHES + 1L, QUIET, 1L));
         transactions.settle();

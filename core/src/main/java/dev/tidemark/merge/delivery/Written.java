@@ -1,0 +1,14 @@
+package dev.tidemark.merge.delivery;
+
+/**
+ * Where some of an owner's records are in a partition, were there nothing between them.
+ *
+ * @param topicId as in {@link Offsets.Next}
+ * @param end the offset after the last
+ */
+public record Written(int topicId, long offset, long end) {
+  /** These and the next. If the partition went back between them, the two seem to begin earlier. */
+  public Written and(Written later) {
+    return new Written(later.topicId, later.offset - (end - offset), later.end);
+  }
+}

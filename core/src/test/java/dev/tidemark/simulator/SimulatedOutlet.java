@@ -1,0 +1,144 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.delivery.Outlet;
+import dev.tidemark.merge.delivery.Track;
+import dev.tidemark.merge.delivery.Written;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** One owner's open transaction. Its records reach their partitions together with its marker. */
+final class SimulatedOutlet implements Outlet<Oracle.Sent> {
+  private final Broker broker;
+  private final Host host;
+  private final int shard;
+  private final SimulatedProducer producer;
+  private final Map<Destination, List<Oracle.Sent>> transaction = new TreeMap<>();
+
+  SimulatedOutlet(Broker broker, Host host, int shard, SimulatedProducer producer) {
+    this.broker = broker;
+    this.host = host;
+    this.shard = shard;
+    this.producer = producer;
+  }
+
+  Item<Oracle.Sent> item(Oracle.Sent sent, long offset) {
+    Destination to = broker.destination(sent.id().table(), sent.early(), shard);
+    Track track = new Track(to, sent.id().table().toString());
+    return new Item<>(track, sent, broker.refusals.recordBytes, offset, offset + 1);
+  }
+
+  @Override
+  public Map<Destination, Appended> append(Map<Destination, List<Item<Oracle.Sent>>> records) {
+    Map<Destination, Appended> results = new TreeMap<>();
+    records.forEach((to, items) -> {
+      List<Oracle.Sent> taken =
+          items.stream()
+              .takeWhile(item -> broker.refusals.of(item).isEmpty())
+              .map(Item::record)
+              .toList();
+      Refusal refusal =
+          taken.size() < items.size()
+              ? broker.refusals.of(items.get(taken.size())).orElseThrow()
+              : null;
+      boolean joins = !taken.isEmpty() || !refusal.ofAll();
+      Written written = joins ? store(to, taken) : null;
+      // What a deposed owner writes reaches nobody, so it need not be alike.
+      taken.stream().filter(_ -> producer.isOwner()).forEach(broker.oracle::sent);
+      results.put(to, new Appended(taken.isEmpty() ? null : written, refusal));
+    });
+    return results;
+  }
+
+  @Override
+  public Written park(List<Item<Oracle.Sent>> records) {
+    broker.world.count("parked");
+    return store(parked(), records.stream().map(Item::record).toList());
+  }
+
+  private Written store(Destination to, List<Oracle.Sent> records) {
+    OutputPartition partition = broker.partition(to);
+    List<Oracle.Sent> all = transaction.computeIfAbsent(to, _ -> new ArrayList<>());
+    long offset = partition.log.end() + all.size();
+    all.addAll(records);
+    if (producer.isOwner()) {
+      partition.uncommitted.addAll(records);
+    }
+    return new Written(partition.topicId, offset, offset + records.size());
+  }
+
+  /** Call within a request to the broker. */
+  void commit(Offsets offsets) {
+    producer.checkOwner();
+    transaction.forEach((to, records) -> {
+      Offsets.Next end = offsets.next().get(to);
+      OutputPartition partition = broker.partition(to);
+      if (!records.isEmpty()
+          && end.topicId() == partition.topicId
+          && partition.log.end() + records.size() + 1 < end.offset()) {
+        throw new Broker.Unreachable("the partition has gone back under the transaction");
+      }
+    });
+    transaction.forEach((to, records) -> {
+      OutputPartition partition = broker.partition(to);
+      partition.commit(records);
+      if (!records.isEmpty() && offsets.next().get(to).topicId() != partition.topicId) {
+        // They were written before the topic was made again, and have gone with the old one.
+        partition.log.trim(partition.log.end());
+      }
+    });
+    transaction.clear();
+  }
+
+  @Override
+  public List<Item<Oracle.Sent>> read(long from, long end) {
+    broker.travel(host);
+    broker.world.count("parked records read");
+    Partition<OutputPartition.Stored> log = broker.partition(parked()).log;
+    List<Item<Oracle.Sent>> items = new ArrayList<>();
+    int wanted = log.start() <= from && end <= log.end() ? 1 + broker.world.random.nextInt(200) : 0;
+    for (long offset = from; offset < end && items.size() < wanted; offset++) {
+      OutputPartition.Stored stored = log.get(offset).orElseThrow();
+      if (stored.record() != null && !stored.aborted()) {
+        items.add(item(stored.record(), offset));
+      }
+    }
+    return items;
+  }
+
+  @Override
+  public void trim(long offset) {
+    broker.partition(parked()).log.trim(offset);
+  }
+
+  @Override
+  public Optional<ShardProgress> lastReport() {
+    return broker.call(host, () -> new SimulatedPipeline(broker, host).shard(shard));
+  }
+
+  @Override
+  public Destination parked() {
+    return new Destination(Broker.PARKED, shard);
+  }
+
+  @Override
+  public Destination early() {
+    return broker.destination(null, true, shard);
+  }
+
+  @Override
+  public Destination destination(LaneProgress lane) {
+    return broker.destination(lane.placement().table(), false, shard);
+  }
+
+  @Override
+  public long nowMillis() {
+    return broker.world.now();
+  }
+}

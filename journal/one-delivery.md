@@ -1,0 +1,41 @@
+# One way to deliver a record
+
+Invariant A of [record-dont-infer.md](record-dont-infer.md): every record is in the transaction that saves its place. Its one place is `Delivery.deliver`.
+
+## The problem, and how we knew
+
+0.5.0 had two ways. By default all output went in transactions. With `output.transactions = "auto"` records went as plain idempotent batches, and a successor
+read what lay beyond the last commit, made it again and left it out. That imitated fencing on writes that Kafka does not fence, and the simulator showed two wrong answers that no lease closes:
+a batch is visible before its answer can show that the partition went back (known issue 34), and a request that is held up while its broker forgets the takeover is stored twice (35).
+
+| option | for | against |
+|---|---|---|
+| Keep `"auto"` with a warning | p99 lag of 0.6 to 0.9 s with 4,000 busy topics, against 2.9 to 21 s (0.5.0's benchmark) | Two wrong answers stay, and about 1,100 lines in the most delicate methods. |
+| An honest `"never"`: plain batches, resends with the same id | About 60 lines | 34 comes back as a hole in `seq`, and every consumer must drop repeats. |
+| **Transactions only (chosen)** | Kafka's own fencing is all there is to trust. | The lag with thousands of busy topics has to be won back by faster commits. |
+
+What went: `Lease`, `Tails`, `TailScan`, `Scan`, `SkippingSink`, `BrokerProduct`, `Dispatcher`, the phase `CATCH_UP`, `Output.withhold`, the commit at an orderly stop, the short runs in a producer id's last epochs,
+six kinds of fault in the simulator and 19 of the 23 planted shortcuts. A shard had two sender threads, so that a commit held up no plain batch. In a transaction the first only waited for the second, so there is one now.
+A turn still makes the same requests in the same order: one to join its partitions, one round of batches, one round with the offsets, and the commit.
+
+## Checkpoints that went back
+
+`Tails` also left out *committed* records beyond the saved offsets. That was right only if the journal from the older checkpoint on was whole, which nothing recorded. Now `CommitScan` only reports them, and the shard halts ([lost-history.md](lost-history.md)).
+
+## The detectors
+
+**A hole that was filled and then expired (33).** The review's rule was: if the commit's marker has expired and offsets lie beyond it, fail the table. That would fail a table at a plain death of its merger: a table that was idle for longer than its retention
+has no marker left, and its next write is the one that is aborted. So the rule is narrower. The table fails only if offsets *beyond* the saved one have been deleted, and no takeover has seen them. A takeover saves how far it has seen (`Offsets.Next.seen`) at once,
+so aborted records that expire later are no hole. A false alarm needs an aborted write followed by an outage longer than the retention, or another program's records in the topic.
+
+**A topic that was made again (31).** Two checks, as two things are at stake.
+- The tables have lost records. `Ledger` commits nothing into a topic whose id differs from the saved one, and the next takeover reports a hole. The transaction that found out is aborted.
+  An operator may delete the topic of a dropped table, and a namesake must not fail for that, so a partition whose lanes have all retired is saved as released.
+- The topic may be another pipeline's. `TableTopicSet` takes a topic with another id only while it is empty, which is the rule for a first adoption too. Otherwise `resnapshot --fresh` has to forget the old id.
+  Refusing an empty one too was turned down: a consumer that stays subscribed has the broker make a dropped table's topic again, and its namesake would then wait for an operator.
+
+**A deposed leader (30).** The harm was an old checkpoint: a successor that reads one makes committed records again. A takeover now commits a record of its own to the checkpoints, and believes only a read that has this record.
+A cut-off leader cannot acknowledge it, as its in-sync replicas include the one that has replaced it. The catalog's verdicts already wrote first.
+
+The review also wanted the vote in `TopicMetadata` deleted. It stays, for want of a write: commands only read, and nothing of Tidemark's can be put into a table's partition to test its leader. A marker can, but markers fill holes, which is what the check is looking for.
+Without the vote, one cut-off broker would show old ends and stop tables, and that fault must heal. So the vote now only prevents false stops, and it begins at the broker that has acknowledged the process's last write.

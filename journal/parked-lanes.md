@@ -1,0 +1,42 @@
+# A refused record waits in Kafka
+
+The second half of invariant S of [record-dont-infer.md](record-dont-infer.md): no lane's topic can hold up its shard. Its one place is `Parking`.
+
+## The problem, and how we knew
+
+A shard has one position in the journal. When one topic refused a record, 0.5.0 ended the run, carried the refusal in the node's memory to the next run, and had the merger fail the table before it got that far.
+The table lost every event from there on though the journal had them, and needed a `truncate` (known issue 40). A denied topic first stopped the whole shard for 30 s. It was also one of the merger's two reasons to read a clock.
+
+## Options
+
+| option | why not |
+|---|---|
+| Keep the journal, and give the lane a position of its own | The journal of the whole shard grows for one table, chunks must stay staged, and a second merger has to catch up with the first. |
+| The merger parks the lane's changes (the review's sketch) | What Kafka answered becomes an input of the merge, and every lane state gets a parked twin. |
+| Park whole partitions below the merger | The least code, but with `topics = "shared"` one large row stops all of a shard's tables. |
+| End the run at a refusal, and park from the next takeover on | Each try of a topic that still refuses would cost a takeover, so refusals have to be survived inside a transaction anyway. |
+| **Park encoded records by table and partition, below the merger (chosen)** | |
+
+## The mechanism
+
+The merger knows nothing of it, and its output stays a function of the journal.
+
+- A *track* is one table's records in one partition. Its first refused record, and all after it, go to the shard's partition of `_parked`, in the transaction that would have delivered them. They are cut into pieces, as `_parked` may have the same limit.
+- A commit saves each track's *backlog*: two offsets, its bytes and the reason. Each transaction begins by sending what it can of the backlogs, so a record moves in the transaction that moves the backlog on. A track that is refused rests for a second, or ten times as long as the try took.
+- A refused batch has taken sequence numbers that the broker never saw, so they are used again. That is right only if no copy of the batch can have been stored. If an earlier try got no answer, the run ends, and the next meets the refusal afresh.
+- A report is written after its output, and corrected. A lane with a backlog is `failed`, with the `seq` and `digest` of its last report from before, and that report's position as `events_to`.
+  Showing the merger's figures would have been less code. But the coordinator decides by `digest` whether a departed leaf still has rows, and a consumer waits for `seq`. Nothing needs saving for this, as the last report is in `progress`.
+- A shard's planner leaves a parked table out. Otherwise a denial of ten seconds in a fast copy would reach the bound.
+
+## The bound, and giving up
+
+Past 1 GiB in a lane the coordinator writes an ordinary refusal mark. The lane then makes no more records and announces a gap, what is parked still drains, and the table is repaired afterwards with no `truncate` and no operator.
+Dropping the backlog at the bound was the first plan. It would have lost events that were safe, and left a hole in `seq`.
+
+Some records never fit, as under a hosted Kafka's cap. `resnapshot --fresh` writes a mark that gives the backlog up, and carries the position from which that is a gap.
+
+If Kafka loses parked records, that is a hole in their tables like any other.
+
+## What it costs
+
+Nothing while no topic refuses, but that a report travels with the offsets and not with the output. While a track is parked, the other tables in its partition are encoded twice.

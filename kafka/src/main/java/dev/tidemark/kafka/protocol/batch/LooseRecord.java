@@ -1,0 +1,83 @@
+package dev.tidemark.kafka.protocol.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record of output that has been taken out of its batch.
+ *
+ * <pre>
+ * record = sized key | sized value | (sized name | sized value)*
+ * </pre>
+ */
+public record LooseRecord(
+    @Nullable Slice key, @Nullable Slice value, List<Map.Entry<Slice, Slice>> headers) {
+  /** About what it takes in memory besides its key and value. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  public static List<LooseRecord> allOf(MemoryRecords batch) {
+    List<LooseRecord> records = new ArrayList<>();
+    for (Record record : batch.records()) {
+      List<Map.Entry<Slice, Slice>> headers = new ArrayList<>();
+      for (Header header : record.headers()) {
+        headers.add(Map.entry(Slice.utf8(header.key()), Slice.of(header.value())));
+      }
+      records.add(new LooseRecord(slice(record.key()), slice(record.value()), headers));
+    }
+    return records;
+  }
+
+  /** Takes all that is left. */
+  public static LooseRecord read(ByteReader in) {
+    LooseRecord record = new LooseRecord(in.readSized(), in.readSized(), new ArrayList<>());
+    while (in.hasMore()) {
+      record.headers.add(Map.entry(requireNonNull(in.readSized()), requireNonNull(in.readSized())));
+    }
+    return record;
+  }
+
+  public void write(ByteWriter out) {
+    out.writeSized(key);
+    out.writeSized(value);
+    for (Map.Entry<Slice, Slice> header : headers) {
+      out.writeSized(header.getKey());
+      out.writeSized(header.getValue());
+    }
+  }
+
+  public void addTo(BatchBuilder batch) {
+    headers.forEach(header -> batch.header(header.getKey(), header.getValue()));
+    batch.add(key, value);
+  }
+
+  public String table() {
+    return headers.stream()
+        .filter(header -> header.getKey().equals(Headers.TABLE))
+        .findFirst()
+        .orElseThrow()
+        .getValue()
+        .text();
+  }
+
+  public long bytes() {
+    return (long) OVERHEAD_BYTES
+        + (key == null ? 0 : key.length())
+        + (value == null ? 0 : value.length());
+  }
+
+  private static @Nullable Slice slice(@Nullable ByteBuffer bytes) {
+    return bytes == null ? null : Slice.of(Utils.toArray(bytes));
+  }
+}

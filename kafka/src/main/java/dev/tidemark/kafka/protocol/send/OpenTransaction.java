@@ -1,0 +1,192 @@
+package dev.tidemark.kafka.protocol.send;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.RefusedWriteException;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.kafka.protocol.connection.Outcome;
+import dev.tidemark.merge.delivery.Written;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Whichever of an owner's transactions is open. A refusal does not end it: what was refused comes
+ * back, and the other partitions go on. For one thread at a time.
+ */
+public final class OpenTransaction implements AutoCloseable {
+  /** How a shard keeps its topics fit to be written to. */
+  public interface Upkeep {
+    /** Makes anew those that have been deleted, if it may. */
+    void recreate();
+
+    /** Looks at topics that a broker may have made, and mends them if they are the pipeline's. */
+    void mend(Set<String> topics);
+
+    /** Why the topic must not be written to, whatever Kafka would say. */
+    Optional<String> refusal(String topic);
+  }
+
+  private final BrokerClient brokerClient;
+  private final Transactions transactions;
+  private final Upkeep upkeep;
+  private final Writes writes;
+  private final Map<TopicPartition, Long> ends = new HashMap<>();
+  private final Set<TopicPartition> vetted = new HashSet<>();
+
+  /** Takes over the client, which is that of the transactions. */
+  public OpenTransaction(
+      BrokerClient brokerClient,
+      BrokerClientPool spareClients,
+      Transactions transactions,
+      Upkeep upkeep) {
+    this.brokerClient = brokerClient;
+    this.transactions = transactions;
+    this.upkeep = upkeep;
+    writes =
+        new Writes(
+            brokerClient,
+            spareClients,
+            on -> new Appends(on, transactions.id(), upkeep::recreate),
+            transactions::number);
+  }
+
+  /** Empties the queues, and stores what their topics take. */
+  public Map<TopicPartition, Outcome> offer(
+      Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
+    return offer(queues, Set.of(), release);
+  }
+
+  /** As above. The partitions that will be written to {@code later} join in the same request. */
+  Map<TopicPartition, Outcome> offer(
+      Map<TopicPartition, Deque<PendingBatch>> queues,
+      Set<TopicPartition> later,
+      LongConsumer release) {
+    Map<TopicPartition, Outcome> outcomes = new HashMap<>();
+    Set<TopicPartition> fresh = new HashSet<>(queues.keySet());
+    fresh.removeAll(vetted);
+    mend(fresh);
+    vetted.addAll(fresh);
+    join(queues.keySet(), later)
+        .forEach((partition, why) ->
+            outcomes.put(
+                partition,
+                Writes.leaveOut(requireNonNull(queues.remove(partition)), why, release)));
+    brokerClient.leaders(fresh); // Learns their ids, even if only spare clients write there.
+    Map<TopicPartition, Outcome> sent = writes.store(queues, release);
+    requireFit(
+        sent.keySet().stream()
+            .filter(at -> !fresh.contains(at) && requireNonNull(sent.get(at)).offset() == 0)
+            .collect(Collectors.toSet()));
+    sent.forEach((partition, outcome) -> {
+      if (!outcome.rest().isEmpty()) {
+        transactions.takeBack(partition, outcome.rest().getFirst());
+      }
+      Written at = outcome.written();
+      if (at != null) {
+        ends.put(partition, at.end());
+        // A spare client may have last heard of an earlier topic of that name.
+        at = new Written(brokerClient.topicId(partition.topic()), at.offset(), at.end());
+      }
+      outcomes.put(partition, new Outcome(at, outcome.rest(), outcome.refusal()));
+    });
+    return outcomes;
+  }
+
+  /** As {@link #offer}, for topics that the whole shard needs. Throws if one refuses anything. */
+  public Map<TopicPartition, Written> store(
+      Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
+    Map<TopicPartition, Written> stored = new HashMap<>();
+    offer(queues, release)
+        .forEach((at, outcome) -> stored.put(at, requireNonNull(outcome.orThrow().written())));
+    return stored;
+  }
+
+  /** Returns once the next may begin. The actions run as soon as the commit is certain. */
+  void commit(List<Runnable> actions) {
+    transactions.commit(ends);
+    ends.clear();
+    actions.forEach(Runnable::run);
+    // Before the next turn is taken, so that it carries what arrives meanwhile.
+    transactions.awaitCompletion();
+  }
+
+  /** Commits this and nothing else, and returns where it is. Call it only before the first turn. */
+  public Written commitAlone(PendingBatch batch) {
+    Map<TopicPartition, Deque<PendingBatch>> queues = new HashMap<>();
+    queues.put(batch.partition(), new ArrayDeque<>(List.of(batch)));
+    Written written = requireNonNull(store(queues, _ -> {}).get(batch.partition()));
+    commit(List.of());
+    return written;
+  }
+
+  /** Its topic needs no look before the first write. Call it only before the first turn. */
+  public void trust(TopicPartition partition) {
+    vetted.add(partition);
+  }
+
+  @Override
+  public void close() {
+    writes.close();
+  }
+
+  /** Returns those of the {@code wanted} that cannot join. The {@code needed} must. */
+  private Map<TopicPartition, RefusedWriteException> join(
+      Set<TopicPartition> wanted, Set<TopicPartition> needed) {
+    Map<TopicPartition, RefusedWriteException> refused = new HashMap<>();
+    for (TopicPartition partition : wanted) {
+      upkeep
+          .refusal(partition.topic())
+          .ifPresent(reason ->
+              refused.put(partition, RefusedWriteException.ofUnfit(partition.topic(), reason)));
+    }
+    while (true) {
+      Set<TopicPartition> all = new HashSet<>(wanted);
+      all.removeAll(refused.keySet());
+      all.addAll(needed);
+      try {
+        transactions.join(all, upkeep::recreate);
+        return refused;
+      } catch (RefusedWriteException e) {
+        if (needed.stream().anyMatch(partition -> e.topics().contains(partition.topic()))) {
+          throw e;
+        }
+        all.stream()
+            .filter(partition -> e.topics().contains(partition.topic()))
+            .forEach(partition -> refused.put(partition, e.about(partition.topic())));
+      }
+    }
+  }
+
+  private void mend(Set<TopicPartition> partitions) {
+    if (!partitions.isEmpty()) {
+      upkeep.mend(partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet()));
+      // The id that is saved with their offsets must be that of the present topic.
+      if (partitions.stream().anyMatch(one -> brokerClient.topicId(one.topic()) != 0)) {
+        brokerClient.refresh();
+      }
+    }
+  }
+
+  /** They have begun anew. A record in an unfit topic is aborted, and the next owner parks it. */
+  private void requireFit(Set<TopicPartition> partitions) {
+    mend(partitions);
+    for (TopicPartition partition : partitions) {
+      Optional<String> refusal = upkeep.refusal(partition.topic());
+      if (refusal.isPresent()) {
+        throw new PipelineException(refusal.get());
+      }
+    }
+  }
+}

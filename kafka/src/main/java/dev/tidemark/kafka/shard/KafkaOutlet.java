@@ -1,0 +1,122 @@
+package dev.tidemark.kafka.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.common.RefusedWriteException;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.batch.LooseRecord;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.read.CommittedReads;
+import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.kafka.protocol.send.OpenTransaction;
+import dev.tidemark.kafka.protocol.send.PendingBatch;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Outlet;
+import dev.tidemark.merge.delivery.Written;
+import dev.tidemark.model.progress.ShardProgress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+
+/** Where a shard's records go one by one: to their topics, or to {@code _parked}. */
+record KafkaOutlet(
+    int shard,
+    Clients clients,
+    Topics topics,
+    CommittedReads reads,
+    OpenTransaction transaction,
+    Supplier<Optional<ShardProgress>> reports)
+    implements Outlet<LooseRecord> {
+
+  @Override
+  public Map<Destination, Appended> append(Map<Destination, List<Item<LooseRecord>>> records) {
+    Map<TopicPartition, Deque<PendingBatch>> queues = new HashMap<>();
+    records.forEach((to, items) -> {
+      TopicPartition partition = Destinations.partition(to);
+      queues.put(partition, batches(partition, items.stream().map(Item::record).toList()));
+    });
+    Map<Destination, Appended> results = new HashMap<>();
+    transaction
+        .offer(queues, _ -> {})
+        .forEach((partition, outcome) -> {
+          RefusedWriteException refusal = outcome.refusal();
+          results.put(
+              Destinations.of(partition),
+              new Appended(
+                  outcome.written(),
+                  refusal == null
+                      ? null
+                      : new Refusal(String.valueOf(refusal.getMessage()), refusal.isOfAll())));
+        });
+    return results;
+  }
+
+  @Override
+  public Written park(List<Item<LooseRecord>> records) {
+    TopicPartition parked = partition(Topic.PARKED);
+    List<LooseRecord> pieces =
+        records.stream().flatMap(item -> ParkedRecords.cut(item).stream()).toList();
+    return requireNonNull(
+        transaction
+            .store(new HashMap<>(Map.of(parked, batches(parked, pieces))), _ -> {})
+            .get(parked));
+  }
+
+  @Override
+  public List<Item<LooseRecord>> read(long from, long end) {
+    TopicPartition parked = partition(Topic.PARKED);
+    ParkedRecords read = new ParkedRecords();
+    reads.exactly(parked, from, end, piece -> read.add(piece.offset(), piece.key(), piece.value()));
+    return read.items();
+  }
+
+  @Override
+  public void trim(long offset) {
+    topics.trim(Map.of(partition(Topic.PARKED), offset));
+  }
+
+  @Override
+  public Optional<ShardProgress> lastReport() {
+    return reports.get();
+  }
+
+  @Override
+  public Destination parked() {
+    return Destinations.of(partition(Topic.PARKED));
+  }
+
+  @Override
+  public Destination early() {
+    return Destinations.of(partition(Topic.EARLY));
+  }
+
+  @Override
+  public long nowMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  private Deque<PendingBatch> batches(TopicPartition partition, List<LooseRecord> records) {
+    Deque<PendingBatch> batches = new ArrayDeque<>();
+    long bytes = 0;
+    for (LooseRecord record : records) {
+      if (batches.isEmpty() || bytes + record.bytes() > clients.buffers().batchBytes()) {
+        batches.add(
+            new PendingBatch(partition, clients.settings().compression(), clients.encoders()));
+        bytes = 0;
+      }
+      batches.getLast().add(record.bytes(), true, record::addTo);
+      bytes += record.bytes();
+    }
+    return batches;
+  }
+
+  private TopicPartition partition(Topic topic) {
+    return topics.names().partition(topic, shard);
+  }
+}
