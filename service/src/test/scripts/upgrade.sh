@@ -5,23 +5,15 @@
 #
 #   upgrade.sh OLD_LAUNCHER NEW_LAUNCHER POSTGRES_BIN FIRST_OF_THREE_FREE_PORTS [FORMAT [copy|repair]]
 set -euo pipefail
-old=$(realpath "$1") new=$(realpath "$2") postgres=$(realpath "$3") port=$4 format=${5:-json}
+old=$(realpath "$1") new=$(realpath "$2") port=$4 format=${5:-json}
 kafka=127.0.0.1:$((port + 1))
 case ${6:-copy} in
   copy) during=copying ;;
   repair) during=repairing ;;
   *) echo 'the last argument must be copy or repair'; exit 2 ;;
 esac
-work=$(mktemp -d)
-cd "$work"
-
-as_server=()
-if ((EUID == 0)); then
-  as_server=(setpriv --reuid=65534 --regid=65534 --clear-groups)
-  chown 65534 .
-fi
-admin=postgresql://postgres@127.0.0.1:$port/postgres
-sql() { "$postgres/psql" -Xq -v ON_ERROR_STOP=1 "$admin" "$@" >/dev/null; }
+launcher=$new
+source "$(dirname "$0")/postgres.sh" "$3" "$port"
 
 # Of each table that has started, by its last report. kcat finds no end while nodes write.
 generations() {
@@ -29,24 +21,6 @@ generations() {
     grep -oE '"table":"[^"]*"|"generation":[0-9]+' | paste - - | tac | sort -suk 1,1 | grep -v ':0$'
 }
 
-finish() {
-  result=$?
-  kill "${load:-}" 2>/dev/null || true
-  "$new" down --dir run >/dev/null
-  "${as_server[@]}" "$postgres/pg_ctl" stop -D data -m immediate >/dev/null
-  if ((result == 0)); then rm -rf "$work"; else echo "failed; see $work"; fi
-}
-trap finish EXIT
-
-"${as_server[@]}" "$postgres/initdb" -D data -U postgres -A trust -E UTF8 --no-locale -N >/dev/null
-cat >>data/postgresql.conf <<END
-port = $port
-unix_socket_directories = ''
-wal_level = logical
-max_slot_wal_keep_size = 4GB
-END
-"${as_server[@]}" "$postgres/pg_ctl" start -D data -l postgres.log >/dev/null
-sql -c 'CREATE ROLE capture LOGIN REPLICATION'
 tables=(--url "$admin" --tables 40 --rows 200000 --hard-cases 0.05)
 "$new" load "${tables[@]}" --rate 0 &>load.log
 

@@ -1,0 +1,238 @@
+package dev.tidemark.kafka;
+
+import static dev.tidemark.kafka.SavedRelease.PIPELINE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.cli.Main;
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.SavedRelease.Stored;
+import dev.tidemark.kafka.upgrade.KafkaOldStore;
+import dev.tidemark.local.Broker;
+import dev.tidemark.local.Ports;
+import dev.tidemark.merge.shard.ShardRunner;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.upgrade.OldStore;
+import dev.tidemark.upgrade.Upgrade;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code tidemark upgrade}, on the topics that each earlier release has really left. */
+class UpgradeIT {
+  @TempDir private Path directory;
+  private Broker broker;
+  private Path configFile;
+  private Pipeline pipeline;
+  private Admin admin;
+
+  @BeforeEach
+  void start() throws Exception {
+    broker = Broker.start(directory.resolve("broker"), Ports.freeAddress(), Map.of());
+    configFile = directory.resolve("config.toml");
+    Files.writeString(
+        configFile,
+        """
+        name = "%s"
+        shards = 2
+        kafka.bootstrap = "%s"
+        source.url = "postgresql://capture@127.0.0.1:%d/postgres"
+        """
+            .formatted(PIPELINE, broker.bootstrap(), Ports.free()));
+    pipeline = Pipeline.open(Config.load(configFile));
+    admin = Admin.create(pipeline.clientProperties());
+  }
+
+  @AfterEach
+  void stop() {
+    admin.close();
+    pipeline.close();
+    broker.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+  void outputGoesOnAsThatReleaseWouldHave(String release) throws Exception {
+    new SavedRelease(release).restore(pipeline, admin);
+    assertThatThrownBy(pipeline::create).hasMessageContaining("run tidemark upgrade");
+    if (!release.equals("0.5.0")) {
+      assertThat(upgrade(1)).contains("copied again: public.bits. ", "--yes");
+    }
+
+    assertThat(upgrade(0, "--yes")).contains("Upgraded.");
+
+    assertThat(upgrade(0)).contains("needs no upgrade");
+    assertGoesOnLike(release);
+    assertThat(lane("bits").settings().plainKeys()).isEqualTo(!release.equals("0.5.0"));
+    assertThat(lane("times").settings().plainKeys()).isFalse();
+    assertThat(lane("keyed").settings().pipeline()).isEqualTo(PIPELINE);
+    if (release.compareTo("0.4.0") >= 0) {
+      assertThat(pipeline.catalog().tombstones().get(new TableName("public", "kept")).keptIn(0))
+          .hasValueSatisfying(kept -> assertThat(kept.digest().rows()).isEqualTo(9));
+    }
+  }
+
+  @Test
+  void aRunThatDiesIsFinishedByTheNext() throws Exception {
+    SavedRelease saved = new SavedRelease("0.4.0");
+    assertThat(saved.tailRecords()).isPositive();
+    saved.restore(pipeline, admin);
+    Config config = Config.load(configFile);
+
+    try (KafkaOldStore store = new KafkaOldStore(config)) {
+      assertThatThrownBy(() -> new Upgrade(config, diesAtItsLastWrite(store)).write())
+          .hasMessage("killed");
+      assertThatThrownBy(() -> Envelope.open("it", 4, store.catalog().lastEntry().getValue()))
+          .as("an old node's look at the catalog")
+          .hasMessageContaining("upgrade Tidemark");
+    }
+    assertThatThrownBy(pipeline::create).hasMessageContaining("run tidemark upgrade");
+
+    upgrade(0, "--yes");
+    assertGoesOnLike("0.4.0");
+  }
+
+  @Test
+  void aShardThatCannotBeReplayedLeavesEveryTopicAsItWas() throws Exception {
+    new SavedRelease("0.5.0").restore(pipeline, admin);
+    var journal = new TopicPartition(PIPELINE + "._journal", 1);
+    admin.deleteRecords(Map.of(journal, RecordsToDelete.beforeOffset(-1))).all().get();
+    Map<String, Long> before = ends();
+
+    assertThat(upgrade(1, "--yes")).contains("shard 1", "run the old nodes");
+
+    assertThat(ends()).isEqualTo(before);
+  }
+
+  /** Merges the rest of the journal, and compares with what the old release made of it. */
+  private void assertGoesOnLike(String release) throws Exception {
+    pipeline.create();
+    for (int shard = 0; shard < 2; shard++) {
+      int own = shard;
+      try (ShardRunner runner =
+          ShardRunner.open(
+              shard,
+              pipeline.catalog(),
+              () -> pipeline.openShard(own, "node"),
+              (_, _, _, _) -> {},
+              1 << 20,
+              directory)) {
+        // The upgrade itself may have come to the end of the journal, and then nothing is
+        // committed.
+        long saved = runner.emitted();
+        for (int step = 0;
+            step < 20 || Math.max(saved, runner.storedEmitted()) != runner.emitted();
+            step++) {
+          runner.step(step * 1000L);
+          assertThat(step).isLessThan(1000);
+        }
+      }
+    }
+    Map<TopicPartition, List<String>> expected = records(release, "continued.gz");
+    Map<TopicPartition, List<String>> stopped = records(release, "stopped.gz");
+    int added = 0;
+    for (Catalog.Route route : pipeline.catalog().routes()) {
+      Placement table = route.placement();
+      for (LaneProgress lane : pipeline.progress().lanes(table)) {
+        var partition = new TopicPartition(table.topic(), table.partition(lane.lane()));
+        List<String> found = new ArrayList<>();
+        pipeline
+            .topicReader()
+            .read(table, lane.lane(), 0, one -> found.add(text(one.key(), one.value())));
+        assertThat(lane.state()).isIn(TableState.LIVE, TableState.COPYING, TableState.RETIRED);
+        assertThat(found)
+            .as("%s", partition)
+            .isEqualTo(expected.getOrDefault(partition, List.of()).subList(0, found.size()));
+        added += found.size() - stopped.getOrDefault(partition, List.of()).size();
+      }
+    }
+    assertThat(added).as("records that the old release had yet to write").isPositive();
+    assertThat(lane("late").state()).isEqualTo(TableState.COPYING);
+  }
+
+  private static Map<TopicPartition, List<String>> records(String release, String file)
+      throws Exception {
+    Map<TopicPartition, List<String>> records = new HashMap<>();
+    for (Stored one : SavedRelease.read(release, file)) {
+      records
+          .computeIfAbsent(one.partition(), _ -> new ArrayList<>())
+          .add(text(one.key(), one.value()));
+    }
+    return records;
+  }
+
+  private static String text(Slice key, Slice value) {
+    return Stream.of(key, value)
+        .map(bytes -> bytes == null ? "" : new String(bytes.toArray(), ISO_8859_1))
+        .toList()
+        .toString();
+  }
+
+  private LaneProgress lane(String table) {
+    return pipeline.catalog().routes().stream()
+        .filter(route -> route.placement().table().table().equals(table))
+        .flatMap(route -> pipeline.progress().lanes(route.placement()).stream())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static OldStore diesAtItsLastWrite(OldStore store) {
+    AtomicInteger writes = new AtomicInteger();
+    return (OldStore)
+        Proxy.newProxyInstance(
+            OldStore.class.getClassLoader(),
+            new Class<?>[] {OldStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("appendToCatalog") && writes.incrementAndGet() == 2) {
+                throw new IllegalStateException("killed");
+              }
+              return method.invoke(store, arguments);
+            });
+  }
+
+  private Map<String, Long> ends() throws Exception {
+    Map<String, Long> ends = new TreeMap<>();
+    for (String topic : admin.listTopics().names().get()) {
+      var first = new TopicPartition(topic, 0);
+      var answer = admin.listOffsets(Map.of(first, OffsetSpec.latest()));
+      ends.put(topic, answer.partitionResult(first).get().offset());
+    }
+    return ends;
+  }
+
+  private String upgrade(int exit, String... options) {
+    StringWriter said = new StringWriter();
+    PrintWriter out = new PrintWriter(said, true);
+    String[] arguments =
+        Stream.concat(Stream.of("upgrade", "--config", configFile.toString()), Stream.of(options))
+            .toArray(String[]::new);
+    assertThat(Main.run(out, out, arguments)).as("%s", said).isEqualTo(exit);
+    return said.toString();
+  }
+}
