@@ -9,7 +9,9 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cli.Main;
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.SavedRelease.Stored;
 import dev.tidemark.kafka.upgrade.KafkaOldStore;
 import dev.tidemark.local.Broker;
@@ -135,6 +137,7 @@ class UpgradeIT {
     pipeline.create();
     for (int shard = 0; shard < 2; shard++) {
       int own = shard;
+      long end = journalPos(shard);
       try (ShardRunner runner =
           ShardRunner.open(
               shard,
@@ -143,12 +146,7 @@ class UpgradeIT {
               (_, _, _, _) -> {},
               1 << 20,
               directory)) {
-        // The upgrade itself may have come to the end of the journal, and then nothing is
-        // committed.
-        long saved = runner.emitted();
-        for (int step = 0;
-            step < 20 || Math.max(saved, runner.storedEmitted()) != runner.emitted();
-            step++) {
+        for (int step = 0; reportedPos(shard) < end; step++) {
           runner.step(step * 1000L);
           assertThat(step).isLessThan(1000);
         }
@@ -174,6 +172,16 @@ class UpgradeIT {
     }
     assertThat(added).as("records that the old release had yet to write").isPositive();
     assertThat(lane("late").state()).isEqualTo(TableState.COPYING);
+  }
+
+  private long reportedPos(int shard) {
+    return pipeline.progress().shard(shard).orElseThrow().pos();
+  }
+
+  private long journalPos(int shard) {
+    try (JournalWriter journal = pipeline.journalWriter()) {
+      return BatchParser.parse(journal.last(shard).orElseThrow()).to().pos();
+    }
   }
 
   private static Map<TopicPartition, List<String>> records(String release, String file)
