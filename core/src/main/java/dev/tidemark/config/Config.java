@@ -6,7 +6,6 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Format;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.ExclusionMemory;
@@ -223,9 +222,7 @@ public record Config(
         debezium && output.tombstones(),
         debezium && output.decimalStrings(),
         debezium && table.compact(),
-        keepOnDrop
-            .of(name, parents)
-            .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop)),
+        keepsOnDrop(name, parents, lanes),
         debezium
             ? lanes.stream()
                 .flatMap(lane -> lane.sourceName().stream())
@@ -235,18 +232,11 @@ public record Config(
         false);
   }
 
-  /**
-   * For a table that is gone; empty if the file does not settle it. Only the parents that it was
-   * placed under are known, and it may have left them since. So if sections differ, only its own
-   * counts, and a parent's "delete" never does.
-   */
-  public Optional<Boolean> keepsOnDrop(Placement gone) {
-    TableName name = gone.table();
-    boolean own = keepOnDrop.section(name, gone.parents()).equals(Optional.of(name.toString()));
+  /** If no section says, a table keeps the value that it has, so it can be detached first. */
+  public boolean keepsOnDrop(TableName table, List<TableName> parents, List<LaneProgress> lanes) {
     return keepOnDrop
-        .of(name, gone.parents())
-        .filter(keeps -> own || !keepOnDrop.values().contains(!keeps))
-        .filter(keeps -> keeps || keepOnDrop.of(name, List.of()).isPresent());
+        .of(table, parents)
+        .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop));
   }
 
   public ExclusionRules exclusionRules() {

@@ -18,6 +18,11 @@ public interface OutputReader {
     throw new UnsupportedOperationException("this output keeps no Kafka records");
   }
 
+  /** Whether the lane's partition has let go of its oldest records. */
+  default boolean hasExpired(Lane lane) {
+    return false;
+  }
+
   /** Whether nothing follows the record with this seq, but for records above this position. */
   default boolean endsAt(Lane lane, long seq, long pos) {
     return read(lane, seq + 1, Long.MAX_VALUE, pos, _ -> {}) == seq;

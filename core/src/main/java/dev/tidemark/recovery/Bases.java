@@ -1,8 +1,14 @@
 package dev.tidemark.recovery;
 
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,6 +43,16 @@ public final class Bases {
     return stored > byTime + 4 * TAIL_SEQS
         ? stored + TAIL_SEQS + millis
         : Math.max(byTime, stored + TAIL_SEQS + millis % NEAR_MILLIS);
+  }
+
+  /** The mark for a fresh copy of a table with these lanes, some of which may be damaged. */
+  public static Mark.FreshCopy freshCopy(
+      Placement table, List<LaneProgress> lanes, long seqBase, boolean emptied) {
+    List<Long> failedAt = new ArrayList<>(Collections.nCopies(table.lanes(), 0L));
+    lanes.stream()
+        .filter(lane -> lane.state() == TableState.FAILED)
+        .forEach(lane -> failedAt.set(lane.lane(), lane.generation()));
+    return new Mark.FreshCopy(table, seqBase, emptied, failedAt);
   }
 
   static int epoch(int highestFound, long wallMillis) {

@@ -1,12 +1,8 @@
 package dev.tidemark.source;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
-import java.util.List;
 import java.util.Optional;
 
 /** What the source says about a table. */
@@ -31,21 +27,6 @@ public sealed interface Description {
   /** The table cannot be captured safely. The reason names the remedy. */
   record Refused(TableName name, String reason) implements Description {}
 
-  /**
-   * The table has been dropped.
-   *
-   * @param keptAs those of its names whose rows are to stay, by the relay's config. A source gives
-   *     none.
-   * @param emptiedAs those whose rows are to go, likewise
-   */
-  record Dropped(
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<TableName> keptAs,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<TableName> emptiedAs)
-      implements Description {
-    public Dropped() {
-      this(List.of(), List.of());
-    }
-  }
+  /** The table has been dropped. */
+  record Dropped() implements Description {}
 }

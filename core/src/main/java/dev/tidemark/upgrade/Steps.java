@@ -7,6 +7,7 @@ final class Steps {
   private Steps() {}
 
   static List<Step> all() {
-    return List.of(new CountedKeptRows(), new DistinctKeys(), new OneRecordEach());
+    return List.of(
+        new CountedKeptRows(), new DistinctKeys(), new OneRecordEach(), new LaneMachines());
   }
 }

@@ -35,6 +35,10 @@ final class KeptRowsOracle {
     this.excuses = excuses;
   }
 
+  static boolean asksWhetherRowsStay(LaneProgress lane) {
+    return lane.error() != null && lane.error().endsWith("--keep-rows");
+  }
+
   /** Only a namesake's truncate may follow a drop, or one that finds no row to keep. */
   void committed(Oracle.Sent sent, Oracle.Mirror reported, Oracle.Mirror present) {
     OutputRow row = sent.row();

@@ -90,14 +90,26 @@ final class Operator {
             .distinct()
             .toList();
     for (Placement table : failed) {
-      long base = Bases.seq(progress.lanes(table), 0, wallMillis());
-      broker.oracle.excuses.copyAfresh(table.table(), base);
-      world.count("fresh copy of a damaged table");
+      Slice mark = Slice.of(remedy(table, progress.lanes(table)).encode());
       long txid = database.begin();
-      Slice mark = Slice.of(new Mark.FreshCopy(table, base).encode());
       database.log(txid, List.of(log -> log.mark(mark)));
       database.running.remove(txid);
     }
+  }
+
+  /** An operator knows whether a table was swapped or dropped, though the log may not. */
+  private Mark remedy(Placement table, List<LaneProgress> lanes) {
+    for (LaneProgress lane : lanes) {
+      if (KeptRowsOracle.asksWhetherRowsStay(lane)) {
+        world.count("asked whether rows stay");
+        return new Mark.Resnapshot(
+            table, table.table().equals(database.droppedAs.get(lane.relation())));
+      }
+    }
+    long base = Bases.seq(lanes, 0, wallMillis());
+    broker.oracle.excuses.copyAfresh(table.table(), base);
+    world.count("fresh copy of a damaged table");
+    return Bases.freshCopy(table, lanes, base, false);
   }
 
   /** Only a clock can tell how far a restored Kafka had come, so it must then be right. */

@@ -293,7 +293,10 @@ final class Oracle {
           lane.state() != TableState.FAILED
               || lane.retry()
               || lane.parked() != null
-              || excuses.allowsDamage(report.shard()),
+              || excuses.allowsDamage(report.shard())
+              || (KeptRowsOracle.asksWhetherRowsStay(lane)
+                  && lane.eventsTo() != null
+                  && database.droppedAt.containsKey(lane.relation())),
           "a table failed: %s",
           lane.error());
     }

@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.Control;
+import dev.tidemark.control.Remedy;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.Units;
 import java.util.List;
@@ -23,14 +24,29 @@ final class ResnapshotCommand implements Runnable {
   @Option(names = "--fresh", description = "Emits every row again, whatever the topic still holds.")
   private boolean fresh;
 
+  @Option(
+      names = "--emptied",
+      description = "With --fresh: confirms that every sink has been emptied of the tables.")
+  private boolean emptied;
+
+  @Option(
+      names = "--keep-rows",
+      description = "Leaves the rows of a dropped table whose name another has taken.")
+  private boolean keepRows;
+
   @Override
   public void run() {
     if (all != request.tables().isEmpty()) {
       throw new ConfigException("give either the tables' names or --all");
     }
+    if (fresh ? keepRows : emptied) {
+      throw new ConfigException("--emptied needs --fresh, and --keep-rows cannot go with it");
+    }
+    Remedy repair = keepRows ? Remedy.KEEP_ROWS : Remedy.REPAIR;
+    Remedy remedy = emptied ? Remedy.EMPTIED : fresh ? Remedy.FRESH : repair;
     try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());
-      control.resnapshot(tables, fresh, request.timeout());
+      control.resnapshot(tables, remedy, request.timeout());
       spec.commandLine()
           .getOut()
           .println("Reading " + Units.count(tables.size(), "table") + " again.");

@@ -13,7 +13,6 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.recovery.Bases;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.status.StatusReader;
@@ -68,39 +67,15 @@ public final class Control implements AutoCloseable {
     return Units.count(tables.size(), "table");
   }
 
-  /** Throws if a table that only a fresh copy can help is given a repair, and fails again. */
-  public void resnapshot(List<Placement> tables, boolean fresh, Duration timeout) {
-    Predicate<LaneProgress> needsFresh =
-        lane -> lane.error() != null && lane.error().endsWith("--fresh");
-    List<Placement> doubtful =
-        tables.stream().filter(table -> !fresh && anyLane(table, needsFresh)).toList();
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    if (fresh) {
-      reader.pipeline().readoptTopics(tables);
+  /** Throws, with nothing written, if one of the tables needs another remedy. */
+  public void resnapshot(List<Placement> tables, Remedy remedy, Duration timeout) {
+    ProgressView progress = pipeline().progress();
+    List<Mark> marks =
+        tables.stream().map(table -> remedy.mark(table, progress.lanes(table))).toList();
+    if (remedy.isFresh()) {
+      pipeline().readoptTopics(tables);
     }
-    requireEffect(
-        request(
-            tables.stream()
-                .map(table -> fresh ? freshCopy(table) : new Mark.Resnapshot(table))
-                .toList(),
-            timeout));
-    for (Placement table : doubtful) {
-      while (anyLane(table, lane -> lane.state() != TableState.LIVE)
-          && System.nanoTime() - deadlineNanos < 0) {
-        if (anyLane(table, needsFresh)) {
-          throw new IllegalStateException(
-              table.table() + " cannot be repaired from its topic; add --fresh");
-        }
-        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
-      }
-    }
-  }
-
-  /** A table that has failed may have used any seq, so it gets a base. */
-  private Mark freshCopy(Placement table) {
-    List<LaneProgress> lanes = pipeline().progress().lanes(table);
-    boolean failed = lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED);
-    return new Mark.FreshCopy(table, failed ? Bases.seq(lanes, 0, System.currentTimeMillis()) : 0);
+    requireEffect(request(marks, timeout));
   }
 
   private boolean anyLane(Placement table, Predicate<LaneProgress> test) {

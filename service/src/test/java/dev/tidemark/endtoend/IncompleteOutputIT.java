@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.control.Control;
 import dev.tidemark.control.LiveWait;
+import dev.tidemark.control.Remedy;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -77,7 +78,7 @@ class IncompleteOutputIT {
           Control control = new Control(rig.config())) {
         // After each request, the lane counts no rows and is idle until the coordinator next looks.
         for (int round = 0; round < 5; round++) {
-          control.resnapshot(control.tables(List.of("scans")), true, Duration.ofMinutes(2));
+          control.resnapshot(control.tables(List.of("scans")), Remedy.FRESH, Duration.ofMinutes(2));
           assertThat(wait.await(Duration.ofSeconds(1))).isPresent();
         }
       }

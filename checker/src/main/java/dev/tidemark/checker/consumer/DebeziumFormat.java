@@ -29,7 +29,7 @@ import tools.jackson.databind.node.MissingNode;
  */
 final class DebeziumFormat {
   private static final Map<String, String> OPS =
-      Map.of("r", "read", "c", "insert", "u", "update", "d", "delete");
+      Map.of("r", "read", "c", "insert", "u", "update", "d", "delete", "t", "truncate");
   private static final Pattern SCALE = Pattern.compile("numeric\\(\\d+,(-?\\d+)\\)");
   private static final DateTimeFormatter TIMESTAMP =
       new DateTimeFormatterBuilder()
@@ -59,8 +59,11 @@ final class DebeziumFormat {
         envelope.required(fields.after.identity() == RowIdentity.NONE ? "before" : "after");
     JsonNode keyRow = key == null ? MissingNode.getInstance() : payload(key);
     boolean keyFits =
-        keyRow.size() == columns.key().size()
-            && columns.key().stream().allMatch(name -> keyRow.path(name).equals(row.path(name)));
+        fields.op.equals("truncate")
+            ? key == null
+            : keyRow.size() == columns.key().size()
+                && columns.key().stream()
+                    .allMatch(name -> keyRow.path(name).equals(row.path(name)));
     return new Decoded(
         "debezium",
         List.of(fields.toReceived()),

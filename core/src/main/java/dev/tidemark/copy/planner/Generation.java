@@ -34,8 +34,8 @@ record Generation(int epoch, long pos, boolean retracting) {
         records.add(
             new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
         digest = digest.plus(lane.frozen().digest());
-      } else if (lane.state() != TableState.COPYING) {
-        // A lane has a generation in every state, but only a fresh copy has nothing to subtract.
+      } else if (lane.state() != TableState.COPYING && lane.state() != TableState.REPAIRING) {
+        // A lane has a generation in every state, but only a copy can have nothing to subtract.
         return Optional.empty();
       }
     }

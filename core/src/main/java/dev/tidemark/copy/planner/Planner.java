@@ -180,7 +180,7 @@ public final class Planner implements Planning {
    */
   private Optional<TablePlan> scanner() {
     return tables.values().stream()
-        .filter(TablePlan::needsScan)
+        .filter(table -> table.needsScan() || table.table().holdsRuns())
         .max(
             Comparator.comparing(TablePlan::hasScanTasks)
                 .thenComparing(TablePlan::scanning)

@@ -10,7 +10,9 @@ import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.ValueAxis;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import java.util.HashMap;
 import java.util.List;
@@ -176,14 +178,36 @@ final class TablePlan {
         && !table.retracting()
         && !table.uncovered().isEmpty()
         && !ranges.hasHugeRows(table)
-        && (table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes || !table.scans().isEmpty())
+        && (table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes
+            || !table.scans().isEmpty()
+            || mustStoreItsRead())
         && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
+  }
+
+  /** The old rows go once the new are stored, which a lone chunk is only if they go at once. */
+  private boolean mustStoreItsRead() {
+    return table.replacing() && !(tiny() && table.capture().settings().format().hasTruncate());
+  }
+
+  /** A chunk would be lost on a lane that is still deleting the rows that it replaces. */
+  private boolean awaitsRetractions() {
+    Capture capture = table.capture();
+    if (table.retracting()
+        || capture.placement().lanes() == 1
+        || !capture.settings().keepOnDrop()
+        || capture.settings().format().hasTruncate()) {
+      return false;
+    }
+    List<LaneProgress> lanes = progress.lanes(capture.placement());
+    return lanes.stream()
+        .anyMatch(lane -> lane.retracting() || lane.generation() != lanes.getFirst().generation());
   }
 
   /** Whether there may be a scan of this table, whose runs must be left alone. */
   boolean scanning() {
     return dispatcher.nowMillis() < readyMillis
         || !table.scans().isEmpty()
+        || table.holdsRuns()
         || issuedTasks.all().anyMatch(issued -> issued.is(Kind.SCAN));
   }
 
@@ -202,7 +226,7 @@ final class TablePlan {
    * @param limit how many the table may have, counting those that wait for its slowest lane
    */
   int issue(Urgency urgency, int room, int limit, boolean mayScan) {
-    if (!table.readable() || dispatcher.nowMillis() < readyMillis) {
+    if (!table.readable() || dispatcher.nowMillis() < readyMillis || awaitsRetractions()) {
       return 0;
     }
     int allowed =
@@ -262,10 +286,7 @@ final class TablePlan {
     Placement placement = table.capture().placement();
     return new Generation(table.epoch(), generation, table.retracting())
         .repair(table.retracting() ? placement.only(dispatcher.shard()) : placement, progress)
-        .map(repair ->
-            table.retracting() && table.abandonedSeq() != 0
-                ? repair.abandonedFrom(table.abandonedSeq())
-                : repair);
+        .map(repair -> table.abandoned().map(repair::of).orElse(repair));
   }
 
   private boolean overtaken(IssuedTask issued) {

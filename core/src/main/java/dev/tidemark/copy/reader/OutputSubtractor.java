@@ -23,19 +23,22 @@ final class OutputSubtractor {
   private final JobContext context;
   private final RowMultiset multiset;
   private final Deque<Repair.Records> left;
-  private final boolean abandoned;
+  private final Repair.@Nullable Abandoned abandoned;
   private Digest digest = Digest.EMPTY;
   private long records;
   private OptionalLong retryMillis = OptionalLong.empty();
   private boolean missing;
 
   OutputSubtractor(JobContext context, RowMultiset multiset, List<Repair.Records> records) {
-    this(context, multiset, records, false);
+    this(context, multiset, records, null);
   }
 
   /** See {@link Repair#abandoned}. */
   OutputSubtractor(
-      JobContext context, RowMultiset multiset, List<Repair.Records> records, boolean abandoned) {
+      JobContext context,
+      RowMultiset multiset,
+      List<Repair.Records> records,
+      Repair.@Nullable Abandoned abandoned) {
     this.abandoned = abandoned;
     this.context = context;
     this.multiset = multiset;
@@ -52,7 +55,7 @@ final class OutputSubtractor {
     }
     Repair.Records next = left.removeFirst();
     Lane lane = new Lane(context.capture(), next.lane());
-    if (abandoned || lane.capture().isCompacted()) {
+    if (abandoned != null || lane.capture().isCompacted()) {
       subtractLatest(lane, next);
       return TaskRunner.Step.BUSY;
     }
@@ -86,6 +89,8 @@ final class OutputSubtractor {
   /** Holes are usual here, so only the digest can show that a row is missing. */
   private void subtractLatest(Lane lane, Repair.Records wanted) {
     Limits limits = context.limits();
+    Slice table = Slice.utf8(lane.capture().name().toString());
+    long[] oldestSeq = {Long.MAX_VALUE};
     try (LatestByKey rows = new LatestByKey(limits.budgetBytes() / 4, limits.spillDirectory())) {
       CompactedReplay replay =
           new CompactedReplay(
@@ -93,7 +98,7 @@ final class OutputSubtractor {
               wanted.firstSeq(),
               (record, key, row) ->
                   rows.put(
-                      abandoned ? KeyedView.bareKey(key) : key,
+                      abandoned != null ? KeyedView.bareKey(key) : key,
                       record.offset(),
                       row == null ? null : row.after()));
       context
@@ -105,6 +110,9 @@ final class OutputSubtractor {
                 if (record.lastSeq() <= wanted.lastSeq()) {
                   replay.accept(record);
                 }
+                if (record.lastSeq() > 0 && table.equals(record.table())) {
+                  oldestSeq[0] = Math.min(oldestSeq[0], record.lastSeq());
+                }
                 beat();
               });
       rows.forEach(key -> {
@@ -112,6 +120,18 @@ final class OutputSubtractor {
         beat();
       });
     }
+    missing =
+        abandoned != null
+            && !lane.capture().isCompacted()
+            && lacksKeys(lane, abandoned, oldestSeq[0]);
+  }
+
+  /** Whether consumers may hold keys whose records have expired. */
+  private boolean lacksKeys(Lane lane, Repair.Abandoned records, long oldestSeq) {
+    Long neededSeq = records.neededSeq();
+    return neededSeq == null
+        ? oldestSeq > records.fromSeq() && context.ports().emitted().hasExpired(lane)
+        : neededSeq != 0 && oldestSeq > neededSeq;
   }
 
   private void beat() {

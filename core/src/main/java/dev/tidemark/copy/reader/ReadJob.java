@@ -9,6 +9,7 @@ import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.source.Snapshot;
 import java.util.List;
@@ -62,7 +63,7 @@ final class ReadJob implements Job {
             context,
             multiset,
             repair == null ? List.of() : repair.lanes(),
-            repair != null && repair.abandoned());
+            repair == null ? null : repair.abandoned());
     stage = repair == null ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
   }
 
@@ -107,7 +108,9 @@ final class ReadJob implements Job {
     if (step != TaskRunner.Step.IDLE) {
       return step;
     }
-    return requireNonNull(repair).abandoned() || repair.digest().equals(subtractor.digest())
+    Digest found = subtractor.digest();
+    return found != null
+            && (requireNonNull(repair).abandoned() != null || repair.digest().equals(found))
         ? next(Stage.OPEN_WINDOW)
         : context.finish(new Mark.OutputLost(context.placement(), context.generation()));
   }

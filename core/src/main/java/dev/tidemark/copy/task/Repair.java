@@ -3,29 +3,44 @@ package dev.tidemark.copy.task;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.Digest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The earlier output that a read must subtract.
  *
  * @param digest what all of {@code lanes} add up to
  * @param retracting whether to take the source table as empty
- * @param abandoned whether to take each key's last record, however many are missing, in which case
- *     the digest means nothing
+ * @param abandoned null unless each key's last record is to be taken, however many are missing, in
+ *     which case the digest means nothing
  */
 public record Repair(
     List<Records> lanes,
     Digest digest,
     boolean retracting,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean abandoned) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Abandoned abandoned) {
   public Repair(List<Records> lanes, Digest digest, boolean retracting) {
-    this(lanes, digest, retracting, false);
+    this(lanes, digest, retracting, null);
+  }
+
+  /**
+   * The records that a fresh copy has given up.
+   *
+   * @param neededSeq consumers hold rows of the records from this one on, so the topic must reach
+   *     back to it. Zero if they hold none, and null if that is not known.
+   */
+  public record Abandoned(long fromSeq, @Nullable Long neededSeq) {
+    public Abandoned needingNone() {
+      return new Abandoned(fromSeq, 0L);
+    }
   }
 
   /** For one lane's retraction. */
-  public Repair abandonedFrom(long seq) {
+  public Repair of(Abandoned records) {
     List<Records> all =
-        lanes.stream().map(own -> new Records(own.lane(), seq, own.lastSeq(), own.last())).toList();
-    return new Repair(all, digest, retracting, true);
+        lanes.stream()
+            .map(own -> new Records(own.lane(), records.fromSeq(), own.lastSeq(), own.last()))
+            .toList();
+    return new Repair(all, digest, retracting, records);
   }
 
   /**

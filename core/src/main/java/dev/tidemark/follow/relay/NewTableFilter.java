@@ -1,11 +1,9 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Arrival;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Decides which new tables may reach the journal before the coordinator has heard of them, and what
@@ -23,10 +21,5 @@ public interface NewTableFilter {
   /** These tables, less those whose relations have lost their routes to a tombstone. */
   default List<Arrival> withoutForgotten(List<Arrival> tables) {
     return tables;
-  }
-
-  /** Whether this table's rows are to stay if it is dropped; empty to go by its last start. */
-  default Optional<Boolean> keepsOnDrop(Placement table) {
-    return Optional.empty();
   }
 }

@@ -93,7 +93,7 @@ public final class Relay implements AutoCloseable {
       long maxChangeBytes = journal.maxBatchBytes() - splitBytes * 5L / 4;
       router =
           new NewTables(
-              new Router(batcher, journal.shards(), routes, admission::keepsOnDrop, maxChangeBytes),
+              new Router(batcher, journal.shards(), routes, maxChangeBytes),
               admission,
               lineages.stream().mapToLong(Relay::sharedPos).min().orElseThrow());
     } catch (RuntimeException e) {

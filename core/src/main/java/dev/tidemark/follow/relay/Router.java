@@ -4,13 +4,10 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,19 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class Router implements LogListener {
   private final Batcher batcher;
 
-  private final Routes routes;
+  private final Routes routes = new Routes();
   private final int[] allShards;
   private final long maxChangeBytes;
   private long number;
   private boolean starts;
 
-  Router(
-      Batcher batcher,
-      int shards,
-      List<Catalog.Route> known,
-      Function<Placement, Optional<Boolean>> keepsOnDrop,
-      long maxChangeBytes) {
-    routes = new Routes(keepsOnDrop);
+  Router(Batcher batcher, int shards, List<Catalog.Route> known, long maxChangeBytes) {
     this.maxChangeBytes = maxChangeBytes;
     this.batcher = batcher;
 
@@ -83,10 +74,8 @@ final class Router implements LogListener {
   public void altered(long relation, Description now, boolean imagesChanged) {
     number++;
     boolean dropped = now instanceof Description.Dropped;
-    // A start mark that brings on_drop to the mergers may lie beyond the drop, or never come.
-    Description told = dropped ? routes.drop(relation) : now;
     for (int shard : routes.of(relation, now)) {
-      batcher.builder(shard, number).altered(number, relation, told, imagesChanged);
+      batcher.builder(shard, number).altered(number, relation, now, imagesChanged);
     }
     if (dropped) {
       routes.remove(relation);

@@ -1,17 +1,10 @@
 package dev.tidemark.follow.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The shards that get each relation's changes. A route lasts as long as its relation. */
@@ -20,20 +13,8 @@ final class Routes {
 
   private final Map<Long, int[]> shardsByRelation = new HashMap<>();
   private final Map<TableName, int[]> shardsByName = new HashMap<>();
-  private final Map<Long, Map<TableName, Boolean>> keepsByName = new HashMap<>();
-  private final Function<Placement, Optional<Boolean>> keepsOnDrop;
-
-  Routes(Function<Placement, Optional<Boolean>> keepsOnDrop) {
-    this.keepsOnDrop = keepsOnDrop;
-  }
 
   void add(long relation, Placement placement) {
-    keepsOnDrop
-        .apply(placement)
-        .ifPresent(keeps ->
-            keepsByName
-                .computeIfAbsent(relation, _ -> new TreeMap<>())
-                .put(placement.table(), keeps));
     shardsByRelation.put(relation, union(of(relation), lanes(placement)));
     shardsByName.put(placement.table(), lanes(placement));
   }
@@ -45,16 +26,6 @@ final class Routes {
 
   void remove(long relation) {
     shardsByRelation.remove(relation);
-    keepsByName.remove(relation);
-  }
-
-  /** The relation's drop, with what the config says of the rows under each of its names. */
-  Description.Dropped drop(long relation) {
-    Map<TableName, Boolean> keeps = keepsByName.getOrDefault(relation, Map.of());
-    Map<Boolean, List<TableName>> names =
-        keeps.keySet().stream().collect(Collectors.partitioningBy(keeps::get));
-    return new Description.Dropped(
-        requireNonNull(names.get(true)), requireNonNull(names.get(false)));
   }
 
   int[] of(long relation) {

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -23,10 +24,18 @@ public interface CopyView {
   /** Whether a read must subtract the rows emitted before this generation. */
   boolean repair();
 
-  /**
-   * Whether the output is being emptied or restated, so a read must take the source table as empty.
-   */
+  /** Whether the output is being emptied, so a read must take the source table as empty. */
   boolean retracting();
+
+  /** Whether the output is emptied once the table has been read, which must then not be lost. */
+  default boolean replacing() {
+    return false;
+  }
+
+  /** Whether a finished scan of the table waits for this retraction. */
+  default boolean holdsRuns() {
+    return false;
+  }
 
   long estimatedBytes();
 
@@ -48,9 +57,9 @@ public interface CopyView {
     return 0;
   }
 
-  /** If not zero, a retraction is of what the topic still has from this seq on, holes or not. */
-  default long abandonedSeq() {
-    return 0;
+  /** Present if a retraction is of the keys that the topic still shows, holes or not. */
+  default Optional<Repair.Abandoned> abandoned() {
+    return Optional.empty();
   }
 
   /** The open windows: each read's id, and its range. */

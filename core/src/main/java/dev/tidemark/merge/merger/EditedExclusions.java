@@ -15,7 +15,7 @@ final class EditedExclusions {
 
   /** Brings the lane and a change of another layout into one shape, or leaves both as they are. */
   static Entry.Row fit(LaneState lane, Entry.Row row) {
-    Shape shape = LaneMerger.eventCapture(lane).shape();
+    Shape shape = lane.table().capture().shape();
     Selection selection = row.selection();
     if (row.layout() == shape.layout() || !selection.explains(shape)) {
       return row;
@@ -25,7 +25,7 @@ final class EditedExclusions {
       return row;
     }
     if (common.layout() != shape.layout()) {
-      LaneLifecycle.altered(
+      SourceChanges.followed(
           lane,
           new Entry.Altered(row.number(), row.relation(), new Description.Usable(common), true));
     } else if (lane.mirrorsItsTable()) {
@@ -42,7 +42,7 @@ final class EditedExclusions {
 
   /** Takes the columns that still await their start out of a definition, if it can tell them. */
   static Entry.Altered fit(LaneState lane, Entry.Altered altered) {
-    Shape shape = LaneMerger.eventCapture(lane).shape();
+    Shape shape = lane.table().capture().shape();
     if (altered.now() instanceof Description.Usable(Shape logged) && logged.reveals(shape)) {
       Shape rest = Selection.holdBack(logged, shape);
       if (lanesAgree(lane, rest)) {

@@ -1,7 +1,9 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,24 +14,21 @@ import org.jspecify.annotations.Nullable;
  * keys share a hash, the update is a change of key, which adds up the same.
  */
 final class KeyedRepairEmitter {
-  private final LaneState lane;
+  private final LaneOutput output;
+  private final RowHasher hasher;
   private final Segment.Builder unpaired;
   private @Nullable Slice deleted;
   private long deletedHash;
 
-  KeyedRepairEmitter(LaneState lane) {
-    this.lane = lane;
-    unpaired =
-        new Segment.Builder(rows -> {
-          lane.emitter.rows(lane.lane(), rows, true);
-          SharedKeys.repaired(lane, rows);
-        });
+  KeyedRepairEmitter(LaneOutput output, RowHasher hasher) {
+    this.output = output;
+    this.hasher = hasher;
+    unpaired = new Segment.Builder(rows -> output.emitter.rows(output.lane(), rows, true));
   }
 
   /** Formats with counts keep to reads and deletes, which their consumers add up. */
-  static boolean appliesTo(LaneState lane) {
-    return !lane.capture().settings().format().hasCounts()
-        && !lane.capture().shape().key().isEmpty();
+  static boolean appliesTo(Capture capture) {
+    return !capture.settings().format().hasCounts() && !capture.shape().key().isEmpty();
   }
 
   void add(Segment rows) {
@@ -42,10 +41,10 @@ final class KeyedRepairEmitter {
   }
 
   private void add(Slice image, long count) {
-    long hash = lane.hasher.hash(image);
+    long hash = hasher.hash(image);
     if (deleted != null && count == 1 && hash == deletedHash) {
       unpaired.flush();
-      lane.emitter.correct(lane.lane(), deleted, image);
+      output.emitter.correct(output.lane(), deleted, image);
       deleted = null;
       return;
     }

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.CopyMap;
 import dev.tidemark.model.chunk.Coverage;
@@ -9,6 +10,7 @@ import dev.tidemark.model.chunk.Point;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.RowMultiset;
@@ -35,8 +37,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
     REPAIR,
     /** Minus the rows emitted, to empty a table whose format has no truncate. */
     RETRACT,
-    /** Minus the rows emitted, which are to be {@linkplain SharedKeys restated}. */
-    RESTATE
+    /** The rows read, while the topic still has those that they are to replace. */
+    REPLACE
   }
 
   /** What a generation starts with. Only the estimates can change, and only after a truncate. */
@@ -62,7 +64,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy) {
 
     static Saved start(Terms terms) {
-      boolean readsNothing = terms.mode() == Mode.RETRACT || terms.mode() == Mode.RESTATE;
+      boolean readsNothing = terms.mode() == Mode.RETRACT;
       long barrier = readsNothing ? 0 : UNKNOWN;
       return new Saved(terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0);
     }
@@ -78,21 +80,20 @@ final class LaneCopy implements CopyView, AutoCloseable {
     }
   }
 
-  final Terms terms;
   final Windows windows;
+  final RowHasher hasher;
 
-  /** The lane's, for the planner. */
-  Debts debts = Debts.NONE;
-
+  private final LaneState lane;
   private final ShardContext shard;
+  private final Terms terms;
   private final Capture capture;
   private final ValueAxis axis;
   private final Coverage coverage;
   private final Map<Point, List<String>> regionPoints = new TreeMap<>();
   private final long truncatedBy;
+  private Mode mode;
   private long barrier;
   private boolean pastBarrier;
-  private boolean paused;
   private int scanPercent;
   private long estimatedBytes;
   private long estimatedRows;
@@ -101,11 +102,18 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private @Nullable List<List<String>> regions;
   private @Nullable List<Chunk> uncovered;
 
-  LaneCopy(ShardContext shard, Capture capture, Saved saved, Windows windows) {
-    this.shard = shard;
+  LaneCopy(LaneState lane, Capture capture, Saved saved) {
+    this(lane, capture, saved, new Windows(lane.shard, saved.windows()));
+  }
+
+  private LaneCopy(LaneState lane, Capture capture, Saved saved, Windows windows) {
+    this.lane = lane;
+    shard = lane.shard;
+    hasher = capture.hasher();
     this.capture = capture;
     this.windows = windows;
     terms = saved.terms();
+    mode = terms.mode();
     estimatedBytes = terms.estimatedBytes();
     estimatedRows = terms.estimatedRows();
     axis = new ValueAxis(capture.shape(), capture.chunkColumns());
@@ -122,7 +130,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   Saved save() {
     return new Saved(
-        new Terms(terms.generation(), terms.mode(), terms.frozen(), estimatedBytes, estimatedRows),
+        new Terms(terms.generation(), mode, terms.frozen(), estimatedBytes, estimatedRows),
         barrier,
         pastBarrier,
         regions,
@@ -131,6 +139,24 @@ final class LaneCopy implements CopyView, AutoCloseable {
         copiedBytes,
         windows.save(),
         truncatedBy);
+  }
+
+  /** Takes its place under a shape in which the rows mean the same. */
+  LaneCopy reshaped(Capture next) {
+    return new LaneCopy(lane, next, save(), windows);
+  }
+
+  Mode mode() {
+    return mode;
+  }
+
+  /** The rows that it is to replace are gone. */
+  void goOnFresh() {
+    mode = Mode.FRESH;
+  }
+
+  LaneProgress.Frozen frozen() {
+    return terms.frozen();
   }
 
   boolean covers(Slice image, long hash) {
@@ -168,10 +194,6 @@ final class LaneCopy implements CopyView, AutoCloseable {
     return pastBarrier;
   }
 
-  void setPaused(boolean isPaused) {
-    paused = isPaused;
-  }
-
   /**
    * Commits from before the generation are in no window, so a chunk counts only if its token saw
    * them all. They have lower ids than a heartbeat that began after the start was logged.
@@ -193,22 +215,23 @@ final class LaneCopy implements CopyView, AutoCloseable {
   }
 
   boolean counts(Mark.High high) {
-    return high.generation() == terms.generation()
-        && windows.isOpen(high.read())
-        && high.token().seesAllBelow(barrier)
-        && (truncatedBy == 0 || high.token().sees(truncatedBy))
-        && coverage.admits(high.chunk());
+    return counts(high.read(), high.token()) && coverage.admits(high.chunk());
   }
 
-  /** Adds up the changes to the chunk that its read did not see. */
-  void addUnseen(Mark.High high, RowMultiset changes) {
-    windows.fold(high, axis.within(high.chunk().range()), changes);
+  boolean counts(Mark.Scanned scan) {
+    return scan.generation() == generation() && counts(scan.read(), scan.token());
+  }
+
+  private boolean counts(long read, Token token) {
+    return windows.isOpen(read)
+        && token.seesAllBelow(barrier)
+        && (truncatedBy == 0 || token.sees(truncatedBy));
   }
 
   /** Gives the chunk's rows as they are at the high mark, and covers it. */
-  void reconcile(Mark.High high, List<Segment> staged, RowHasher hasher, Consumer<Segment> sink) {
+  void reconcile(Mark.High high, List<Segment> staged, Consumer<Segment> sink) {
     try (RowMultiset unseen = shard.spills.newTally(hasher)) {
-      addUnseen(high, unseen);
+      windows.fold(high, axis.within(high.chunk().range()), unseen);
       if (windows.isByKey(high.read())) {
         new KeyReconciler(capture, unseen.sorted(), sink).run(staged);
       } else {
@@ -240,35 +263,34 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   @Override
   public boolean readable() {
-    return pastBarrier && !paused && !shard.paused;
+    return pastBarrier && !lane.isPaused();
   }
 
   @Override
   public boolean repair() {
-    return terms.mode() != Mode.FRESH;
+    return mode == Mode.REPAIR || mode == Mode.RETRACT;
   }
 
   @Override
   public boolean retracting() {
-    return empties() || restating();
-  }
-
-  boolean empties() {
-    return terms.mode() == Mode.RETRACT;
-  }
-
-  boolean restating() {
-    return terms.mode() == Mode.RESTATE;
+    return mode == Mode.RETRACT;
   }
 
   @Override
-  public long uncheckedSeq() {
-    return debts.uncheckedSeq();
+  public boolean replacing() {
+    return mode == Mode.REPLACE;
   }
 
   @Override
-  public long abandonedSeq() {
-    return debts.abandonedSeq();
+  public boolean holdsRuns() {
+    return retracting() && lane.copies().anyMatch(copy -> !copy.scans().isEmpty());
+  }
+
+  @Override
+  public Optional<Repair.Abandoned> abandoned() {
+    return retracting() && lane.output.count() instanceof Count.GivenUp given
+        ? Optional.of(given.records())
+        : Optional.empty();
   }
 
   @Override
@@ -308,7 +330,6 @@ final class LaneCopy implements CopyView, AutoCloseable {
   public Map<Long, Range> windows() {
     Map<Long, Range> ranges = new LinkedHashMap<>();
     windows.all().forEach(window -> ranges.put(window.read(), window.range()));
-    ranges.remove(SharedKeys.WINDOW);
     return ranges;
   }
 

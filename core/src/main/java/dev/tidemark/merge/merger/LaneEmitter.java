@@ -2,14 +2,12 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
-import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
-import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +17,8 @@ import org.jspecify.annotations.Nullable;
  * until it is known whether that is the last at its position.
  */
 final class LaneEmitter {
-  /** Faster than any lane emits, and slow enough to stay below 2^53 until the 2090s. */
-  private static final long SEQS_PER_MILLI = 4000;
-
-  /** More than a lane sends between two commits. */
-  private static final long TAIL_SEQS = 250 * SEQS_PER_MILLI;
-
-  /** Longer than the clock stays near a stored seq, where a jump adds only a part of the time. */
-  private static final long NEAR_MILLIS = 2000;
-
-  private static final long JUMP_EPOCH_MILLIS =
-      Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+  /** Consumers tell this jump from a loss by its size, which docs/formats.md gives. */
+  private static final long STRAY_SEQS = 400_000;
 
   record Saved(long seq, long earlySeq, long firstSeq, Digest digest) {
     static final Saved NEW = new Saved(0, 0, 1, Digest.EMPTY);
@@ -59,24 +48,19 @@ final class LaneEmitter {
 
   LaneEmitter(ShardContext shard, Saved saved) {
     this.shard = shard;
-    seq = saved.seq();
-    earlySeq = saved.earlySeq();
-    firstSeq = saved.firstSeq();
-    digest = saved.digest();
+    restore(saved);
   }
 
   Saved save() {
     return new Saved(seq, earlySeq, firstSeq, digest);
   }
 
-  /** Takes the counts of a report that is ahead of it. */
-  void catchUp(LaneProgress reported) {
-    earlySeq = Math.max(earlySeq, reported.earlySeq());
-    if (reported.seq() > seq) {
-      seq = reported.seq();
-      firstSeq = reported.firstSeq();
-      digest = reported.digest();
-    }
+  /** Goes on from these, as a forgotten table's namesake does. */
+  void restore(Saved saved) {
+    seq = saved.seq();
+    earlySeq = saved.earlySeq();
+    firstSeq = saved.firstSeq();
+    digest = saved.digest();
   }
 
   void change(
@@ -120,70 +104,33 @@ final class LaneEmitter {
             ? inTransaction(take(1), null, null, null)
             : new Change(take(1), shard.pos(), null, null, 0, 0, Change.Origin.REPAIR);
     hold(new HeldChange(lane, change));
-    emptied();
   }
 
-  void emptied() {
+  void countAfresh() {
     digest = Digest.EMPTY;
     firstSeq = seq + 1;
   }
 
-  /** A consumer must be able to find the schema of any record that it gets. */
-  void schema(Lane lane) {
-    schema(lane, null);
-  }
-
-  /** As above, where early records have another shape than those of the table's topic. */
+  /**
+   * A consumer must be able to find the schema of any record that it gets.
+   *
+   * @param early the shape of early records, if it is another than that of the table's topic
+   */
   void schema(Lane lane, @Nullable Shape early) {
-    shard.output.withhold();
     shard.output.schema(lane.describingEarly(earlySeq + 1, early), seq + 1, shard.pos());
   }
 
-  /**
-   * Moves both seqs past any that may have been sent and cannot be sent again alike, of which
-   * {@code unreplayed} are known to be committed.
-   */
-  void jump(long wallMillis, long unreplayed) {
-    jumpTo(beyond(Math.max(seq + unreplayed, shard.seqFloor), wallMillis));
-    earlySeq = beyond(Math.max(earlySeq + unreplayed, shard.seqFloor), wallMillis);
+  void raiseSeq(long base) {
+    seq = Math.max(seq, base);
   }
 
-  /** Returns whether the base is above its seq, and so both seqs have moved there. */
-  boolean rebase(long base) {
-    if (base <= seq) {
-      return false;
-    }
-    seq = base;
+  void raiseEarlySeq(long base) {
     earlySeq = Math.max(earlySeq, base);
-    return true;
   }
 
-  void jumpTo(long target) {
-    // Unless it is committed, a successor with a slower clock would jump below it.
-    shard.output.withhold();
-    seq = target;
-  }
-
-  /**
-   * Goes by the time, which nothing else in the merge does, as that holds even if all that was
-   * stored is lost. But an earlier jump may have gone by a faster clock. Then the time is added to
-   * what is stored, which clears any tail and still gives each try its own seq.
-   */
-  static long beyond(long stored, long wallMillis) {
-    long millis = Math.max(0, wallMillis - JUMP_EPOCH_MILLIS);
-    long byTime = millis * SEQS_PER_MILLI;
-    return stored > byTime + 4 * TAIL_SEQS
-        ? stored + TAIL_SEQS + millis
-        : Math.max(byTime, stored + TAIL_SEQS + millis % NEAR_MILLIS);
-  }
-
-  /**
-   * Moves seq past the next few, which stray records may bear, so that no consumer skips the next
-   * truncate. The step is small enough for a later {@link #jump} to clear it. Consumers tell it
-   * from a loss by its size, which docs/formats.md gives.
-   */
+  /** Stray records may bear the next few seqs, and no consumer must skip the next truncate. */
   void skipStrays() {
-    seq += 100 * SEQS_PER_MILLI;
+    seq += STRAY_SEQS;
   }
 
   /**

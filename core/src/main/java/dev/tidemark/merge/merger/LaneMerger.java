@@ -5,8 +5,7 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
-import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -15,7 +14,6 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a table's row changes and chunks into one lane. */
@@ -24,13 +22,12 @@ final class LaneMerger {
 
   static void row(LaneState lane, Entry.Row logged) {
     Entry.Row row = EditedExclusions.fit(lane, logged);
-    LaneState.Next next = lane.next();
-    Capture capture = eventCapture(lane);
+    Capture capture = lane.table().capture();
     if (row.layout() != capture.shape().layout()) {
       // The table changed shape and no mark said so, or its lanes may disagree on its columns.
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
-      if (lane.state() != TableState.PENDING) {
+      if (lane.work().active()) {
         lane.freeze();
       }
     } else if (!RecordLimit.admits(capture, row.before(), row.after())) {
@@ -40,46 +37,35 @@ final class LaneMerger {
     } else if (RawCharacters.occurIn(row.before()) || RawCharacters.occurIn(row.after())) {
       lane.unfollow();
       throw RawCharacters.found();
-    } else if (next != null) {
-      early(lane, next, row);
-    } else if (lane.state() == TableState.LIVE && lane.placement.lanes() == 1) {
-      change(lane, row.before(), row.after(), null, null);
+    } else if (lane.isLive() && lane.placement.lanes() == 1) {
+      lane.output.emitter.change(lane.output.lane(), row.before(), row.after(), null, null);
     } else {
       halves(lane, row);
     }
   }
 
-  /** The one in whose shape changes are emitted now. */
-  static Capture eventCapture(LaneState lane) {
-    LaneState.Next next = lane.next();
-    return next == null ? lane.capture() : next.lane().capture();
-  }
-
   /** Puts back into the windows a change that was merged before the lane's state was saved. */
   static void restore(LaneState lane, Entry.Row row) {
     LaneCopy copy = lane.copy();
-    if (copy != null && !copy.empties() && lane.shard.pos() >= copy.generation()) {
+    if (copy != null && lane.isOf(row.relation()) && lane.shard.pos() >= copy.generation()) {
       Half before = half(lane, row.before());
       Half after = half(lane, row.after());
       if (before != null && !before.covered()) {
-        copy.windows.restore(before.hash(), -sign(copy), before.image());
+        copy.windows.restore(before.hash(), -1, before.image());
       }
       if (after != null && !after.covered()) {
-        copy.windows.restore(after.hash(), sign(copy), after.image());
+        copy.windows.restore(after.hash(), 1, after.image());
       }
     }
   }
 
   static void high(LaneState lane, Mark.High high) {
-    LaneCopy copy = lane.copy();
-    if (copy == null) {
-      return;
-    }
-    if (copy.counts(high) && (high.repair() || !copy.retracting())) {
-      emit(lane, copy, copy.restating() ? SharedKeys.sinceTheBeginning(high) : high);
+    LaneCopy copy = LaneLifecycle.copyOf(lane, high.generation()).orElse(null);
+    if (copy != null && copy.counts(high) && isReadyFor(lane, copy, high)) {
+      emit(lane, copy, high);
     }
     if (high.closes()) {
-      copy.windows.close(high.read());
+      lane.copies().forEach(each -> each.windows.close(high.read()));
     }
   }
 
@@ -87,22 +73,11 @@ final class LaneMerger {
   static RecordFlags ending(LaneState lane) {
     // A late consumer of a compacted topic lacks the rows that later records have replaced.
     boolean exact =
-        lane.state() == TableState.LIVE
-            && lane.lane().freshSeq() == 0
-            && !lane.capture().isCompacted();
+        lane.isLive() && lane.output.freshSeq() == 0 && !lane.output.capture().isCompacted();
     return exact ? RecordFlags.EXACT : RecordFlags.LAST;
   }
 
   private record Half(Slice image, long hash, boolean covered) {}
-
-  private static void early(LaneState lane, LaneState.Next next, Entry.Row row) {
-    Predicate<Slice> own = image -> next.hasher().lane(image, lane.placement.lanes()) == lane.index;
-    Slice before = Optional.ofNullable(row.before()).filter(own).orElse(null);
-    Slice after = Optional.ofNullable(row.after()).filter(own).orElse(null);
-    if (before != null || after != null) {
-      lane.emitter.early(next.lane(), before, after);
-    }
-  }
 
   private static void halves(LaneState lane, Entry.Row row) {
     Half before;
@@ -117,42 +92,23 @@ final class LaneMerger {
       before = half(lane, row.before());
       after = half(lane, row.after());
     }
+    LaneEmitter emitter = lane.output.emitter;
     boolean early = keepIfUncovered(lane, before, -1);
     early |= keepIfUncovered(lane, after, 1);
-    LaneCopy copy = lane.copy();
-    boolean restating = copy != null && copy.restating();
-    early &= !restating;
     if (early) {
-      lane.emitter.early(lane.lane(), image(before, true), image(after, true));
+      emitter.early(lane.table().early(), image(before, true), image(after, true));
     }
-    if (image(before, restating) != null || image(after, restating) != null) {
+    if (image(before, false) != null || image(after, false) != null) {
       Change.Origin origin = early ? Change.Origin.BOUNDARY : null;
       Slice elsewhere = before == null ? row.before() : after == null ? row.after() : null;
-      Slice otherHalf = namesOtherKeys(lane) ? elsewhere : null;
-      change(lane, image(before, restating), image(after, restating), origin, otherHalf);
+      Slice otherHalf = namesOtherKeys(lane.output.capture()) ? elsewhere : null;
+      emitter.change(
+          lane.output.lane(), image(before, false), image(after, false), origin, otherHalf);
     }
   }
 
-  private static boolean namesOtherKeys(LaneState lane) {
-    return lane.capture().settings().format() == Format.DEBEZIUM
-        && !lane.capture().shape().key().isEmpty();
-  }
-
-  private static void change(
-      LaneState lane,
-      @Nullable Slice before,
-      @Nullable Slice after,
-      Change.@Nullable Origin origin,
-      @Nullable Slice otherHalf) {
-    lane.emitter.change(lane.lane(), before, after, origin, otherHalf);
-    SharedKeys.changed(lane, before, after);
-  }
-
-  /**
-   * Rows that are to be restated are staged with negative counts, and so are their changes kept.
-   */
-  private static long sign(LaneCopy copy) {
-    return copy.restating() ? -1 : 1;
+  private static boolean namesOtherKeys(Capture capture) {
+    return capture.settings().format() == Format.DEBEZIUM && !capture.shape().key().isEmpty();
   }
 
   /** Null if there is no such half, or it belongs to another lane. */
@@ -160,13 +116,13 @@ final class LaneMerger {
     if (image == null) {
       return null;
     }
-    long hash = lane.hasher.hash(image);
-    if (lane.hasher.lane(image, hash, lane.placement.lanes()) != lane.index) {
+    RowHasher hasher = lane.table().hasher();
+    long hash = hasher.hash(image);
+    if (hasher.lane(image, hash, lane.placement.lanes()) != lane.index) {
       return null;
     }
     LaneCopy copy = lane.copy();
-    return new Half(
-        image, hash, copy == null ? lane.state() == TableState.LIVE : copy.covers(image, hash));
+    return new Half(image, hash, copy == null ? lane.isLive() : copy.covers(image, hash));
   }
 
   private static boolean keepIfUncovered(LaneState lane, @Nullable Half half, long count) {
@@ -175,7 +131,7 @@ final class LaneMerger {
     }
     LaneCopy copy = lane.copy();
     if (copy != null) {
-      copy.windows.add(half.hash(), sign(copy) * count, half.image());
+      copy.windows.add(half.hash(), count, half.image());
       copy.weigh(count, half.image());
     }
     return true;
@@ -185,55 +141,51 @@ final class LaneMerger {
     return half != null && (evenUncovered || half.covered()) ? half.image() : null;
   }
 
+  /** A chunk that comes while the old rows are still there stays uncovered, and is read again. */
+  private static boolean isReadyFor(LaneState lane, LaneCopy copy, Mark.High high) {
+    if (copy.retracting()) {
+      return high.repair();
+    }
+    return !copy.replacing() || (lane.retraction() == null && LaneStarter.replace(lane));
+  }
+
   private static void emit(LaneState lane, LaneCopy copy, Mark.High high) {
+    LaneOutput output = lane.output;
     if (copy.repair() && !high.repair()) {
       // This lane is repairing, but the chunk was read as for a first copy, with no output
       // subtracted. A gap can leave the planning lane with no rows while this one has some. So the
       // table must start again.
       lane.freeze();
-      if (lane.emitter.save().digest().equals(Digest.EMPTY)) {
-        lane.noteEmpty();
-      }
+      output.foundEmpty();
       return;
     }
-    Staged staged = high.stagedFor(lane.shard.index);
-    Optional<List<Segment>> rows =
-        staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : lane.shard.staging.fetch(staged);
-    lane.shard.hasUnsavedChunk |= !staged.equals(Staged.NOTHING);
-    if (rows.isEmpty() && lane.shard.novelty.includes(lane)) {
-      passOver(lane);
+    Optional<List<Segment>> rows = fetch(lane, copy, high);
+    if (rows.isEmpty()) {
       return;
     }
-    boolean hasWindow = copy.windows.fetch(high);
-    if (rows.isEmpty() && hasWindow) {
-      rows = AbortedChunks.rebuild(lane, copy, high);
+    output.note(Rows.Fact.WRITTEN);
+    if (!copy.retracting()) {
+      lane.note(Events.Simple.BARRIER);
     }
-    if (rows.isEmpty() || !hasWindow) {
-      LaneRestarter.refuse(lane, "Kafka has lost rows of its copy that may have been sent in part");
-      return;
-    }
-    lane.noteWritten();
-    lane.passBarrier();
     KeyedRepairEmitter corrections =
-        high.repair() && KeyedRepairEmitter.appliesTo(lane) ? new KeyedRepairEmitter(lane) : null;
+        high.repair() && KeyedRepairEmitter.appliesTo(copy.capture())
+            ? new KeyedRepairEmitter(output, copy.hasher)
+            : null;
     copy.reconcile(
         high,
         rows.get(),
-        lane.hasher,
         segment -> {
           if (segment.hasNegativeCounts() && !high.repair()) {
             throw new TableException(
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
-          RecordLimit.check(lane.capture(), segment);
-          if (lane.debts.abandonedSeq() == 0) {
+          RecordLimit.check(copy.capture(), segment);
+          if (copy.abandoned().isEmpty()) {
             // Abandoned rows are in the topic already, and the table could never start afresh.
             RawCharacters.check(segment);
           }
-          if (copy.restating()) {
-            segment.forEach((row, _) -> lane.emitter.correct(lane.lane(), row, row));
-          } else if (corrections == null) {
-            lane.emitter.rows(lane.lane(), segment, high.repair());
+          if (corrections == null) {
+            output.emitter.rows(output.lane(), segment, high.repair());
           } else {
             corrections.add(segment);
           }
@@ -242,18 +194,46 @@ final class LaneMerger {
       corrections.finish();
     }
     if (copy.isComplete()) {
-      SharedKeys.covered(lane, copy);
+      covered(lane, copy);
     }
   }
 
-  /** A lost chunk stays uncovered, so it is read again. */
-  private static void passOver(LaneState lane) {
-    lane.shard.output.withhold();
-    lane.shard.events.lostChunk(lane);
-    if (lane.placement.lanes() > 1) {
-      // Other lanes may have their parts of it, and one lane plans for all. So a repair must
-      // follow.
-      lane.noteWritten();
+  /** Empty if Kafka has lost the chunk or its window, which has then been answered. */
+  private static Optional<List<Segment>> fetch(LaneState lane, LaneCopy copy, Mark.High high) {
+    ShardContext shard = lane.shard;
+    Staged staged = high.stagedFor(shard.index);
+    Optional<List<Segment>> rows =
+        staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : shard.staging.fetch(staged);
+    shard.hasUnsavedChunk |= !staged.equals(Staged.NOTHING);
+    if (rows.isEmpty() && shard.novelty.includes(lane)) {
+      // It stays uncovered, so it is read again.
+      shard.events.lostChunk(lane);
+      if (lane.placement.lanes() > 1) {
+        // Other lanes may have their parts of it, and one lane plans for all. So a repair follows.
+        lane.output.note(Rows.Fact.WRITTEN);
+        lane.freeze();
+      }
+    } else if (rows.isEmpty() || !copy.windows.fetch(high)) {
+      Damage.inflict(lane, "Kafka has lost a part of its copy", shard.pos() - 1);
+      return Optional.empty();
+    }
+    return rows;
+  }
+
+  private static void covered(LaneState lane, LaneCopy copy) {
+    if (copy.retracting()) {
+      lane.endRetraction();
+      if (lane.copy() == null) {
+        lane.freeze();
+      } else {
+        LaneStarter.replaced(lane);
+      }
+    } else if (lane.events().following()) {
+      lane.complete();
+    } else {
+      // It was dropped meanwhile, and the window had every change up to there.
+      lane.output.note(Rows.Fact.CONFIRMED);
+      lane.output.note(Rows.Fact.DROP_WHILE_LIVE);
       lane.freeze();
     }
   }

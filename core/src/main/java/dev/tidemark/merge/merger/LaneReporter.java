@@ -1,48 +1,61 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Capture;
+import org.jspecify.annotations.Nullable;
 
 /** Says how far a lane has come, as the progress topic shows it. */
 final class LaneReporter {
+  private static final String INCOMPLETE =
+      "it was dropped while it was not live, so the rows that its topic keeps may be incomplete or out of date; look in early for changes that awaited a copy";
+
   private LaneReporter() {}
 
   /** The lane counts as reported from here on. */
   static LaneProgress report(LaneState lane) {
     lane.unreported = false;
-    lane.following.reported();
-    LaneEmitter.Saved emitted = lane.emitter.save();
-    LaneCopy copy = lane.copy();
-    LaneState.Failure failure = lane.failure();
-    boolean known = lane.isKnown();
+    LaneEmitter.Saved emitted = lane.output.emitter.save();
+    LaneCopy copy = lane.copies().findFirst().orElse(null);
+    Work.Failed failure = lane.work() instanceof Work.Failed failed ? failed : null;
+    Capture capture =
+        copy != null ? copy.capture() : lane.output.isStarted() ? lane.output.capture() : null;
     return new LaneProgress(
         lane.placement,
         lane.index,
         lane.state(),
-        known && (copy == null || !copy.retracting()) ? lane.capture().shape().relation() : 0,
-        known ? lane.capture().shape().layout() : 0,
-        known ? lane.capture().settings() : null,
+        capture == null || lane.retraction() != null ? 0 : capture.shape().relation(),
+        capture == null ? 0 : capture.shape().layout(),
+        capture == null ? null : capture.settings(),
         lane.generation(),
         emitted.seq(),
         emitted.earlySeq(),
         emitted.firstSeq(),
         emitted.digest(),
-        copy != null && copy.repair() ? copy.terms.frozen() : null,
+        copy != null && copy.repair() ? copy.frozen() : null,
         copy == null ? 0 : copy.copiedRows(),
         copy == null ? 0 : copy.copiedBytes(),
         copy == null ? 0 : copy.estimatedRows(),
-        lane.paused || lane.shard.paused,
-        copy == null ? lane.watched() != null && lane.generation() == 0 : !copy.isPastBarrier(),
-        failure == null ? KeptRows.caveat(lane) : failure.reason(),
+        lane.isPaused(),
+        copy == null ? lane.watch() != null && lane.generation() == 0 : !copy.isPastBarrier(),
+        error(lane),
         failure != null && failure.retry(),
-        lane.following.gap(),
-        lane.following.eventsTo(),
+        lane.gaps.report(),
+        lane.events() instanceof Events.Steady ? null : lane.events().eventsTo(lane.shard.pos()),
         copy == null ? "" : copy.map(),
         copy == null ? 0 : copy.scanPercent(),
         failure == null ? 0 : failure.relation(),
-        lane.alteredBy,
-        copy != null && copy.isComplete(),
-        known ? lane.lane().freshSeq() : 0,
-        lane.standing.disowned,
+        lane.alteredBy(),
+        false,
+        lane.output.freshSeq(),
+        lane.owesDeletes(),
         null);
+  }
+
+  static @Nullable String error(LaneState lane) {
+    return switch (lane.work()) {
+      case Work.Failed failed -> failed.reason();
+      case Work.Retired(boolean incomplete) when incomplete -> INCOMPLETE;
+      default -> null;
+    };
   }
 }

@@ -2,10 +2,8 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.Description;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,59 +13,47 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** One shard's lanes, by name and by the relation that they follow. */
+/** One shard's lanes, by their placement and by their relations. */
 final class Lanes {
   private final ShardContext shard;
-  private final Map<TableName, LaneState> byName = new TreeMap<>();
+  private final Map<Placement.Id, LaneState> byId = new TreeMap<>();
   private final Map<Long, List<LaneState>> byRelation = new HashMap<>();
   private boolean indexed;
 
   Lanes(ShardContext shard, List<SavedLane> saved) {
     this.shard = shard;
-    saved.forEach(lane -> byName.put(lane.placement().table(), new LaneState(shard, lane)));
+    saved.forEach(lane -> byId.put(lane.placement().id(), new LaneState(shard, lane)));
   }
 
   /** In name order. */
   Collection<LaneState> all() {
     sweep();
-    return byName.values();
+    return byId.values();
   }
 
   /** Whether it has the lane that {@link #of(Placement)} gives. */
   boolean has(Placement placement) {
     sweep();
-    LaneState lane = byName.get(placement.table());
+    LaneState lane = byId.get(placement.id());
     // Until a table is started, its lane may have been made from a mark of a lost catalog, or from
     // one that names a single lane.
-    return lane != null && (lane.hasCapture() || lane.placement.equals(placement));
+    return lane != null && (lane.hasTable() || lane.placement.equals(placement));
   }
 
   LaneState of(Placement placement) {
     if (!has(placement)) {
-      byName.put(placement.table(), new LaneState(shard, SavedLane.of(placement)));
+      byId.put(placement.id(), new LaneState(shard, SavedLane.blank(placement)));
     }
-    return requireNonNull(byName.get(placement.table()));
-  }
-
-  /** Puts back a lane that was forgotten, unless a namesake has been started since. */
-  void bringBack(SavedLane saved) {
-    sweep();
-    LaneState present = byName.get(saved.placement().table());
-    if (present == null || !present.isKnown()) {
-      LaneState lane = new LaneState(shard, saved);
-      lane.paused = present != null && present.paused;
-      byName.put(lane.placement.table(), lane);
-      reindex();
-    }
+    return requireNonNull(byId.get(placement.id()));
   }
 
   /** A table's first lane plans its copy. After a gap, only a lane itself knows its rows' shape. */
   List<CopyView> planned() {
     List<CopyView> copies = new ArrayList<>();
     for (LaneState lane : all()) {
-      LaneCopy copy = lane.copy();
-      if (copy != null && (lane.index == 0 || copy.retracting() || copy.isComplete())) {
-        copy.debts = lane.debts;
+      LaneCopy copy =
+          lane.retraction() != null || lane.index != 0 ? lane.retraction() : lane.copy();
+      if (copy != null) {
         copies.add(copy);
       }
     }
@@ -102,14 +88,14 @@ final class Lanes {
 
   private void sweep() {
     if (!shard.forgotten.isEmpty()) {
-      shard.forgotten.forEach(byName::remove);
+      shard.forgotten.forEach(byId::remove);
       shard.forgotten.clear();
       reindex();
     }
   }
 
   private Stream<LaneCopy> copies() {
-    return all().stream().flatMap(lane -> Stream.ofNullable(lane.copy()));
+    return all().stream().flatMap(LaneState::copies);
   }
 
   /** To be called when a lane may have taken on another relation. */
@@ -117,47 +103,34 @@ final class Lanes {
     indexed = false;
   }
 
-  /** Some entries also concern lanes that do not follow their table. */
-  void overhear(Entry entry) {
-    if (entry instanceof Entry.Row row) {
-      of(row.relation()).forEach(Lanes::overhearChange);
-    } else if (entry instanceof Entry.Altered altered) {
-      all().forEach(lane -> lane.overhear(altered));
-      for (LaneState lane : of(altered.relation())) {
-        lane.following.overhearDdl();
-        if (altered.now() instanceof Description.Refused) {
-          // The table may have changes from here on that the log does not show.
-          overhearChange(lane);
-        }
-      }
-    } else if (entry instanceof Entry.Truncate truncate) {
-      for (LaneState lane : of(truncate.relation())) {
-        KeptRows.truncated(lane);
-        overhearChange(lane);
-      }
-    }
+  /** The other leaves of its family that may get this one's keys as soon as it has gone. */
+  List<LaneState> heirsOf(LaneState leaf) {
+    return all().stream()
+        .filter(lane -> lane != leaf && lane.placement.family())
+        .filter(lane -> lane.placement.topic().equals(leaf.placement.topic()))
+        .filter(lane -> !lane.hasTable() || lane.table().capture().inheritsKeys())
+        .toList();
   }
 
-  /** A lane that deletes its rows has had a mark whose writer saw the relation's new name. */
-  private static void overhearChange(LaneState lane) {
-    if (lane.copy() == null) {
-      lane.following.overhearChange();
-    }
-  }
-
-  /** The lanes whose shape has this relation. After a gap hid a rename, there can be two. */
+  /** The lanes whose table or rows are of this relation, and perhaps some whose were. */
   List<LaneState> of(long relation) {
     sweep();
     if (!indexed) {
       byRelation.clear();
       for (LaneState lane : all()) {
-        if (lane.hasCapture()) {
-          long key = lane.capture().shape().relation();
-          byRelation.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(lane);
+        if (lane.hasTable()) {
+          index(lane, lane.table().capture());
+        }
+        if (lane.output.isStarted() && !lane.isOf(lane.output.capture().shape().relation())) {
+          index(lane, lane.output.capture());
         }
       }
       indexed = true;
     }
     return byRelation.getOrDefault(relation, List.of());
+  }
+
+  private void index(LaneState lane, Capture capture) {
+    byRelation.computeIfAbsent(capture.shape().relation(), _ -> new ArrayList<>(1)).add(lane);
   }
 }

@@ -7,12 +7,9 @@ import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Output;
-import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,32 +18,19 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges one shard's entries, which a {@link Sequencer} gives it once each and in order. */
 public final class Merger implements Sequencer.Listener, AutoCloseable {
-  /** A topic has refused a record of these tables, which was emitted at or below {@code pos}. */
-  public record Refusal(Predicate<Placement> tables, String reason, long pos) {}
-
-  private final List<Refusal> refusals = new ArrayList<>();
   private final ShardContext shard;
   private final Lanes lanes;
-  private final RestoreJumps restoreJumps;
+  private final Gaps gaps;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
   private final RollCalls rollCalls = new RollCalls();
-  private final TableEvents events;
   private @Nullable Entry merging;
   private long changes;
-  private boolean damaged = true;
-  private boolean hasDamagedNewcomer;
-  private boolean replaying;
   private boolean eventful;
-  private boolean reshaped;
-  private boolean replayable = true;
 
   public Merger(
       int index,
@@ -56,83 +40,52 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       Output output,
       long budgetBytes,
       Path spillDirectory) {
-    this(index, state, staging, windowStore, output, budgetBytes, spillDirectory, () -> 0);
-  }
-
-  public Merger(
-      int index,
-      MergerState state,
-      StagingReader staging,
-      WindowStore windowStore,
-      Output output,
-      long budgetBytes,
-      Path spillDirectory,
-      LongSupplier wallMillis) {
-    shard =
-        new ShardContext(
-            index,
-            staging,
-            windowStore,
-            new SpillManager(budgetBytes, spillDirectory),
-            output,
-            wallMillis);
+    SpillManager spills = new SpillManager(budgetBytes, spillDirectory);
+    shard = new ShardContext(index, staging, windowStore, spills, output);
     shard.resume(state);
     lanes = new Lanes(shard, state.lanes());
-    restoreJumps = new RestoreJumps(shard);
-    events = shard.events;
+    gaps = new Gaps(state.gap());
     changes = state.changes();
   }
 
-  /** While replaying what was committed before, lost data is noted, and answered afterwards. */
+  /** What a replay does has been logged before. */
   public void setOutput(Output output, boolean isReplaying) {
     shard.output = output;
-    replaying = isReplaying;
-    events.mute(isReplaying);
+    shard.events.mute(isReplaying);
   }
 
   public void setNovelty(Novelty novelty) {
     shard.novelty = novelty;
   }
 
-  /** An earlier owner has committed the events up to this position, whatever is lost since. */
+  /** An earlier owner has committed the events up to this position. */
   public void committedThrough(long pos) {
     shard.committedPos = pos;
   }
 
-  /** Kafka has lost early changes. No row depends on those, so they are only a gap. */
-  public void lostEarly() {
-    for (LaneState lane : lanes.all()) {
-      if (lane.emitter.save().earlySeq() > 0) {
-        events.lostEarly(lane);
-        lane.announceGap(0, Math.max(shard.pos(), shard.committedPos));
-        lane.unreported = true;
-        eventful = true;
-        replayable = false;
-      }
-    }
-  }
-
   /**
    * Fails these tables' lanes, whose records cannot go on from where they are. They emit nothing
-   * more until a mark brings a base for their seq. No replay leads here, so the state must be
-   * saved.
+   * more until a mark brings a base for their seq.
    *
    * @param soundPos their changes above this position may have no events
    */
   public void damage(Collection<Placement> tables, String reason, long soundPos) {
+    merging = null;
     for (Placement table : tables) {
-      LaneState lane = lanes.of(table);
-      if (!lane.awaitsBase()) {
-        TableState before = lane.state();
-        lane.emitter.release(RecordFlags.LAST);
-        lane.unfollowAbove(Math.min(soundPos, shard.pos()));
-        lane.fail(
-            new LaneState.Failure(reason + "; run tidemark resnapshot --fresh", false, 0, true));
+      apply(lanes.of(table), lane -> Damage.inflict(lane, reason, Math.min(soundPos, shard.pos())));
+    }
+    eventful |= !tables.isEmpty();
+  }
+
+  /** Kafka has lost early records. No row depends on those, so nothing is copied again. */
+  public void lostEarly() {
+    for (LaneState lane : lanes.all()) {
+      if (lane.output.emitter.save().earlySeq() > 0) {
+        shard.events.lostEarly(lane);
+        lane.announceGap(0, Math.max(shard.pos(), shard.committedPos));
         lane.unreported = true;
-        events.moved(lane, before, false, null);
         eventful = true;
-        reshaped = true;
-        replayable = false;
+        shard.replayable = false;
       }
     }
   }
@@ -140,38 +93,19 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   @Override
   public void accept(Entry entry) {
     merging = entry;
-    lanes.overhear(entry);
     switch (entry) {
       case Entry.Begin begin -> {
         shard.transaction = begin;
         rollCalls.begin(begin);
-        if (!refusals.isEmpty() && !replaying) {
-          failRefused();
-        }
-        if (damaged) {
-          heal();
-        }
       }
-      case Entry.Row row -> {
-        changes++;
-        apply(row.relation(), lane -> LaneMerger.row(lane, row));
-      }
-      case Entry.Commit _ -> {
-        // The next batch may be committed as a part, which has no report. It must not hold a
-        // table's first record, as a salvage looks only at tables that were reported.
-        if (hasDamagedNewcomer) {
-          heal();
-        }
-        release();
-      }
+      case Entry.Row row -> row(row);
+      case Entry.Commit _ -> release();
       case Entry.Marked marked -> mark(marked.mark());
-      case Entry.Truncate truncate -> {
-        apply(truncate.relation(), LaneLifecycle::truncate);
-        // If the checkpoints are lost, only a report tells that these rows must not be kept.
-        eventful |= lanes.of(truncate.relation()).stream().anyMatch(lane -> lane.standing.disowned);
-      }
-      case Entry.Altered altered ->
-          apply(altered.relation(), lane -> LaneLifecycle.altered(lane, altered));
+      case Entry.Truncate(long _, long relation) ->
+          lanes
+              .of(relation)
+              .forEach(lane -> apply(lane, _ -> SourceChanges.truncate(lane, relation)));
+      case Entry.Altered altered -> altered(altered);
     }
   }
 
@@ -180,84 +114,51 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     if (entry instanceof Entry.Begin begin) {
       shard.transaction = begin;
     } else if (entry instanceof Entry.Row row) {
-      for (LaneState lane : lanes.of(row.relation())) {
-        if (lane.isFollowing()) {
-          LaneMerger.restore(lane, row);
-        }
-      }
+      lanes.of(row.relation()).forEach(lane -> LaneMerger.restore(lane, row));
     }
   }
 
   @Override
   public void gap(long from, long to) {
-    events.interrupted(
-        lanes.all().size(),
-        "the source's log lacks the changes from %d to %d, which will have no events"
-            .formatted(from, to),
-        "repaired");
-    interrupt(from, to, LaneState.Damage.NONE);
-    lanes.all().forEach(lane -> lane.announceGap(from, to));
+    shard.events.gap(lanes.all().size(), from, to);
+    shard.transaction = new Entry.Begin(to, 0, shard.transaction.commitMicros());
+    for (LaneState lane : lanes.all()) {
+      touch(lane);
+      lane.interrupt(from);
+      lane.announceGap(from, to);
+    }
+    gaps.announce(from, to);
+    release();
+    stagingFloor.forget();
+    rollCalls.forget();
+    eventful = true;
+    shard.mustSave = true;
   }
 
+  /** Only for a merger with no lanes. */
   @Override
   public void restart(int epoch, long pos) {
-    events.interrupted(
-        lanes.all().size(),
-        "the source was restored or replaced, or cannot show that it was not",
-        "truncated and copied again");
-    // A successor that finds uncommitted records goes on from the highest position among them.
-    // After a restore positions fall, so these records must wait for a transaction.
-    shard.output.withhold();
-    refusals.clear();
-    shard.committedPos = 0;
+    if (!lanes.all().isEmpty()) {
+      throw new IllegalStateException("no lane may cross into epoch " + epoch);
+    }
     shard.epoch = epoch;
-    // Nothing says where the two histories part, so any change of the new one may lack its event.
-    interrupt(0, pos, LaneState.Damage.RESTORED);
-  }
-
-  /** Journal that was, or may have been, merged before is gone. */
-  public void journalLost(int epoch) {
-    // A replay cannot go on from here, so this is news even during one.
-    events.mute(false);
-    events.interrupted(
-        lanes.all().size(), "Kafka has lost part of the journal", "truncated and copied again");
-    events.mute(replaying);
-    shard.epoch = epoch;
-    shard.orphaned = true;
-    restoreJumps.giveUp();
-    replayable = false;
-    // A record that is held back may have been sent once with other flags, so it is dropped.
-    Output output = shard.output;
-    shard.output = output.muted();
-    interrupt(Math.max(0, shard.pos() - 1), shard.pos(), LaneState.Damage.LOST);
-    shard.output = output;
-  }
-
-  /** Has the tables fail before they emit again what was refused. */
-  public void avoid(Refusal refusal) {
-    refusals.add(refusal);
-  }
-
-  /** This new refusal, and the earlier ones whose effect may not be committed yet. */
-  public List<Refusal> refusals(Predicate<Placement> tables, String reason) {
-    Refusal latest = new Refusal(tables, reason, shard.pos());
-    return Stream.concat(refusals.stream(), Stream.of(latest)).toList();
+    shard.transaction = new Entry.Begin(pos, 0, shard.transaction.commitMicros());
+    eventful = true;
+    shard.mustSave = true;
   }
 
   /** Lets go of the batch that has just been merged, as its transaction goes on. */
   public void parkHeldChanges() {
-    touched.forEach(lane -> lane.emitter.park());
+    touched.forEach(lane -> lane.output.emitter.park());
   }
 
   public MergerState save() {
-    reshaped = false;
-    shard.followingChanged = false;
-    shard.resumed = false;
+    shard.mustSave = false;
     shard.hasUnsavedChunk = false;
-    replayable = true;
-    restoreJumps.saved();
-    List<SavedLane> saved = lanes.all().stream().map(SavedLane::of).toList();
-    return shard.state(changes, saved);
+    shard.replayable = true;
+    List<SavedLane> saved = lanes.all().stream().map(LaneState::save).toList();
+    return new MergerState(
+        shard.epoch, shard.transaction, changes, shard.emitted, shard.paused, gaps.latest(), saved);
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -283,7 +184,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   /** What has happened to tables since the last call, other than in a replay. */
   public List<TableEvent> takeEvents() {
-    return events.take();
+    return shard.events.take();
   }
 
   /** Whether something has happened since the last report that others are waiting to hear. */
@@ -291,14 +192,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return eventful;
   }
 
-  /** Whether lanes may be out of step with their topics until the next transaction begins. */
-  public boolean isDamaged() {
-    return damaged;
-  }
-
-  /** Whether the next commit must save the state, as a replay might not lead to it. */
+  /** Whether the next commit must save the state. */
   public boolean mustSave() {
-    return reshaped || shard.followingChanged || shard.resumed;
+    return shard.mustSave;
   }
 
   /** Whether a replay from the saved state would need staging, which Kafka may lose. */
@@ -308,7 +204,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */
   public boolean isReplayable() {
-    return replayable;
+    return shard.replayable;
   }
 
   public long emitted() {
@@ -348,8 +244,30 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   @Override
   public void close() {
-    lanes.all().forEach(LaneState::dropCopy);
+    lanes.all().forEach(LaneState::dropCopies);
     shard.spills.clearParking();
+  }
+
+  private void row(Entry.Row row) {
+    changes++;
+    for (LaneState lane : lanes.of(row.relation())) {
+      if (lane.follows(row.relation())) {
+        apply(lane, same -> LaneMerger.row(same, row));
+      } else {
+        SourceChanges.changed(lane, row.relation());
+      }
+    }
+  }
+
+  private void altered(Entry.Altered altered) {
+    for (LaneState lane : lanes.all()) {
+      if (SourceChanges.concerns(lane, altered)) {
+        if (SourceChanges.leavesFamily(lane, altered)) {
+          freezeHeirs(lane);
+        }
+        apply(lane, _ -> SourceChanges.altered(lane, altered));
+      }
+    }
   }
 
   private void mark(Mark mark) {
@@ -360,7 +278,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         for (LaneState lane : lanes.all()) {
           // Resuming all also lifts the pauses of single tables.
           if (!pause.paused()) {
-            LaneLifecycle.mark(lane, new Mark.Pause(lane.placement, false));
+            lane.setPaused(false);
           }
           lane.unreported = true;
         }
@@ -371,29 +289,28 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   }
 
   private void markTable(Mark.ForTable mark) {
-    boolean isNew = !lanes.has(mark.placement());
     LaneState lane = lanes.of(mark.placement());
     if (mark instanceof Mark.High high) {
       stagingFloor.saw(high.stagedFor(shard.index), shard.pos());
     }
-    boolean wasKnown = lane.isKnown();
-    if (shard.orphaned && !wasKnown && mark instanceof Mark.Created created) {
-      // The lost journal may have held an earlier start of this table, so its early records could
-      // repeat seqs that were already sent. The mark is ignored, and its start will announce a gap.
-      LaneRestarter.createdAfterALoss(lane, created);
-      return;
-    }
-    apply(lane, same -> LaneLifecycle.mark(same, KeyOrder.review(same, mark)));
-    if (shard.orphaned && !wasKnown && lane.isKnown()) {
-      lane.interrupt(0, LaneState.Damage.LOST);
-      damaged = true;
-      hasDamagedNewcomer = true;
-    }
-    if (isNew || mark instanceof Mark.Start || mark instanceof Mark.Created) {
+    boolean wasStarted = lane.output.isStarted();
+    Work before = lane.work();
+    apply(lane, _ -> LaneLifecycle.mark(lane, mark));
+    if (mark instanceof Mark.Start || mark instanceof Mark.Created) {
       lanes.reindex();
-      reshaped |= !wasKnown;
+      shard.mustSave |= !wasStarted;
+    } else if (mark instanceof Mark.Retire
+        && lane.placement.family()
+        && !(before instanceof Work.Retired)
+        && lane.generation() == shard.pos()) {
+      freezeHeirs(lane);
     }
     eventful |= !(mark instanceof Mark.Low || mark instanceof Mark.Watch);
+  }
+
+  /** Their changes go to early until this leaf's deletes are out, so that none comes after them. */
+  private void freezeHeirs(LaneState leaf) {
+    lanes.heirsOf(leaf).forEach(heir -> apply(heir, LaneState::freeze));
   }
 
   private void heartbeat(Mark.Heartbeat heartbeat) {
@@ -403,7 +320,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         lane.unreported |= !copy.isPastBarrier();
         copy.heartbeat(heartbeat);
         if (copy.isPastBarrier()) {
-          lane.passBarrier();
+          lane.note(Events.Simple.BARRIER);
         }
       }
     }
@@ -411,43 +328,34 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       rollCalls.take(heartbeat.token(), heartbeat.absent());
     }
     for (Fingerprint now : heartbeat.fingerprints()) {
-      apply(now.relation(), lane -> LaneLifecycle.inspected(lane, now));
-    }
-  }
-
-  private void apply(long relation, Consumer<LaneState> step) {
-    for (LaneState lane : lanes.of(relation)) {
-      if (lane.isFollowing()) {
-        apply(lane, step);
+      for (LaneState lane : lanes.of(now.relation())) {
+        if (lane.follows(now.relation())) {
+          apply(lane, _ -> SourceChanges.inspected(lane, now));
+        }
       }
     }
   }
 
   private void apply(LaneState lane, Consumer<LaneState> step) {
-    if (lane.damage() != LaneState.Damage.NONE) {
-      return;
-    }
     touch(lane);
-    TableState before = lane.state();
-    boolean hadRows = lane.isWritten();
-    Capture described = merging instanceof Entry.Altered && lane.isKnown() ? lane.capture() : null;
+    Work before = lane.work();
+    Rows rows = lane.output.rows();
+    boolean retracted = lane.retraction() != null;
+    LaneState.Table table = lane.isLive() ? lane.table() : null;
     try {
       step.accept(lane);
     } catch (UnorderedValueException e) {
       lane.freeze();
     } catch (TableException e) {
-      lane.fail(String.valueOf(e.getMessage()), false);
+      lane.stop(String.valueOf(e.getMessage()));
     }
     lane.check();
-    if (lane.state() != before) {
+    if (lane.work() != before && lane.state() != before.state()) {
       eventful = true;
-      events.moved(lane, before, hadRows, merging);
-    } else if (described != null
-        && before == TableState.LIVE
-        && !described.shape().columns().equals(lane.capture().shape().columns())) {
-      events.reshaped(lane);
+      shard.events.moved(lane, before, rows, retracted, merging);
+    } else if (table != null && table != lane.table()) {
+      shard.events.reshaped(lane, table.capture().shape());
     }
-    replayable &= !lane.awaitsBase();
   }
 
   private void touch(LaneState lane) {
@@ -458,67 +366,12 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
   }
 
-  private void failRefused() {
-    for (Refusal refusal : refusals) {
-      if (shard.pos() <= refusal.pos()) {
-        for (LaneState lane : lanes.all()) {
-          if (lane.isKnown() && !lane.awaitsBase() && refusal.tables().test(lane.placement)) {
-            touch(lane);
-            TableState before = lane.state();
-            LaneRestarter.refuse(lane, refusal.reason());
-            events.moved(lane, before, false, merging);
-            replayable = false;
-            eventful = true;
-            reshaped = true;
-          }
-        }
-      }
-    }
-  }
-
-  private void heal() {
-    boolean newcomers = hasDamagedNewcomer;
-    damaged = false;
-    hasDamagedNewcomer = false;
-    long restoredSeq = restoreJumps.next(lanes.all(), replaying);
-    for (LaneState lane : lanes.all()) {
-      boolean lost = lane.damage() == LaneState.Damage.LOST;
-      if (lost ? replaying : LaneRestarter.jumpsForARestore(lane) && restoredSeq == 0) {
-        damaged = true;
-      } else if (lane.damage() != LaneState.Damage.NONE) {
-        touch(lane);
-        replayable &= !lost;
-        LaneRestarter.heal(lane, newcomers, restoredSeq);
-        eventful = true;
-        reshaped = true;
-      }
-    }
-  }
-
   private void release() {
-    shard.handovers.commit(LaneMerger::ending);
     for (LaneState lane : touched) {
-      lane.emitter.release(LaneMerger.ending(lane));
+      lane.output.emitter.release(LaneMerger.ending(lane));
       lane.touched = false;
-      eventful |= KeptRows.needAReport(lane);
     }
     touched.clear();
     shard.spills.clearParking();
-  }
-
-  /** Entries above {@code from} may be missing, and the log goes on after {@code pos}. */
-  private void interrupt(long from, long pos, LaneState.Damage damage) {
-    shard.handovers.interrupt();
-    shard.transaction = new Entry.Begin(pos, 0, shard.transaction.commitMicros());
-    for (LaneState lane : lanes.all()) {
-      touch(lane);
-      lane.interrupt(from, damage);
-    }
-    release();
-    stagingFloor.forget();
-    rollCalls.forget();
-    damaged = true;
-    eventful = true;
-    reshaped = true;
   }
 }

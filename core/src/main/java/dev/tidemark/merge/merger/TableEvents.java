@@ -1,12 +1,13 @@
 package dev.tidemark.merge.merger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.source.Description;
+import dev.tidemark.model.table.Shape;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,51 +33,50 @@ final class TableEvents {
     return taken;
   }
 
-  /** Something has befallen every table of the shard. */
-  void interrupted(int tables, String cause, String effect) {
+  void gap(int tables, long from, long to) {
     if (tables > 0) {
       add(
           true,
-          "%s; the tables of shard %d (%d) are %s".formatted(cause, shard.index, tables, effect));
+          "the source's log lacks the changes from %d to %d, which will have no events; the tables of shard %d (%d) are repaired"
+              .formatted(from, to, shard.index, tables));
     }
   }
 
-  /** The lane has left the state {@code before} on account of {@code entry}. */
-  void moved(LaneState lane, TableState before, boolean hadRows, @Nullable Entry entry) {
-    String truncated = hadRows && !lane.isWritten() ? ", and its output is truncated" : "";
+  /** On account of {@code entry}, the lane has left a state in which it had these rows. */
+  void moved(LaneState lane, Work before, Rows rows, boolean retracted, @Nullable Entry entry) {
+    boolean emptied = rows != Rows.NONE && lane.output.rows() == Rows.NONE;
+    String truncated =
+        emptied && lane.output.isStarted() && lane.output.freshSeq() == 0
+            ? ", and its output is truncated"
+            : "";
     String text =
-        switch (lane.state()) {
-          case PENDING ->
-              entry instanceof Entry.Altered altered && altered.now() instanceof Description.Dropped
-                  ? "was dropped" + truncated
-                  : "will be read again" + truncated + ", as " + cause(entry);
-          case COPYING -> "is being copied" + truncated + start(lane, entry);
-          case REPAIRING ->
-              Objects.requireNonNull(lane.copy()).restating()
-                  ? "has its rows restated, as another table in its topic has deleted some of its keys"
-                  : Objects.requireNonNull(lane.copy()).retracting()
-                      ? "has its emitted rows deleted one by one"
-                      : "is being repaired" + start(lane, entry);
-          case LIVE ->
+        switch (lane.work()) {
+          case Work.Pending _ when retracted && emptied -> "has had its emitted rows deleted";
+          case Work.Pending _ when lane.events().left(Events.Departure.DROPPED) -> "was dropped";
+          case Work.Pending _ when lane.events().left(Events.Departure.RENAMED) -> "was renamed";
+          case Work.Pending _ -> "will be read again, as " + cause(entry);
+          case Work.Copying _ when lane.copy() != null && !lane.events().following() ->
+              "was dropped, and its copy goes on from what was read before";
+          case Work.Copying _ when lane.retraction() != null ->
+              "has its emitted rows deleted one by one";
+          case Work.Copying _ when requireNonNull(lane.copy()).repair() ->
+              "is being repaired" + start(lane, entry);
+          case Work.Copying _ -> "is being copied" + truncated + start(lane, entry);
+          case Work.Live _ ->
               "is live after its %s, with %d rows"
                   .formatted(
-                      before == TableState.REPAIRING ? "repair" : "copy",
-                      lane.emitter.save().digest().rows());
-          case FAILED -> "has failed: " + Objects.requireNonNull(lane.failure()).reason();
-          case RETIRED ->
-              entry instanceof Entry.Marked(long _, Mark.Retire retire) && !retire.dropped()
-                  ? "is no longer captured and its output stands, as " + whyItStands(lane)
+                      before.state() == TableState.REPAIRING ? "repair" : "copy",
+                      lane.output.emitter.save().digest().rows());
+          case Work.Failed failed -> "has failed: " + failed.reason();
+          case Work.Retired _ ->
+              entry instanceof Entry.Marked(long _, Mark.Retire retire) && !retire.empties()
+                  ? "is no longer captured and its output stands, as " + whyItStands(retire)
                   : "is no longer captured, as it was dropped or renamed" + truncated;
         };
-    add(lane.state() == TableState.FAILED, name(lane) + " " + text);
-    if (KeptRows.caveat(lane) != null) {
-      add(true, name(lane) + ": " + KeptRows.caveat(lane));
+    add(lane.work() instanceof Work.Failed, name(lane) + " " + text);
+    if (lane.work() instanceof Work.Retired(boolean incomplete) && incomplete) {
+      add(true, name(lane) + ": " + LaneReporter.error(lane));
     }
-  }
-
-  void broken(LaneState lane) {
-    String effect = lane.state() == TableState.RETIRED ? " gets a gap" : " is copied again";
-    add(true, name(lane) + effect + ", as its topic does not end where it should");
   }
 
   void lostChunk(LaneState lane) {
@@ -88,13 +88,14 @@ final class TableEvents {
   }
 
   /** A change of columns under which the emitted rows stay right. */
-  void reshaped(LaneState lane) {
-    add(false, name(lane) + " has a new schema, which needs no new copy");
+  void reshaped(LaneState lane, Shape before) {
+    if (!before.columns().equals(lane.table().capture().shape().columns())) {
+      add(false, name(lane) + " has a new schema, which needs no new copy");
+    }
   }
 
-  private static String whyItStands(LaneState lane) {
-    boolean keeps = lane.hasCapture() && lane.capture().settings().keepOnDrop();
-    return (keeps ? "it was dropped or " : "") + "the configuration leaves it out";
+  private static String whyItStands(Mark.Retire retire) {
+    return retire.listedAfter() == null ? "the configuration leaves it out" : "it was dropped";
   }
 
   private static String cause(@Nullable Entry entry) {
@@ -112,6 +113,7 @@ final class TableEvents {
       case Mark.Heartbeat _, Mark.Stale _ -> "its schema changed unannounced";
       case Mark.OutputLost _ -> "its topic no longer holds what was emitted";
       case Mark.Created _ -> "a new table has taken its name";
+      case Mark.Retire _ -> "it may get the keys of a partition that is gone";
       default -> "a chunk could not be used";
     };
   }
@@ -121,7 +123,9 @@ final class TableEvents {
         ? " (about %d rows)%s"
             .formatted(
                 start.estimatedRows(),
-                lane.isJoining() ? "; its changes so far may have no events" : "")
+                lane.events() instanceof Events.Joining
+                    ? "; its changes so far may have no events"
+                    : "")
         : "";
   }
 
@@ -133,8 +137,7 @@ final class TableEvents {
   private void add(boolean warning, String text) {
     // A table's name must not be able to begin a line of its own.
     TableEvent event = new TableEvent(warning, text.replaceAll("\\p{Cc}", "?"));
-    // One loss of journal can show twice: when it is read, and again in the next batch.
-    if (!muted && (events.isEmpty() || !events.getLast().equals(event))) {
+    if (!muted) {
       events.add(event);
     }
   }

@@ -21,43 +21,46 @@ final class Tombstones {
    * one goes to the schemas topic, which is kept.
    */
   static void forget(LaneState lane, Tombstone tombstone) {
-    LaneEmitter.Saved emitted = lane.emitter.save();
-    boolean idle = lane.state() == TableState.RETIRED || !lane.hasCapture();
+    LaneEmitter.Saved emitted = lane.output.emitter.save();
+    boolean idle = lane.state() == TableState.RETIRED || !lane.hasTable();
     boolean hasRows = !emitted.digest().equals(Digest.EMPTY);
     if (!idle
+        || lane.output.count() instanceof Count.Lost
         || !tombstone
             .raised(lane.index, emitted.seq(), emitted.earlySeq(), hasRows)
             .equals(tombstone)) {
       return;
     }
-    if (lane.hasCapture()) {
-      end(lane, lane.capture(), lane.lane().freshSeq());
-    } else if (hasOwnGap(lane, tombstone)) {
-      if (lane.freshSeq() != 0 && !hasRows) {
+    if (lane.output.isStarted()) {
+      end(lane, lane.output.lane());
+    } else if (lane.hasTable() || hasOwnGap(lane, tombstone)) {
+      if (lane.output.rows() != Rows.NONE && !hasRows) {
         // A consumer may go by the latest last report alone, and must still find the kept rows.
-        lane.emitter =
-            new LaneEmitter(
-                lane.shard,
-                new LaneEmitter.Saved(emitted.seq(), emitted.earlySeq(), 1, Digest.EMPTY));
+        lane.output.emitter.restore(
+            new LaneEmitter.Saved(emitted.seq(), emitted.earlySeq(), 1, Digest.EMPTY));
       }
       Shape none = new Shape(lane.placement.table(), 0, 0, List.of(), List.of(), List.of());
       Settings any = new Settings(Format.JSON, false, false, false, false);
-      end(lane, new Capture(none, lane.placement, any, List.of()), 0);
+      end(
+          lane,
+          lane.hasTable()
+              ? lane.table().early()
+              : new Lane(new Capture(none, lane.placement, any, List.of()), lane.index));
     }
-    lane.shard.forgotten.add(lane.placement.table());
+    lane.shard.forgotten.add(lane.placement.id());
   }
 
   /** A lane that a late mark has made lacks the seqs, and must not replace the last report. */
   private static boolean hasOwnGap(LaneState lane, Tombstone tombstone) {
-    LaneEmitter.Saved emitted = lane.emitter.save();
+    LaneEmitter.Saved emitted = lane.output.emitter.save();
     return lane.state() == TableState.RETIRED
-        && lane.following.gap() != null
+        && lane.gaps.latest() != null
         && lane.index < tombstone.seqs().size()
         && emitted.seq() == tombstone.seqs().get(lane.index)
         && emitted.earlySeq() == tombstone.earlySeqs().get(lane.index);
   }
 
-  private static void end(LaneState lane, Capture capture, long freshSeq) {
+  private static void end(LaneState lane, Lane described) {
     ShardContext shard = lane.shard;
     long micros = shard.transaction.commitMicros();
     ShardProgress last =
@@ -69,26 +72,26 @@ final class Tombstones {
             0,
             false,
             List.of(LaneReporter.report(lane)));
-    lane.emitter.schema(new Lane(capture, lane.index, freshSeq, last));
+    lane.output.emitter.schema(
+        new Lane(described.capture(), lane.index, described.freshSeq(), last), null);
   }
 
   /** A lane that was not forgotten is at or beyond the tombstone, and stays as it is. */
   static void revive(LaneState lane, Tombstone tombstone) {
-    if (!lane.hasCapture() && lane.index < tombstone.seqs().size()) {
-      LaneEmitter.Saved emitted = lane.emitter.save();
-      long seq = Math.max(emitted.seq(), tombstone.seqs().get(lane.index));
-      long earlySeq = Math.max(emitted.earlySeq(), tombstone.earlySeqs().get(lane.index));
-      lane.emitter =
-          new LaneEmitter(lane.shard, new LaneEmitter.Saved(seq, earlySeq, seq + 1, Digest.EMPTY));
-      if (tombstone.leavesRows()) {
-        lane.abandonOutput();
-      }
+    if (!lane.hasTable() && lane.index < tombstone.seqs().size()) {
+      LaneEmitter emitter = lane.output.emitter;
+      long seq = Math.max(emitter.save().seq(), tombstone.seqs().get(lane.index));
+      long earlySeq = Math.max(emitter.save().earlySeq(), tombstone.earlySeqs().get(lane.index));
       // Kept rows stand until this table starts, which it may never do.
-      Tombstone.Kept kept = tombstone.keptIn(lane.index).orElse(null);
-      if (kept != null && kept.seq() == seq) {
-        lane.emitter =
-            new LaneEmitter(
-                lane.shard, new LaneEmitter.Saved(seq, earlySeq, kept.firstSeq(), kept.digest()));
+      emitter.restore(
+          tombstone
+              .keptIn(lane.index)
+              .filter(kept -> kept.seq() == seq)
+              .map(kept -> new LaneEmitter.Saved(seq, earlySeq, kept.firstSeq(), kept.digest()))
+              .orElse(new LaneEmitter.Saved(seq, earlySeq, seq + 1, Digest.EMPTY)));
+      if (tombstone.leavesRows()) {
+        lane.output.note(Rows.Fact.WRITTEN);
+        lane.output.note(Rows.Fact.DROP);
       }
     }
   }

@@ -19,8 +19,11 @@
  * <p>Whatever casts doubt on a table (a gap, a change of shape, a request to read it again) has one
  * answer: the table is frozen as pending, and the next start mark begins a new generation.
  *
+ * <p>A lane is emptied only by the source's logged truncate, by a start mark, or by a retire mark
+ * that says so. {@code LaneOutput.empty} is the one method that does it.
+ *
  * <p>The output depends on the journal and the staged chunks only. No clock and no iteration in
- * hash order decides it, unless one of the two has been lost.
+ * hash order decides it. A lane whose data Kafka has lost fails, and emits nothing more.
  */
 @NullMarked
 package dev.tidemark.merge.merger;

@@ -104,7 +104,6 @@ final class JournalReplayer implements AutoCloseable {
   /** Whether a transaction comes next that may be long, and a new table is yet to be saved. */
   boolean awaitsSave() {
     return merger.mustSave()
-        && !merger.isDamaged()
         && isAtRest()
         && !waiting.isEmpty()
         && !waiting.getFirst().batch().to().betweenTransactions();

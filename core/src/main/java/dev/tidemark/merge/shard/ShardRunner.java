@@ -138,7 +138,6 @@ public final class ShardRunner implements AutoCloseable {
         nowMillis >= committedMillis + gapMillis
             || replayer.commitMillis() >= committedSourceMillis + gapMillis + BEHIND_MILLIS;
     if (replayer.isAtRest()
-        && !merger.isDamaged()
         && ((isDue && nowMillis >= committedMillis + COMMIT_MILLIS) || replayer.awaitsSave())) {
       commit(replayer.here(), nowMillis);
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.model.mark;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -102,9 +103,8 @@ public sealed interface Mark {
    * @param describedAfter the relation had this name, and was being logged, at some time after this
    *     position. Zero if the mark holds without a {@link Watch}, as those of 0.3.0 did.
    * @param late whether the pipeline was running without this table
-   * @param replacesDropped whether the relation that the lanes last had is gone, in this history,
-   *     and the config does not ask for its rows to be deleted
-   * @param seqBase a lane whose seq is below this jumps there, and is copied afresh
+   * @param replacesDropped whether the relation that the lanes last had is gone
+   * @param seqBase a lane that knows no table yet jumps there, and is copied afresh
    */
   record Start(
       Capture capture,
@@ -178,31 +178,20 @@ public sealed interface Mark {
   }
 
   /**
-   * The table is no longer captured. With {@code dropped} its output is emptied, and else it
-   * stands.
+   * The table is no longer captured.
    *
+   * @param empties whether its rows go with it; if not, they stand
    * @param listedAfter a token from before the list that lacked the table; null if it was listed
-   * @param keptUnlessRenamed whether it is {@code dropped} only because some table has its id
    */
   record Retire(
       Placement placement,
       long basis,
       boolean written,
-      boolean dropped,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keptUnlessRenamed)
+      @JsonProperty("dropped") boolean empties,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter)
       implements ForTable {
-    public Retire(
-        Placement placement,
-        long basis,
-        boolean written,
-        boolean dropped,
-        @Nullable Token listedAfter) {
-      this(placement, basis, written, dropped, listedAfter, false);
-    }
-
-    public Retire(Placement placement, long basis, boolean written, boolean dropped) {
-      this(placement, basis, written, dropped, null);
+    public Retire(Placement placement, long basis, boolean written, boolean empties) {
+      this(placement, basis, written, empties, null);
     }
   }
 
@@ -224,16 +213,42 @@ public sealed interface Mark {
     }
   }
 
-  /** An operator wants the table read again. Also clears a failure. */
-  record Resnapshot(Placement placement) implements ForTable {}
+  /**
+   * An operator wants the table read again. Also clears a failure.
+   *
+   * @param keepsRows whether the rows of a table that had the name before are to stay
+   */
+  record Resnapshot(
+      Placement placement, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows)
+      implements ForTable {
+    public Resnapshot(Placement placement) {
+      this(placement, false);
+    }
+  }
 
   /**
    * As {@link Resnapshot}, but every row is emitted again, whatever the topic holds.
    *
    * @param seqBase a lane whose seq is below this jumps there. A damaged lane heeds no other.
+   * @param emptied whether the operator has confirmed that the sinks hold none of its rows
+   * @param failedAt by lane, the generation at which the writer saw it failed, or else zero; empty
+   *     if it does not say. A base from before a lane's damage may have been used since.
    */
-  record FreshCopy(Placement placement, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase)
+  record FreshCopy(
+      Placement placement,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean emptied,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Long> failedAt)
       implements ForTable {
+    public FreshCopy(Placement placement, long seqBase, boolean emptied) {
+      this(placement, seqBase, emptied, List.of());
+    }
+
+    public FreshCopy(Placement placement, long seqBase) {
+      this(placement, seqBase, false);
+    }
+
     public FreshCopy(Placement placement) {
       this(placement, 0);
     }

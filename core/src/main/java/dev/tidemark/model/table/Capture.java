@@ -52,6 +52,19 @@ public record Capture(
         keepsHashes ? hashes : RowHashes.choose(next, placement, List.of()));
   }
 
+  public Capture keepingOnDrop() {
+    return new Capture(shape, placement, settings.withKeepOnDrop(true), chunkColumns, hashes);
+  }
+
+  /**
+   * Whether one record can empty its lanes. Debezium's truncate event empties a sink's whole table
+   * and has no key, so it is right only in a topic of one lane that is not compacted.
+   */
+  public boolean takesTruncate() {
+    return settings.format().hasTruncate()
+        || (!placement.shared() && placement.lanes() == 1 && !isCompacted());
+  }
+
   public RowHasher hasher() {
     if (hashes != null) {
       return hashes.hasher(shape);

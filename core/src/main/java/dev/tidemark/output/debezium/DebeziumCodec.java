@@ -182,8 +182,8 @@ public final class DebeziumCodec implements Codec {
     }
 
     void write(OutputRow outputRow, RecordFlags ending) {
-      if (outputRow.op() == Op.TRUNCATE || outputRow.count() != 1) {
-        throw new IllegalStateException("the debezium format has neither truncates nor counts");
+      if (outputRow.count() != 1) {
+        throw new IllegalStateException("the debezium format has no counts");
       }
       part = 0;
       Slice before = outputRow.before();
@@ -216,7 +216,10 @@ public final class DebeziumCodec implements Codec {
       boolean beforeIsExact = row.write(out, before, cells);
       out.write(EnvelopeFields.AFTER);
       boolean afterIsExact = row.write(out, after, cells);
-      writeKey(sink.key(), cells);
+      boolean truncates = outputRow.op() == Op.TRUNCATE;
+      if (!truncates) {
+        writeKey(sink.key(), cells);
+      }
       writeSource(out, outputRow);
       if (otherKey != null) {
         out.write(EnvelopeFields.KEY_CHANGE);
@@ -227,14 +230,14 @@ public final class DebeziumCodec implements Codec {
       out.write(ending == RecordFlags.MORE ? EMPTY : LAST);
       out.write(ending == RecordFlags.EXACT ? EXACT : EMPTY);
       out.write(EnvelopeFields.OP);
-      out.writeByte(
-          outputRow.op() == Op.READ ? 'r' : after == null ? 'd' : before == null ? 'c' : 'u');
+      char change = after == null ? 'd' : before == null ? 'c' : 'u';
+      out.writeByte(truncates ? 't' : outputRow.op() == Op.READ ? 'r' : change);
       out.writeByte('"');
       writeTimes(out, outputRow.commitMicros());
       out.writeByte('}');
       close(out, valueOpening);
       finish(outputRow, after == null ? NEW_KEY : OLD_KEY, otherKey);
-      if (tombstones && after == null) {
+      if (tombstones && after == null && !truncates) {
         writeKey(sink.key(), cells);
         finish(outputRow, NEW_KEY, otherKey);
       }

@@ -78,9 +78,10 @@ final class DebeziumDecoder implements Consumer<Slice> {
       in.any();
     }
     in.expect(EnvelopeFields.OP);
-    JsonScanner.require(before != null || after != null);
-    Op op =
-        in.take('r') ? Op.READ : after == null ? Op.DELETE : before == null ? Op.INSERT : Op.UPDATE;
+    boolean truncates = in.take('t');
+    JsonScanner.require(truncates == (before == null && after == null));
+    Op change = after == null ? Op.DELETE : before == null ? Op.INSERT : Op.UPDATE;
+    Op op = truncates ? Op.TRUNCATE : in.take('r') ? Op.READ : change;
     OutputRow outputRow = new OutputRow(seq, pos, op, 1, before, after, txid, commitMicros, origin);
     if (!keyChange || !joinsHalves) {
       sink.accept(outputRow);

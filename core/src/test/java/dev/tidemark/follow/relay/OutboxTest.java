@@ -128,7 +128,6 @@ class OutboxTest {
               new Batcher(outbox, List.of(lineage, lineage), 0, 1 << 20, () -> {}),
               2,
               List.of(),
-              _ -> Optional.empty(),
               Long.MAX_VALUE);
       List<Mark> marks =
           List.of(new Mark.PauseAll(false), new Mark.Start(capture, 1, 0, false, 0, 0));

@@ -68,38 +68,24 @@ class ConsumerFactsTest implements Output {
     mark(new Mark.Heartbeat(new Token(107, List.of()), 0, List.of(), List.of()));
     assertThat(merger.report(pos, false).rollCall()).isEqualTo(new RollCall(106, 7, List.of()));
 
-    merger.restart(2, 50);
-    assertThat(merger.report(50, false).rollCall()).isEqualTo(RollCall.NONE);
+    merger.gap(pos, 150);
+    assertThat(merger.report(150, false).rollCall()).isEqualTo(RollCall.NONE);
   }
 
   @Test
-  void noGapOfAFormerHistoryOutlastsARestore() {
-    merger.gap(pos, pos + 10);
-    pos += 10;
-    mark(new Mark.Start(CAPTURE, 0, pos, false, 0, 0));
-    assertThat(merger.report(pos, true).lanes().getFirst().gap().to()).isEqualTo(pos);
-
-    merger.restart(2, 50);
-    pos = 50;
-    mark(new Mark.Heartbeat(new Token(1, List.of()), 0));
-    assertThat(merger.report(pos, true).lanes().getFirst().gap().to()).isEqualTo(pos);
-  }
-
-  @Test
-  void recordsNameTheirEpochAndEarlyOnesTheirPlace() {
+  void recordsNameTheirEpochAndEarlyOnesTheirPlace(@TempDir Path spills) {
     insert();
-    merger.restart(2, 50);
-    pos = 50;
-    mark(new Mark.Heartbeat(new Token(1, List.of()), 0));
-    mark(new Mark.Start(CAPTURE, 2, pos, false, 0, 0));
+    merger = resume(MergerState.blank(2, false), spills);
+    mark(new Mark.Start(CAPTURE, 2, pos, false, 0, 0).withSeqBase(1000));
     insert();
     assertThat(told)
         .containsExactly(
             "schema from early 1",
             "early 1 after 0 in epoch 0",
-            "record 1000001 in epoch 2",
-            "schema from early 2",
-            "early 2 after 1000001 in epoch 2");
+            "schema from early 1001",
+            "schema from early 1001",
+            "record 1001 in epoch 2",
+            "early 1001 after 1001 in epoch 2");
   }
 
   @Test
@@ -271,16 +257,7 @@ class ConsumerFactsTest implements Output {
     commit(
         new Entry.Altered(
             1, RELATION, new Description.Refused(CAPTURE.name(), "no identity"), false));
-    startANamesake(kept);
-
-    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
-  }
-
-  @Test
-  void soDoesOneThatGetsAResnapshotMeanwhile() {
-    Capture kept = liveAndKept();
-    mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true));
-    mark(new Mark.Resnapshot(CAPTURE.placement()));
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     startANamesake(kept);
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
@@ -347,15 +324,7 @@ class ConsumerFactsTest implements Output {
 
   private Merger resume(MergerState state, Path spills) {
     Merger resumed =
-        new Merger(
-            0,
-            state,
-            _ -> Optional.empty(),
-            new MemoryWindowStore(),
-            this,
-            1 << 20,
-            spills,
-            () -> 0);
+        new Merger(0, state, _ -> Optional.empty(), new MemoryWindowStore(), this, 1 << 20, spills);
     return resumed;
   }
 

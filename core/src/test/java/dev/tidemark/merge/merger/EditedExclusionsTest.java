@@ -286,14 +286,7 @@ class EditedExclusionsTest implements Output {
   private void commit(Entry... entries) {
     try (Merger merger =
         new Merger(
-            0,
-            state,
-            _ -> Optional.empty(),
-            new MemoryWindowStore(),
-            this,
-            1 << 20,
-            spills,
-            () -> 0)) {
+            0, state, _ -> Optional.empty(), new MemoryWindowStore(), this, 1 << 20, spills)) {
       pos++;
       merger.accept(new Entry.Begin(pos, pos, 7));
       List.of(entries).forEach(merger::accept);

@@ -56,8 +56,7 @@ class LaneChangeTest implements Output {
             new MemoryWindowStore(),
             this,
             1 << 20,
-            spills,
-            () -> 0);
+            spills);
     mark(new Mark.Start(CAPTURE, 0, 0, false, 0, 0));
     long generation = pos;
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));

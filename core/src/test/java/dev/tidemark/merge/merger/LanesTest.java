@@ -13,22 +13,21 @@ import org.junit.jupiter.api.Test;
 class LanesTest {
   private static final Placement TABLE = Samples.placement("p", "t", 5, 3, 4);
 
-  private final Lanes lanes =
-      new Lanes(new ShardContext(4, null, null, null, null, () -> 0), List.of());
+  private final Lanes lanes = new Lanes(new ShardContext(4, null, null, null, null), List.of());
 
   @Test
   void aRetractionGoesToThePartitionThatHasTheRows() {
-    lanes.of(TABLE).setCapture(Samples.capture(TABLE, Format.DEBEZIUM));
+    lanes.of(TABLE).setTable(Samples.capture(TABLE, Format.DEBEZIUM));
 
-    assertThat(partition(lanes.of(TABLE.only(4)).lane())).isEqualTo(2);
+    assertThat(partition(lanes.of(TABLE.only(4)).table().early())).isEqualTo(2);
   }
 
   @Test
   void alsoIfAnEarlierOneCameBeforeTheTablesStart() {
     lanes.of(TABLE.only(4));
-    lanes.of(TABLE).setCapture(Samples.capture(TABLE, Format.DEBEZIUM));
+    lanes.of(TABLE).setTable(Samples.capture(TABLE, Format.DEBEZIUM));
 
-    assertThat(partition(lanes.of(TABLE.only(4)).lane())).isEqualTo(2);
+    assertThat(partition(lanes.of(TABLE.only(4)).table().early())).isEqualTo(2);
   }
 
   private static int partition(Lane lane) {

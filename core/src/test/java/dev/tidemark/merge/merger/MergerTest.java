@@ -92,14 +92,7 @@ class MergerTest {
     StagingReader reader = staged -> Optional.of(staging.get((int) staged.offset()));
     merger =
         new Merger(
-            0,
-            MergerState.EMPTY,
-            reader,
-            new MemoryWindowStore(),
-            mirror,
-            BUDGET_BYTES,
-            spills,
-            () -> 0);
+            0, MergerState.EMPTY, reader, new MemoryWindowStore(), mirror, BUDGET_BYTES, spills);
     Column column =
         new Column("c", "int", Column.Kind.INTEGER, Column.Order.NUMBER, true, List.of());
     Shape shape =
@@ -254,7 +247,7 @@ class MergerTest {
   @Test
   void aMoveThatIsNotListedThrows() {
     assertThatIllegalStateException()
-        .isThrownBy(() -> Transition.COMPLETE.from(TableState.PENDING));
+        .isThrownBy(() -> new Work.Pending(false).after(Work.Step.COMPLETE));
   }
 
   @Test
@@ -293,6 +286,8 @@ class MergerTest {
 
     alter(widened(old, 3, List.of()).withPriorColumns(old.columns().size() + 2));
     assertThat(lane().state()).isEqualTo(TableState.PENDING);
+    Capture next = merger.save().lanes().getFirst().table();
+    mark(new Mark.Start(next, 0, txid, true, 0, 0));
     assertThat(lane().digest().rows()).isZero();
   }
 

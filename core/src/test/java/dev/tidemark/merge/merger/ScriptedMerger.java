@@ -1,5 +1,8 @@
 package dev.tidemark.merge.merger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -26,17 +29,23 @@ final class ScriptedMerger implements Output {
   final List<String> records = new ArrayList<>();
 
   Merger merger;
-  long pos = 100;
+  long pos;
   private final Path spills;
 
-  ScriptedMerger(Path spills) {
+  ScriptedMerger(Path spills, MergerState state) {
     this.spills = spills;
-    merger = open(MergerState.EMPTY);
+    pos = Math.max(100, state.transaction().pos());
+    merger = open(state);
   }
 
-  /** Goes on as a successor would. */
-  void reopen() {
-    merger = open(merger.save());
+  /** Goes on as a successor would, and returns the state that it has read. */
+  MergerState reopen() {
+    MergerState saved = merger.save();
+    Slice stored = Slice.of(Envelope.sealJson(1, saved));
+    MergerState read = Envelope.openJson("a state", 1, stored, MergerState.class);
+    assertThat(read).isEqualTo(saved);
+    merger = open(read);
+    return read;
   }
 
   LaneProgress lane() {
@@ -50,7 +59,7 @@ final class ScriptedMerger implements Output {
   /** Ends the present copy, repair or retraction with a chunk that has no rows. */
   void cover() {
     LaneProgress lane = lane();
-    long generation = lane.generation();
+    long generation = merger.copies().stream().mapToLong(CopyView::generation).sum();
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
     mark(new Mark.Low(lane.placement(), generation, 1, Range.ALL));
     mark(
@@ -102,6 +111,6 @@ final class ScriptedMerger implements Output {
 
   private Merger open(MergerState state) {
     return new Merger(
-        0, state, _ -> Optional.empty(), new MemoryWindowStore(), this, 1 << 20, spills, () -> 0);
+        0, state, _ -> Optional.empty(), new MemoryWindowStore(), this, 1 << 20, spills);
   }
 }

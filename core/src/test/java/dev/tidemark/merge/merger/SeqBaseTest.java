@@ -25,7 +25,7 @@ class SeqBaseTest {
 
   @BeforeEach
   void open(@TempDir Path spills) {
-    shard = new ScriptedMerger(spills);
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
   }
 
   @Test
@@ -47,7 +47,7 @@ class SeqBaseTest {
     shard.mark(shard.startOf(keyed).withSeqBase(5000));
 
     assertThat(shard.lane().retracting()).isTrue();
-    assertThat(shard.merger.copies().getFirst().abandonedSeq()).isOne();
+    assertThat(shard.merger.copies().getFirst().abandoned().orElseThrow().fromSeq()).isOne();
 
     shard.cover();
     shard.mark(shard.startOf(keyed).withSeqBase(5000));
@@ -68,6 +68,7 @@ class SeqBaseTest {
     shard.commit(new Entry.Truncate(1, JSON.shape().relation()));
     shard.mark(new Mark.Resnapshot(TABLE));
     shard.mark(new Mark.FreshCopy(TABLE, 1));
+    shard.mark(new Mark.FreshCopy(TABLE, 8000, false, List.of(0L)));
     shard.mark(shard.startOf(JSON));
     assertThat(shard.records).containsExactly("change 1");
     assertThat(shard.lane().error())

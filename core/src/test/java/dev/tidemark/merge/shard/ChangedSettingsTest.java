@@ -9,6 +9,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.List;
@@ -115,7 +116,10 @@ class ChangedSettingsTest {
     table.goLive();
     shard.insert("old");
     shard.drop();
-    table.capture = capture(PLACEMENT, Format.JSON, "c");
+    Shape old = table.capture.shape();
+    Shape namesake = new Shape(old.name(), 2, 1, old.columns(), List.of(), List.of());
+    Settings json = new Settings(Format.JSON, false, false, false, false, false, true);
+    table.capture = new Capture(namesake, PLACEMENT, json, List.of());
     shard.mark(new Mark.Created(table.capture, false, null));
     table.goLive();
 

@@ -45,6 +45,7 @@ class EarlierFingerprintTest {
   void notIfTheyWereRewrittenToo() {
     shard.alter(limitedTo(20).shape());
     fingerprint(2, new Field(20, 2, false, 7));
+    table.goLive();
 
     assertThat(table.values()).containsExactly("old", "truncate");
   }
@@ -53,6 +54,7 @@ class EarlierFingerprintTest {
   void norIfTheLogShowsNoSuchChange() {
     shard.alter(limitedTo(10).shape());
     fingerprint(1, new Field(20, 2, false, 7));
+    table.goLive();
 
     assertThat(table.values()).containsExactly("old", "truncate");
   }

@@ -42,16 +42,17 @@ class FreshCopyAndDropTest {
     shard.drop();
     retire();
     copyAfresh();
+    retire();
 
     assertDeletesItsRow();
   }
 
   @Test
-  void itGivesUpRowsThatCannotBeReadBack() {
+  void rowsThatCannotBeReadBackAreGivenUpOnceTheSinksAreEmptied() {
     shard.drop();
     retire();
     shard.mark(new Mark.OutputLost(PLACEMENT, shard.lane().generation()));
-    copyAfresh();
+    shard.mark(new Mark.FreshCopy(PLACEMENT, 0, true));
     retire();
 
     assertLeavesItsRowAndSaysSo();

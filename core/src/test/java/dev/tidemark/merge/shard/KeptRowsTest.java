@@ -6,17 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,11 +40,10 @@ class KeptRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"drop", "rename", "truncate", "truncate and unpublish"})
+  @ValueSource(strings = {"rename", "truncate", "truncate and unpublish"})
   void aTableThatIsLeftOutStillGetsTheDeletesThatItOwes(String cause) {
     goLiveInDebezium();
     switch (cause) {
-      case "drop" -> shard.drop();
       case "rename" -> rename();
       default -> shard.truncate();
     }
@@ -57,16 +59,37 @@ class KeptRowsTest {
   }
 
   @Test
-  @KnownIssue("a table that is left out is retired though its deletes have failed")
   void itIsNotRetiredInSilenceIfThoseDeletesFail() {
-    goLiveInDebezium();
+    Placement shared = new Placement(PLACEMENT.table(), PLACEMENT.topic(), true, List.of(0));
+    table.capture = capture(shared, Format.DEBEZIUM, "c");
+    shard.mark(new Mark.Watch(shared, 1));
+    table.goLive();
+    shard.insert("row");
     shard.drop();
-    retireKeepingRows();
+    retireEmptied();
     shard.mark(new Mark.OutputLost(PLACEMENT, shard.lane().generation()));
     shard.settle();
     retireKeepingRows();
 
-    assertThat(shard.lane().error()).isNotNull();
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(shard.lane().error()).endsWith("resnapshot --fresh --emptied");
+
+    shard.mark(new Mark.FreshCopy(PLACEMENT, 0, true));
+    retireEmptied();
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error()).isNull();
+  }
+
+  @Test
+  void inATopicOfItsOwnATruncateTakesThePlaceOfThoseDeletes() {
+    goLiveInDebezium();
+    shard.drop();
+    retireEmptied();
+    shard.mark(new Mark.OutputLost(PLACEMENT, shard.lane().generation()));
+    retireKeepingRows();
+
+    assertThat(table.values()).containsExactly("row", "truncate");
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
   }
 
   @Test
@@ -133,20 +156,27 @@ class KeptRowsTest {
     goLiveKeepingRows(Format.DEBEZIUM);
     shard.cursor = Cursor.after(shard.cursor.pos() + 10);
     startANamesake();
+    assertThat(shard.lane().error()).endsWith("--keep-rows");
 
+    shard.mark(new Mark.Resnapshot(PLACEMENT, true));
+    startANamesake();
     assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
     assertThat(shard.lane().firstSeq()).isEqualTo(2);
   }
 
   @Test
-  @KnownIssue("a kept debezium table's swap passes for a drop if its rename is not logged")
   void aSwapInAGapIsRepairedThoughTheOldTableIsGone() {
     goLiveKeepingRows(Format.DEBEZIUM);
     // The rename lies in this gap.
     shard.cursor = Cursor.after(shard.cursor.pos() + 10);
     startANamesake();
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(table.values()).containsExactly("kept");
 
+    shard.mark(new Mark.Resnapshot(PLACEMENT));
+    startANamesake();
     assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    assertThat(shard.lane().frozen().digest().rows()).isOne();
   }
 
   @Test
@@ -177,10 +207,8 @@ class KeptRowsTest {
   void aDropThatPrecedesTheStartMarkObeysTheNewSetting() {
     table.goLive();
     shard.insert("kept");
-    Description drop = new Description.Dropped(List.of(PLACEMENT.table()), List.of());
-    shard.commitAndOpenAnother(batch -> batch.altered(1, 1, drop, false), "another table's");
-    shard.commitTransaction();
-    retireKeepingRows();
+    shard.drop();
+    retireAsDropped();
 
     assertThat(table.values()).containsExactly("kept");
     assertThat(shard.lane().keepsOnDrop()).isTrue();
@@ -189,10 +217,8 @@ class KeptRowsTest {
   @Test
   void soDoesOneWhoseKeepHasBeenUndone() {
     goLiveKeepingRows();
-    Description drop = new Description.Dropped(List.of(), List.of(PLACEMENT.table()));
-    shard.commitAndOpenAnother(batch -> batch.altered(1, 1, drop, false), "another table's");
-    shard.commitTransaction();
-    shard.settle();
+    shard.drop();
+    retireEmptied();
 
     assertThat(table.values()).containsExactly("kept", "truncate");
   }
@@ -221,7 +247,7 @@ class KeptRowsTest {
   }
 
   @Test
-  void rowsOfOtherColumnsStayUntilTheNewCopyStarts() {
+  void rowsOfOtherColumnsStayUntilTheNewCopyIsRead() {
     changeAColumn();
     shard.insert("early");
     shard.settle();
@@ -233,7 +259,6 @@ class KeptRowsTest {
   }
 
   @Test
-  @KnownIssue("a kept table that is dropped during the copy of its new columns has been emptied")
   void theyOutlastADropDuringThatCopy() {
     changeAColumn();
     table.beginRead();
@@ -244,11 +269,57 @@ class KeptRowsTest {
   }
 
   @Test
-  void aRenameEmptiesTheTableAtOnce() {
+  void aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped() {
+    changeAColumn();
+    table.beginRead();
+    shard.mark(new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false));
+    shard.insert("late");
+    shard.drop();
+    retireAsDropped();
+    assertThat(table.values()).containsExactly("kept", "truncate");
+
+    table.finishReadAfterTakeover();
+    retireAsDropped();
+    assertThat(table.values()).containsExactly("kept", "truncate", "late");
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error()).isNull();
+  }
+
+  @Test
+  void inDebeziumTheDeletesWaitForTheScanAndItsRowsForThem() {
+    changeAColumn(Format.DEBEZIUM);
+    table.beginRead();
+    shard.settle();
+    assertThat(shard.lane().retracting()).isFalse();
+
+    long deleting =
+        shard.mark(
+            new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false));
+    shard.insert("late");
+    shard.drop();
+    retireAsDropped();
+    assertThat(shard.lane().retracting()).isTrue();
+
+    shard.takeOver();
+    shard.mark(new Mark.Low(PLACEMENT, deleting, 2, Range.ALL));
+    List<Staged> none = List.of(Staged.NOTHING);
+    shard.mark(
+        new Mark.High(PLACEMENT, deleting, 2, table.token, Chunk.of(Range.ALL), none, true, true));
+    table.finishRead();
+    retireAsDropped();
+    assertThat(table.values()).containsExactly("kept", "late");
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error()).isNull();
+  }
+
+  @Test
+  void aRenamedTableIsEmptiedByItsRetirementWhateverThatSays() {
     changeAColumn();
     rename();
     shard.settle();
+    assertThat(table.values()).containsExactly("kept");
 
+    retireAsDropped();
     assertThat(table.values()).containsExactly("kept", "truncate");
   }
 
@@ -326,6 +397,11 @@ class KeptRowsTest {
     shard.settle();
   }
 
+  private void retireEmptied() {
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+    shard.settle();
+  }
+
   private void goLiveInDebezium() {
     table.capture = capture(PLACEMENT, Format.DEBEZIUM, "c");
     table.goLive();
@@ -339,7 +415,11 @@ class KeptRowsTest {
   }
 
   private void changeAColumn() {
-    goLiveKeepingRows();
+    changeAColumn(Format.JSON);
+  }
+
+  private void changeAColumn(Format format) {
+    goLiveKeepingRows(format);
     List<Column> columns = capture(PLACEMENT, Format.JSON, "other").shape().columns();
     table.capture = capture(PLACEMENT, table.capture.settings(), columns, List.of());
     shard.rewrite(table.capture.shape());

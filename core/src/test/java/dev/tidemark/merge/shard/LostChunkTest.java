@@ -66,7 +66,7 @@ class LostChunkTest {
 
   /** The window alone gives its bytes, but the first owner has passed it over. */
   @Test
-  void oneWhoseRowsWereAllDeletedIsNotRebuiltFromNoRecord() {
+  void oneWhoseRowsWereAllDeletedMayHaveBeenSentToo() {
     beginRead();
     shard.delete("a");
     table.offer(stage("a"), false);
@@ -85,6 +85,7 @@ class LostChunkTest {
 
     assertThat(table.values()).isEmpty();
     table.copyAfresh();
+    table.goLive();
     assertThat(table.values()).containsExactly("truncate");
   }
 
@@ -149,7 +150,7 @@ class LostChunkTest {
   }
 
   @Test
-  void oneThatWasSentAndAbortedIsMadeAgainFromItsRecords() {
+  void oneThatWasSentAndAbortedStopsItsTableUntilAFreshCopy() {
     beginRead();
     shard.insert("unseen");
     table.offer(stage("a"), false);
@@ -160,9 +161,15 @@ class LostChunkTest {
     shard.takeOver();
     shard.settle();
 
-    assertThat(table.values()).containsExactlyInAnyOrder("a", "unseen");
+    assertThat(table.values()).isEmpty();
+
+    table.copyAfresh();
+    table.beginRead();
+    table.offer(stage("a"), false);
+    shard.settle();
+    assertThat(table.values()).containsExactly("truncate", "a");
     assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
-    assertThat(shard.gaps).isEmpty();
+    assertThat(shard.sent).extracting(Sent::seq).doesNotHaveDuplicates();
   }
 
   @Test

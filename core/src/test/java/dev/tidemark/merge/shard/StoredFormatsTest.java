@@ -279,8 +279,7 @@ class StoredFormatsTest {
         new MemoryWindowStore(),
         new MutedOutput(),
         1 << 20,
-        spills,
-        () -> 0);
+        spills);
   }
 
   private static Slice sample(String name) throws IOException {

@@ -64,6 +64,11 @@ public final class KafkaOutputReader implements OutputReader {
   }
 
   @Override
+  public boolean hasExpired(Lane lane) {
+    return topics.start(lane.capture().placement(), lane.index()).offset() > 0;
+  }
+
+  @Override
   public boolean endsAt(Lane lane, long seq, long pos) {
     Pass pass = read(new Pass(lane, seq + 1, Long.MAX_VALUE, pos, _ -> {}));
     return pass.reached == seq && pass.replay.flaws().isEmpty();

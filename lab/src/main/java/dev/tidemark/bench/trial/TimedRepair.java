@@ -2,6 +2,7 @@ package dev.tidemark.bench.trial;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Control;
+import dev.tidemark.control.Remedy;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
@@ -19,7 +20,7 @@ final class TimedRepair {
       List<Placement> tables = control.tables(List.of());
       long startNanos = System.nanoTime();
       // Once this returns, the view shows no table as live that has yet to be read again.
-      control.resnapshot(tables, false, patience);
+      control.resnapshot(tables, Remedy.REPAIR, patience);
       ProgressView progress = control.pipeline().progress();
       for (Placement table : tables) {
         while (progress.lanes(table).stream().anyMatch(lane -> lane.state() != TableState.LIVE)) {

@@ -147,8 +147,7 @@ final class MarkChooser {
             table.listing().rows(),
             0,
             false,
-            table.lanes().stream().anyMatch(lane -> isDropped(lane.relation()))
-                && config.keepsOnDrop(table.placement()).orElse(true),
+            table.lanes().stream().anyMatch(lane -> isDropped(lane.relation())),
             0);
     audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
     return new Decision(table.placement(), start, restMillis(table));

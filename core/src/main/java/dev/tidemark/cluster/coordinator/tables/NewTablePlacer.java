@@ -106,11 +106,6 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     return namesake != null && namesake.relations().contains(table.relation());
   }
 
-  @Override
-  public Optional<Boolean> keepsOnDrop(Placement table) {
-    return config.keepsOnDrop(table);
-  }
-
   /** A new table has no size to go by, so its name picks the shards. */
   private Route route(Arrival table, boolean followed) {
     TableName name = table.shape().name();

@@ -5,13 +5,12 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.Halts;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
@@ -197,27 +196,23 @@ public final class TableReconciler implements AutoCloseable {
   private void retire(Token listedAfter, long nowMillis) {
     List<Decision> decisions = new ArrayList<>();
     List<TableName> released = new ArrayList<>();
+    Map<TableName, TableRecord> records = catalog.tables();
+    Retirements retirements = new Retirements(config, existing, listedAfter);
     for (Placement placement : placements.all()) {
       TableName name = placement.table();
       if (!included.containsKey(name) && !cooldowns.held(name)) {
-        List<LaneProgress> lanes = progress.lanes(placement);
-        boolean dropped = config.includes(name);
-        if (RequiredAction.mustRetire(lanes)
-            || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED))) {
-          boolean emptied = dropped && !keepsRows(lanes);
-          Mark mark =
-              new Mark.Retire(
-                  placement,
-                  PendingTable.basis(lanes),
-                  PendingTable.written(lanes),
-                  emptied,
-                  dropped ? listedAfter : null,
-                  emptied && lanes.stream().anyMatch(this::keepsOnDrop));
-          decisions.add(new Decision(placement, mark, LIST_MILLIS));
-          if (!dropped) {
-            released.add(name);
-          }
-        }
+        TableRecord known = records.get(name);
+        retirements
+            .choose(
+                placement,
+                known == null ? placement.parents() : known.parents(),
+                progress.lanes(placement))
+            .ifPresent(mark -> {
+              decisions.add(new Decision(placement, mark, LIST_MILLIS));
+              if (!config.includes(name)) {
+                released.add(name);
+              }
+            });
       }
     }
     // A successor would take a retired lane for one whose table has been released. So the tables
@@ -244,17 +239,6 @@ public final class TableReconciler implements AutoCloseable {
       session.release(fresh);
     }
     releasedRelations = outside.stream().map(Listing::relation).collect(Collectors.toSet());
-  }
-
-  /** A table that was only renamed emits its rows again under the new name, so it keeps none. */
-  private boolean keepsRows(List<LaneProgress> lanes) {
-    return lanes.stream()
-        .filter(this::keepsOnDrop)
-        .anyMatch(lane -> !existing.contains(lane.relation()));
-  }
-
-  private boolean keepsOnDrop(LaneProgress lane) {
-    return config.keepsOnDrop(lane.placement()).orElse(lane.keepsOnDrop());
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */

@@ -164,9 +164,9 @@ class TableReconcilerTest {
     TableName excluded = world.create("excluded", 1);
     settle();
     world.tables.remove(dropped);
-    assertThat(only(Mark.Retire.class).dropped()).isTrue();
+    assertThat(only(Mark.Retire.class).empties()).isTrue();
     keeper = keeper("exclude = ['public.excluded']");
-    assertThat(only(Mark.Retire.class).dropped()).isFalse();
+    assertThat(only(Mark.Retire.class).empties()).isFalse();
     assertThat(world.released).containsExactly(excluded);
     keeper = keeper("");
     assertThat(only(Mark.Start.class).placement().table()).isEqualTo(excluded);
@@ -176,7 +176,7 @@ class TableReconcilerTest {
   void aTableThatIsGoneObeysADeleteThatNoStartHasBrought() {
     world.tables.remove(undoKeep());
 
-    assertThat(only(Mark.Retire.class).dropped()).isTrue();
+    assertThat(only(Mark.Retire.class).empties()).isTrue();
   }
 
   @Test
@@ -184,7 +184,7 @@ class TableReconcilerTest {
     undoKeep();
     world.create("t", 1);
 
-    assertThat(only(Mark.Start.class).replacesDropped()).isFalse();
+    assertThat(only(Mark.Start.class).capture().settings().keepOnDrop()).isFalse();
   }
 
   private TableName undoKeep() {

@@ -1,0 +1,53 @@
+package dev.tidemark.merge.merger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.copy.task.Repair.Abandoned;
+
+/** Whether a lane can go on from its seq and its digest. If not, it is emptied before any copy. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+sealed interface Count {
+  /** The topic's records add up to the digest. */
+  record Exact() implements Count {}
+
+  /** The topic no longer has all the rows that consumers hold. */
+  record Unreadable() implements Count, Fact {}
+
+  /**
+   * A fresh copy is to follow.
+   *
+   * @param seqBase where seq jumps to as the lane is emptied, if that is above it
+   * @param records those whose keys are to be deleted, in a format with no truncate
+   */
+  record GivenUp(long seqBase, Abandoned records) implements Count {}
+
+  /** At {@code pos}, Kafka was found to have lost its records, so any further seq might repeat. */
+  record Lost(String reason, long pos) implements Count, Fact {}
+
+  /** What can happen to it. Only {@link LaneOutput} leads back to {@link Exact}. */
+  sealed interface Fact {}
+
+  /**
+   * A mark asks for a fresh copy.
+   *
+   * @param seqBase zero unless it is above the lane's seq
+   * @param emptied whether an operator has confirmed that the sinks hold none of the table's rows
+   */
+  record Fresh(long seqBase, Abandoned records, boolean emptied) implements Fact {}
+
+  default Count after(Fact fact) {
+    return switch (fact) {
+      case Lost lost -> this instanceof Lost ? this : lost;
+      case Unreadable unreadable -> this instanceof Lost ? this : unreadable;
+      case Fresh(long base, Abandoned records, boolean emptied) -> {
+        GivenUp given = this instanceof GivenUp earlier ? earlier : new GivenUp(0, records);
+        boolean heeded =
+            this instanceof Lost ? base != 0 : emptied || !(this instanceof Unreadable);
+        yield heeded
+            ? new GivenUp(
+                Math.max(base, given.seqBase()),
+                emptied ? given.records().needingNone() : given.records())
+            : this;
+      }
+    };
+  }
+}

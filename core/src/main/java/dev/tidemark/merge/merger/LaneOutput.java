@@ -1,0 +1,236 @@
+package dev.tidemark.merge.merger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.Lane;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a lane's topic holds. {@link #empty} is the only way to take its rows back, and takes one of
+ * three {@linkplain Cause causes}. DDL, gaps and losses are only noted.
+ */
+final class LaneOutput {
+  private static final String UNDELETABLE =
+      "its earlier rows cannot be deleted downstream, as its topic no longer has them all and cannot take a truncate; empty the table in every sink, and then run tidemark resnapshot --fresh --emptied";
+
+  /** Why a lane is emptied. */
+  sealed interface Cause {
+    /** The log has the source's own {@code TRUNCATE}. */
+    record Truncate() implements Cause {}
+
+    /** A start mark has brought a capture that cannot go on from the rows. */
+    record Start(Capture next) implements Cause {}
+
+    /** A retire mark says that the rows go with their table. */
+    record Retire() implements Cause {}
+  }
+
+  /**
+   * @param capture of the topic's latest records; null until the lane has been started
+   * @param freshSeq where it last began to count afresh, with earlier rows left standing; or zero
+   */
+  record Saved(
+      @Nullable Capture capture, Rows rows, Count count, long freshSeq, LaneEmitter.Saved emitter) {
+    static final Saved NEW =
+        new Saved(null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW);
+  }
+
+  final LaneEmitter emitter;
+
+  private final int index;
+  private @Nullable Lane lane;
+  private Rows rows;
+  private Count count;
+  private long freshSeq;
+
+  LaneOutput(ShardContext shard, int index, Saved saved) {
+    this.index = index;
+    emitter = new LaneEmitter(shard, saved.emitter());
+    rows = saved.rows();
+    count = saved.count();
+    freshSeq = saved.freshSeq();
+    Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
+  }
+
+  Saved save() {
+    return new Saved(lane == null ? null : lane.capture(), rows, count, freshSeq, emitter.save());
+  }
+
+  /** Until then it may not own its topic. */
+  boolean isStarted() {
+    return lane != null;
+  }
+
+  Lane lane() {
+    return requireNonNull(lane);
+  }
+
+  Capture capture() {
+    return lane().capture();
+  }
+
+  /** Whether the topic's latest records are of this relation. */
+  boolean isOf(long relation) {
+    return lane != null && capture().shape().relation() == relation;
+  }
+
+  boolean hasTruncate() {
+    return capture().settings().format().hasTruncate();
+  }
+
+  Rows rows() {
+    return rows;
+  }
+
+  Count count() {
+    return count;
+  }
+
+  long freshSeq() {
+    return freshSeq;
+  }
+
+  void note(Rows.Fact fact) {
+    rows = rows.after(fact);
+  }
+
+  void note(Count.Fact fact) {
+    count = count.after(fact);
+  }
+
+  /** Has the next start empty it. Early records may come sooner, so their seq jumps at once. */
+  void giveUp(long seqBase, boolean emptied) {
+    LaneEmitter.Saved emitted = emitter.save();
+    // What a fresh copy has left lies below the first seq, but so do a kept namesake's rows.
+    long fromSeq = isStarted() && capture().settings().keepOnDrop() ? emitted.firstSeq() : 1;
+    Long neededSeq = emitted.digest().equals(Digest.EMPTY) ? 0 : emitted.firstSeq();
+    Abandoned records = new Abandoned(fromSeq, isStarted() ? neededSeq : null);
+    note(new Count.Fresh(seqBase > emitted.seq() ? seqBase : 0, records, emptied));
+    if (count instanceof Count.GivenUp given) {
+      emitter.raiseEarlySeq(given.seqBase());
+    }
+  }
+
+  /** Why it can be neither repaired nor emptied, if that is so. */
+  Optional<String> obstacle() {
+    return switch (count) {
+      case Count.Lost(String reason, long _) -> Optional.of(reason);
+      case Count.Unreadable _ when !capture().takesTruncate() -> Optional.of(UNDELETABLE);
+      default -> Optional.empty();
+    };
+  }
+
+  /** Whether records of this capture cannot follow without a truncate, as none of its rows show. */
+  boolean owesTruncate(Capture next) {
+    return freshSeq != 0 && next.settings().format().hasTruncate();
+  }
+
+  /**
+   * Returns whether it is empty now. If not, its rows must be deleted one by one, after which
+   * {@link #retracted} follows. There must be no {@link #obstacle}.
+   */
+  boolean empty(Cause cause) {
+    boolean clear = rows == Rows.NONE && count instanceof Count.Exact;
+    if (cause instanceof Cause.Start(Capture next)
+        && (!isStarted() || (clear && owesTruncate(next)))) {
+      // A truncate must have a schema, and the lane has none in a format with truncates.
+      setCapture(next);
+      if (hasTruncate()) {
+        jump();
+        emitter.schema(lane(), null);
+        return truncate(false);
+      }
+    }
+    if (cause instanceof Cause.Truncate) {
+      jump();
+      return truncate(true);
+    }
+    if (clear || !isStarted()) {
+      return true;
+    }
+    if (hasTruncate() || count instanceof Count.Unreadable) {
+      jump();
+      return truncate(false);
+    }
+    if (count instanceof Count.GivenUp given) {
+      leave();
+      emitter.schema(lane(), null);
+      if (capture().shape().key().isEmpty()) {
+        return empty(cause);
+      }
+      // A consumer that goes by key would keep the rows that the copy does not bring again.
+      rows = Rows.OWED;
+      count = given;
+    }
+    return false;
+  }
+
+  /** The deletes that {@link #empty} has called for are out. */
+  void retracted() {
+    if (count instanceof Count.GivenUp) {
+      // Those of abandoned rows do not add up to nothing.
+      leave();
+    } else {
+      cleared();
+    }
+  }
+
+  /** Its records add up to nothing, although those of other lanes may not. */
+  void foundEmpty() {
+    if (count instanceof Count.Exact && emitter.save().digest().equals(Digest.EMPTY)) {
+      cleared();
+    }
+  }
+
+  /** Counts from nothing again, and leaves what was emitted with its consumers. */
+  void leave() {
+    if (count instanceof Count.GivenUp given) {
+      emitter.raiseSeq(given.seqBase());
+    }
+    cleared();
+    freshSeq = emitter.save().firstSeq();
+    if (isStarted()) {
+      setCapture(capture());
+    }
+  }
+
+  /** Records from here on have this capture. The caller tells consumers of any new schema. */
+  void setCapture(Capture capture) {
+    lane = new Lane(capture, index, capture.settings().format().hasTruncate() ? 0 : freshSeq);
+  }
+
+  /** Tells consumers the shape of the topic's records, and that of early ones. */
+  void describe(Capture early) {
+    Lane own = lane == null ? new Lane(early, index) : lane;
+    Shape shape = own.capture().shape();
+    boolean alike =
+        shape.columns().equals(early.shape().columns()) && shape.key().equals(early.shape().key());
+    emitter.schema(own, alike ? null : early.shape());
+  }
+
+  private void jump() {
+    if (count instanceof Count.GivenUp given && given.seqBase() > emitter.save().seq()) {
+      emitter.raiseSeq(given.seqBase());
+    } else if (!(count instanceof Count.Exact) && hasTruncate()) {
+      emitter.skipStrays();
+    }
+  }
+
+  private boolean truncate(boolean bySource) {
+    emitter.truncate(lane(), bySource);
+    freshSeq = hasTruncate() ? 0 : freshSeq;
+    cleared();
+    return true;
+  }
+
+  private void cleared() {
+    emitter.countAfresh();
+    rows = Rows.NONE;
+    count = new Count.Exact();
+  }
+}

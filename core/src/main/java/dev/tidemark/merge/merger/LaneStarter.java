@@ -1,0 +1,186 @@
+package dev.tidemark.merge.merger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.merge.merger.LaneOutput.Cause;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.output.encoding.Codecs;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Obeys a start mark, which settles what becomes of the rows that the lane has emitted. They are
+ * left to their consumers, emptied, or repaired.
+ *
+ * <p>Under {@code on_drop = "keep"} the topic may soon be the only copy of the table. So there the
+ * new copy is read and stored first, and only then are the old rows emptied. No other table does
+ * that, as it would stage whole tables in Kafka to protect rows that the source still has.
+ */
+final class LaneStarter {
+  static final String SHAPE_CHANGED =
+      "its schema changed and on_schema_change is \"stop\"; run tidemark resnapshot to go on";
+  private static final String REPLACED =
+      "another table has taken its name, and the log does not show whether that was after a swap or a drop; run tidemark resnapshot to delete the old table's rows, or add --keep-rows";
+
+  private LaneStarter() {}
+
+  static void start(LaneState lane, Mark.Start start) {
+    if (start.epoch() != lane.shard.epoch
+        || !LaneLifecycle.heeds(lane, start.basis())
+        || (start.describedAfter() != 0 && !hasWatched(lane, start))) {
+      return;
+    }
+    LaneOutput output = lane.output;
+    Capture next = start.capture();
+    // Without truncates, only a lane with rows of its own has any to delete.
+    boolean hadRows = output.rows() != Rows.NONE;
+    LaneLifecycle.agreeOnRows(lane, start.written());
+    Optional<String> objection = output.obstacle().or(() -> objection(lane, start));
+    if (objection.isPresent()) {
+      lane.stop(objection.get());
+      return;
+    }
+    // A lane that knows no table cannot know what an earlier history has left in its topic.
+    boolean rebased = !lane.hasTable() && start.seqBase() > output.emitter.save().seq();
+    if (rebased) {
+      output.giveUp(start.seqBase(), false);
+    }
+    lane.setFingerprint(fingerprint(lane, start).orElse(null));
+    lane.follow(next, new Events.Start(!start.late() && !rebased && lane.generation() == 0));
+    if (isDroppedUnseen(lane, start)) {
+      output.note(Rows.Fact.DROP);
+    }
+    if (output.isStarted()
+        ? output.rows().dropped() && mayLeaveRows(lane, start)
+        : output.rows() != Rows.NONE) {
+      output.leave();
+    }
+    boolean mustEmpty = mustEmpty(lane, next, hadRows);
+    if (mustEmpty && waitsForItsCopy(lane, next)) {
+      // With no columns to cut it by, the table is read whole before any of it is offered.
+      lane.setTable(next.with(next.shape(), List.of()));
+      output.describe(next);
+      lane.beginCopy(LaneCopy.Mode.REPLACE, start.estimatedBytes(), start.estimatedRows());
+    } else if (mustEmpty && !output.empty(new Cause.Start(next))) {
+      output.describe(next);
+      lane.beginRetraction();
+    } else {
+      if (output.rows().dropped()) {
+        output.note(output.isOf(start.relation()) ? Rows.Fact.CONFIRMED : Rows.Fact.DISOWNED);
+      }
+      output.setCapture(next);
+      output.describe(next);
+      lane.beginCopy(
+          output.rows() == Rows.NONE ? LaneCopy.Mode.FRESH : LaneCopy.Mode.REPAIR,
+          start.estimatedBytes(),
+          start.estimatedRows());
+    }
+  }
+
+  /** The copy that is to replace the rows has been read. Returns whether they are gone. */
+  static boolean replace(LaneState lane) {
+    boolean empty = lane.output.empty(new Cause.Start(lane.table().capture()));
+    if (empty) {
+      replaced(lane);
+    } else {
+      lane.beginRetraction();
+    }
+    return empty;
+  }
+
+  /** The old rows are gone, so the copy goes on as a first one does. */
+  static void replaced(LaneState lane) {
+    Capture next = lane.table().capture();
+    lane.output.setCapture(next);
+    lane.output.describe(next);
+    requireNonNull(lane.copy()).goOnFresh();
+  }
+
+  /** Whether the lane would know if the relation had lost its name or its logging meanwhile. */
+  private static boolean hasWatched(LaneState lane, Mark.Start start) {
+    LaneState.Watch watch = lane.watch();
+    return lane.follows(start.relation())
+        || (watch != null
+            && watch.relation() == start.relation()
+            && watch.pos() <= start.describedAfter());
+  }
+
+  /** What only an operator can settle. */
+  private static Optional<String> objection(LaneState lane, Mark.Start start) {
+    LaneOutput output = lane.output;
+    Capture next = start.capture();
+    if (lane.work().approved() || !output.isStarted() || !output.rows().mayHaveTable()) {
+      return Optional.empty();
+    }
+    if (next.settings().stopOnSchemaChange() && !next.shape().continues(output.capture().shape())) {
+      return Optional.of(SHAPE_CHANGED);
+    }
+    // After a drop the rows are to stay, and after a swap they are to go.
+    return start.replacesDropped()
+            && output.rows() != Rows.OWED
+            && mayLeaveRows(lane, start)
+            && !(lane.work() instanceof Work.Retired)
+        ? Optional.of(REPLACED)
+        : Optional.empty();
+  }
+
+  /** A table that is to stop at a rewrite must also do so at one that the log did not announce. */
+  private static Optional<Fingerprint> fingerprint(LaneState lane, Mark.Start start) {
+    boolean isNew = lane.work() instanceof Work.Retired && !lane.output.isOf(start.relation());
+    return Optional.ofNullable(lane.fingerprint())
+        .filter(_ -> start.capture().settings().stopOnSchemaChange() && !lane.work().approved())
+        .filter(_ -> lane.output.rows().mayHaveTable() && !isNew)
+        .map(Fingerprint::acrossAGap);
+  }
+
+  /** A retirement has settled that its rows stay, and with truncates they go in any case. */
+  private static boolean isDroppedUnseen(LaneState lane, Mark.Start start) {
+    return start.replacesDropped()
+        && start.capture().settings().keepOnDrop()
+        && lane.output.isStarted()
+        && !lane.output.isOf(start.relation())
+        && (lane.output.hasTruncate() || lane.work() instanceof Work.Retired);
+  }
+
+  /** In a format with truncates, a table's first record voids all that came before. */
+  private static boolean mayLeaveRows(LaneState lane, Mark.Start start) {
+    return start.capture().settings().keepOnDrop()
+        && !lane.output.hasTruncate()
+        && !lane.output.isOf(start.relation());
+  }
+
+  private static boolean mustEmpty(LaneState lane, Capture next, boolean hadRows) {
+    LaneOutput output = lane.output;
+    if (!(output.count() instanceof Count.Exact) || output.owesTruncate(next)) {
+      return true;
+    }
+    if (output.rows() == Rows.NONE) {
+      return false;
+    }
+    Capture old = output.capture();
+    boolean keeps = next.settings().keepOnDrop();
+    boolean unlike =
+        !next.shape().continues(old.shape())
+            || !next.hasLanesOf(old)
+            || Codecs.changesValues(old, next)
+            || Codecs.changesKeys(old, next);
+    if (!output.hasTruncate()) {
+      return unlike && (hadRows || waitsForItsCopy(lane, next));
+    }
+    boolean namesake = output.rows().dropped() && !output.isOf(next.shape().relation());
+    // A repair of rows that are all wrong costs twice the records, but it never leaves none.
+    return unlike || namesake || (output.rows() != Rows.STANDING && !keeps);
+  }
+
+  private static boolean waitsForItsCopy(LaneState lane, Capture next) {
+    LaneOutput output = lane.output;
+    return next.settings().keepOnDrop()
+        && output.rows().mayHaveTable()
+        && !(output.count() instanceof Count.GivenUp)
+        && output.capture().settings().format() == next.settings().format()
+        // Only a lone lane knows whether the table has any rows to lose.
+        && (lane.placement.lanes() > 1 || output.emitter.save().digest().rows() != 0);
+  }
+}

@@ -1,0 +1,242 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.encoding.Codecs;
+import dev.tidemark.source.Description;
+import java.util.List;
+
+/** Decides what truncates and DDL mean for a lane. DDL never takes a row back. */
+final class SourceChanges {
+  private SourceChanges() {}
+
+  /** For any lane whose table or rows are of this relation. */
+  static void truncate(LaneState lane, long relation) {
+    LaneOutput output = lane.output;
+    LaneCopy copy = lane.copy();
+    // Only a read shows that the shape was still right when the generation began.
+    boolean confirmed =
+        copy == null
+            ? lane.isLive()
+            : copy.mode() == LaneCopy.Mode.FRESH && output.rows() != Rows.NONE;
+    if (output.isOf(relation)) {
+      disown(lane);
+    }
+    if (!lane.follows(relation)) {
+      changed(lane, relation);
+    } else if (!mayPassTruncateOn(lane, relation)) {
+      // Nor can early hold a truncate. With no place for the event, it becomes a gap.
+      lane.announceGap(lane.shard.pos() - 1, lane.shard.pos());
+    } else {
+      if (output.hasTruncate()) {
+        output.empty(new LaneOutput.Cause.Truncate());
+      }
+      if (confirmed && output.hasTruncate()) {
+        output.note(Rows.Fact.CONFIRMED);
+        lane.move(Work.Step.COMPLETE);
+      } else if (lane.isLive() || (copy != null && !copy.replacing())) {
+        lane.copyAfterTruncate();
+      } else {
+        lane.freeze();
+      }
+    }
+  }
+
+  /** The relation has, or may have, a change that the lane does not take. */
+  static void changed(LaneState lane, long relation) {
+    if (lane.isOf(relation)) {
+      lane.note(Events.Simple.CHANGE);
+    }
+  }
+
+  /** Whether DDL has any bearing on the lane. */
+  static boolean concerns(LaneState lane, Entry.Altered altered) {
+    LaneState.Watch watch = lane.watch();
+    return altered.now().isOf(lane.placement.table())
+        || lane.isOf(altered.relation())
+        || lane.output.isOf(altered.relation())
+        || (watch != null && watch.relation() == altered.relation());
+  }
+
+  static void altered(LaneState lane, Entry.Altered altered) {
+    long relation = altered.relation();
+    boolean hasName = altered.now().isOf(lane.placement.table());
+    boolean dropped = altered.now() instanceof Description.Dropped;
+    LaneState.Watch watch = lane.watch();
+    if (watch != null && watch.relation() == relation) {
+      lane.setWatch(null);
+    }
+    if (hasName || lane.isOf(relation) || lane.output.isOf(relation)) {
+      lane.noteAltered();
+    }
+    if (hasName) {
+      lane.note(new Events.Claim(relation, true));
+    } else if (lane.output.isOf(relation) && dropped) {
+      lane.output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
+    } else if (lane.output.isOf(relation)) {
+      disown(lane);
+    }
+    if (lane.follows(relation)) {
+      followed(lane, EditedExclusions.fit(lane, altered));
+    } else if (lane.isOf(relation)) {
+      lane.note(Events.Simple.DDL);
+      if (altered.now() instanceof Description.Refused) {
+        changed(lane, relation);
+      }
+    }
+    if (dropped
+        && lane.isOf(relation)
+        && lane.work().awaitsOperator()
+        && lane.output.rows() != Rows.OWED
+        && !(lane.output.count() instanceof Count.Lost)) {
+      // What the operator was to decide has gone with the table.
+      lane.move(Work.Step.REOPEN);
+    }
+  }
+
+  /** A change that the log announced has ended the generation already. This finds any other. */
+  static void inspected(LaneState lane, Fingerprint now) {
+    Fingerprint before = lane.fingerprint();
+    lane.setFingerprint(now);
+    boolean current = lane.mirrorsItsTable();
+    if (current && before != null && !now.continues(before)) {
+      invalidate(lane);
+    } else if (current && now.fields().size() > lane.table().capture().shape().columns().size()) {
+      lane.freeze();
+    }
+  }
+
+  /** Whether it is a leaf that this DDL takes out of its family, whose keys others may then get. */
+  static boolean leavesFamily(LaneState lane, Entry.Altered altered) {
+    return lane.placement.family()
+        && lane.output.isOf(altered.relation())
+        && !(lane.work() instanceof Work.Retired)
+        && (altered.now() instanceof Description.Dropped
+            || altered.now().usableShape().filter(lane.output.capture()::isLeftBy).isPresent());
+  }
+
+  /** For the table that the lane follows. */
+  static void followed(LaneState lane, Entry.Altered altered) {
+    boolean hasName = altered.now().isOf(lane.placement.table());
+    Shape known = lane.table().capture().shape();
+    switch (altered.now()) {
+      // Only a start brings in a column that was withheld. The emitted rows lack its values, so it
+      // must not pass for a new one, and it is not for a relay to decide that it may be emitted.
+      case Description.Usable(Shape shape) when hasName && !shape.reveals(known) ->
+          reshape(
+              lane,
+              shape.withPriorColumns(null),
+              altered.imagesChanged() || shape.wasWiderThan(known));
+      case Description.Refused(_, String reason) when hasName -> {
+        if (!lane.work().awaitsOperator()) {
+          lane.move(new Work.Failed(reason, true, 0));
+        }
+        lane.unfollow();
+      }
+      case Description.Usable _, Description.Refused _ -> {
+        invalidate(lane);
+        if (hasName) {
+          lane.unfollow();
+        } else {
+          lane.note(Events.Simple.RENAME);
+        }
+      }
+      case Description.Dropped _ -> {
+        if (outlivesItsTable(lane)) {
+          lane.outliveTable();
+        } else {
+          lane.freeze();
+        }
+        lane.note(Events.Simple.DROP);
+      }
+    }
+  }
+
+  /** A failed table's topic stands still, and only a start takes it over from another table. */
+  private static boolean mayPassTruncateOn(LaneState lane, long relation) {
+    LaneOutput output = lane.output;
+    return !(lane.work() instanceof Work.Failed)
+        && output.isStarted()
+        && (output.isOf(relation) || output.rows() == Rows.NONE || output.rows() == Rows.OWED);
+  }
+
+  private static void disown(LaneState lane) {
+    if (!(lane.work() instanceof Work.Retired)) {
+      lane.output.note(Rows.Fact.DISOWNED);
+    }
+  }
+
+  /** Whether its rows are to stay, and its copy has read the table already. */
+  private static boolean outlivesItsTable(LaneState lane) {
+    LaneCopy copy = lane.copy();
+    return copy != null
+        && lane.table().capture().settings().keepOnDrop()
+        && lane.output.rows() != Rows.OWED
+        && (!copy.scans().isEmpty()
+            || (copy.mode() == LaneCopy.Mode.FRESH && lane.work().equals(new Work.Copying(true))));
+  }
+
+  private static void reshape(LaneState lane, Shape logged, boolean imagesChanged) {
+    Capture old = lane.table().capture();
+    LaneOutput output = lane.output;
+    Shape shape = imagesChanged ? logged : logged.withLabelsOf(old.shape());
+    boolean sameRows =
+        !imagesChanged
+            && shape.continues(old.shape())
+            && !Codecs.changesKeys(old, old.with(shape, List.of()));
+    boolean leaves = output.isStarted() && output.capture().isLeftBy(shape);
+    Fingerprint fingerprint = lane.fingerprint();
+    if (sameRows && fingerprint != null) {
+      lane.setFingerprint(fingerprint.retyped(old.shape(), shape));
+    }
+    if (!sameRows) {
+      invalidate(lane);
+    } else if (leaves || !lane.mirrorsItsTable() || (lane.copy() != null && reorders(old, shape))) {
+      lane.freeze();
+    }
+    if (!shape.equals(old.shape())) {
+      Capture next = old.with(shape, lane.copy() == null ? List.of() : old.chunkColumns());
+      lane.setTable(next);
+      // The table's topic keeps the old shape for as long as it may have rows of it.
+      if (sameRows
+          && !leaves
+          && output.isStarted()
+          && output.capture().shape().equals(old.shape())) {
+        output.setCapture(output.capture().with(shape, next.chunkColumns()));
+      }
+      if (!shape.columns().equals(old.shape().columns())
+          || !shape.key().equals(old.shape().key())) {
+        output.describe(next);
+      }
+    }
+  }
+
+  /** Whether bounds chosen under the old shape may cut the table differently now. */
+  private static boolean reorders(Capture old, Shape shape) {
+    for (int index : old.chunkColumns()) {
+      Column column = shape.columns().get(index);
+      if (column.order() != old.shape().columns().get(index).order()
+          || (column.nullable() && old.chunkColumns().size() > 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Any rows that were emitted of the table are no longer its rows. */
+  private static void invalidate(LaneState lane) {
+    LaneOutput output = lane.output;
+    boolean own = output.isOf(lane.table().capture().shape().relation());
+    if (own && output.capture().settings().stopOnSchemaChange() && !lane.work().approved()) {
+      lane.stop(output.obstacle().orElse(LaneStarter.SHAPE_CHANGED));
+      return;
+    }
+    if (own) {
+      output.note(Rows.Fact.REWRITTEN);
+    }
+    lane.freeze();
+  }
+}

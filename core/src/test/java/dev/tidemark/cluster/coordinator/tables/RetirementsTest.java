@@ -1,0 +1,88 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Samples;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What becomes of the rows of days.one, which was attached to public.scans after it was placed. */
+class RetirementsTest {
+  private static final Capture DAY =
+      Samples.capture(
+          new Placement(new TableName("days", "one"), "p.t", false, List.of(0)), Format.JSON);
+  private static final List<TableName> PARENTS = List.of(new TableName("public", "scans"));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ""                                                                   | false | false
+          ""                                                                   | true  | true
+          'public.scans'.on_drop = 'keep'                                      | false | true
+          'days.*'.on_drop = 'keep'                                            | false | true
+          'public.other'.on_drop = 'keep'                                      | false | false
+          'public.scans'.on_drop = 'keep'; 'days.one'.on_drop = 'delete'       | true  | false
+          'public.scans'.on_drop = 'delete'; 'days.one'.on_drop = 'keep'       | false | true
+          'days.*'.on_drop = 'delete'                                          | true  | false
+          '*.*'.on_drop = 'delete'; 'public.other'.on_drop = 'keep'            | true  | false
+          """)
+  void aDropTakesTheClosestKeyOrElseItsOwnValue(String keys, boolean kept, boolean keeps) {
+    assertThat(retire(keys, kept, Set.of()).empties()).isEqualTo(!keeps);
+  }
+
+  @Test
+  void anotherTablesDeleteDoesNotConcernIt() {
+    String keys = "'public.scans'.on_drop = 'keep'; 'public.other'.on_drop = 'delete'";
+
+    assertThat(retire(keys, false, Set.of()).empties()).isFalse();
+  }
+
+  @Test
+  void itTakesItsParentsDelete() {
+    assertThat(retire("'public.scans'.on_drop = 'delete'", true, Set.of()).empties()).isTrue();
+  }
+
+  @Test
+  void aRenamedTableKeepsNothing() {
+    assertThat(retire("", true, Set.of(DAY.shape().relation())).empties()).isTrue();
+  }
+
+  @Test
+  void oneThatIsLeftOutIsEmptiedOnlyIfItWasDroppedToo() {
+    Config config = config("source.exclude = ['days.*']");
+
+    assertThat(retire(config, false, Set.of(DAY.shape().relation())))
+        .returns(false, Mark.Retire::empties)
+        .returns(null, Mark.Retire::listedAfter);
+    assertThat(retire(config, false, Set.of()).empties()).isTrue();
+    assertThat(retire(config, true, Set.of()).empties()).isFalse();
+  }
+
+  private static Mark.Retire retire(String keys, boolean kept, Set<Long> existing) {
+    return retire(config("[tables]\n" + keys.replace("; ", "\n")), kept, existing);
+  }
+
+  private static Mark.Retire retire(Config config, boolean kept, Set<Long> existing) {
+    var lane = Samples.live(kept ? DAY.keepingOnDrop() : DAY, 1);
+    return new Retirements(config, existing, new Token(1, List.of()))
+        .choose(DAY.placement(), PARENTS, List.of(lane))
+        .orElseThrow();
+  }
+
+  private static Config config(String rest) {
+    return Config.parse("name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\n" + rest);
+  }
+}

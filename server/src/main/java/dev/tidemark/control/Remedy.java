@@ -1,0 +1,48 @@
+package dev.tidemark.control;
+
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.recovery.Bases;
+import java.util.List;
+
+/** The ways to have a table read again. A failed table's error ends with the one that it needs. */
+public enum Remedy {
+  /** Emits any difference. */
+  REPAIR,
+  /** As that, but the rows of an earlier table of its name stay. */
+  KEEP_ROWS,
+  /** Emits every row again. */
+  FRESH,
+  /** As that, for sinks that hold none of its rows. */
+  EMPTIED;
+
+  boolean isFresh() {
+    return this == FRESH || this == EMPTIED;
+  }
+
+  /** Throws if a lane would only ignore it. */
+  Mark mark(Placement table, List<LaneProgress> lanes) {
+    if (this != EMPTIED && asksFor(lanes, "--emptied")) {
+      throw new IllegalStateException(
+          table.table()
+              + " has rows downstream that cannot be deleted; empty it in every sink, and then add --fresh --emptied");
+    }
+    if (isFresh()) {
+      // A table that has failed may have used any seq.
+      boolean failed = lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED);
+      long base = failed ? Bases.seq(lanes, 0, System.currentTimeMillis()) : 0;
+      return Bases.freshCopy(table, lanes, base, this == EMPTIED);
+    }
+    if (asksFor(lanes, "--fresh")) {
+      throw new IllegalStateException(
+          table.table() + " cannot be repaired from its topic; add --fresh");
+    }
+    return new Mark.Resnapshot(table, this == KEEP_ROWS && asksFor(lanes, "--keep-rows"));
+  }
+
+  private static boolean asksFor(List<LaneProgress> lanes, String option) {
+    return lanes.stream().anyMatch(lane -> lane.error() != null && lane.error().endsWith(option));
+  }
+}
