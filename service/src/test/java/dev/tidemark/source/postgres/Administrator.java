@@ -17,8 +17,9 @@ record Administrator(TestDatabase database, String role) {
     return database.source(url, database.name);
   }
 
+  /** Leaves out the grants for new tables. */
   String setUp() {
-    return run(source().admin().setUpScript());
+    return run(source().admin().setUpScript().replaceAll("(?m)^.* -- for new tables$", ""));
   }
 
   /** Returns the warnings. */

@@ -8,6 +8,7 @@ import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
@@ -39,8 +40,7 @@ class ArrivalsIT {
         "CREATE ROLE " + role + " LOGIN REPLICATION; CREATE ROLE " + owner,
         "GRANT CREATE ON DATABASE %s TO %s; GRANT CREATE ON SCHEMA public TO %2$s"
             .formatted(database.name, owner));
-    Source source =
-        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+    Source source = source();
     database.execute(source.admin().setUpScript());
     session = database.closeLater(source.connect("test"));
     log = database.closeLater(new LogRecorder(source.tail("relay")));
@@ -177,6 +177,41 @@ class ArrivalsIT {
                 assertThat(altered.imagesChanged()).isFalse();
               });
     }
+  }
+
+  @ParameterizedTest(name = "{0} less {1}")
+  @CsvSource({
+    "*,            ,             a.t a.tmp b.t c.t",
+    "a.*,          ,             a.t a.tmp",
+    "*,            b.*,          a.t a.tmp",
+    "*,            a.tmp*,       b.t",
+    "a.t*,         ,             ",
+  })
+  void theScriptOpensFutureTablesOnlyWhereAllAreWanted(
+      String include, String exclude, String readable) {
+    run("CREATE SCHEMA a CREATE TABLE one ()", "CREATE SCHEMA b");
+    database.patterns =
+        new SourceOptions.Patterns(
+            List.of(include), exclude == null ? List.of() : List.of(exclude));
+    database.execute(source().admin().setUpScript());
+
+    run("CREATE SCHEMA c CREATE TABLE t ()", "CREATE TABLE a.t ()");
+    run("CREATE TABLE a.tmp ()", "CREATE TABLE b.t ()");
+
+    assertThat(
+            database.query(
+                "SELECT string_agg(name, ' ') FROM unnest('{a.t, a.tmp, b.t, c.t}'::text[]) name"
+                    + " WHERE has_table_privilege('%s', name, 'SELECT')".formatted(role)))
+        .isEqualTo(readable);
+    assertThat(
+            database.query(
+                "SELECT string_agg(schemaname || '.' || tablename, ' ' ORDER BY schemaname, tablename) FROM pg_publication_tables"))
+        .isEqualTo(readable);
+  }
+
+  private Source source() {
+    return database.source(
+        SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
   }
 
   private void run(String... statements) {

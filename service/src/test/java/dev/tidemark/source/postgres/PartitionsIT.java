@@ -142,13 +142,7 @@ class PartitionsIT {
 
   @Test
   void grantsNothingOnAPartitionOfATableThatTheRoleMayNotRead() {
-    String role = database.name + "_capture";
-    database.execute("CREATE ROLE " + role + " LOGIN REPLICATION");
-    database.execute(
-        database
-            .source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name)
-            .admin()
-            .setUpScript());
+    new Administrator(database).setUp();
 
     database.execute(WHOLE, partition("secret", 1));
 
@@ -158,13 +152,9 @@ class PartitionsIT {
 
   @Test
   void leavesAloneAnAttachedTableThatCouldHideRows() {
-    String role = database.name + "_capture";
-    database.execute("CREATE ROLE " + role + " LOGIN REPLICATION", WHOLE, partition("one", 1));
-    database.execute(
-        database
-            .source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name)
-            .admin()
-            .setUpScript());
+    database.execute(WHOLE, partition("one", 1));
+    Administrator administrator = new Administrator(database);
+    administrator.setUp();
 
     database.execute(
         "CREATE TABLE guarded (LIKE whole); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY",
@@ -173,7 +163,7 @@ class PartitionsIT {
 
     assertThat(identityAndGrants("guarded")).isEqualTo("f");
     assertThat(published()).isEqualTo("plain");
-    assertThat(identityAndGrants("plain")).startsWith("f").contains(role);
+    assertThat(identityAndGrants("plain")).startsWith("f").contains(administrator.role());
   }
 
   @Test

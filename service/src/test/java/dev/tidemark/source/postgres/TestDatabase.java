@@ -45,6 +45,7 @@ final class TestDatabase implements AutoCloseable {
   final List<String> acceptedRisks = new ArrayList<>();
   final List<String> replicas = new ArrayList<>();
   int maxConnections = 16;
+  SourceOptions.Patterns patterns = new SourceOptions.Patterns(List.of("*"), List.of());
   MarkKey markKey = MarkKey.OF_THIS_PROCESS;
   private final Deque<AutoCloseable> open = new ArrayDeque<>();
   private Client client;
@@ -77,7 +78,7 @@ final class TestDatabase implements AutoCloseable {
             maxConnections,
             Exclusions.of(this::excludedColumnsOf),
             ExclusionCheck.NONE,
-            new SourceOptions.Patterns(List.of("*"), List.of()),
+            patterns,
             () -> markKey));
   }
 

@@ -7,6 +7,7 @@ import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Writes the DBA's script. Its undo is commented out, so the whole can be piped to psql. */
@@ -38,6 +39,7 @@ public final class SetUpScript {
     script.settings(server);
     script.steps.add(InstallationScript.write(installation));
     script.role(server);
+    script.futureTables(server);
     script.tables(installation.names(), inventory);
     script.steps.add("\n-- To undo it, stop Tidemark and run these lines without their dashes.");
     script.undo.forEach(line -> script.steps.add("-- " + line));
@@ -91,6 +93,31 @@ public final class SetUpScript {
     }
   }
 
+  /** A grant that would open more than the config asks for is only offered. */
+  private void futureTables(ServerChecks server) {
+    Set<FutureGrant> grants = FutureGrant.missing(server.database(), server.options().patterns());
+    if (!grants.isEmpty()) {
+      steps.add(
+          """
+          -- These let Tidemark capture new tables from their first row. Without them, grant SELECT in each
+          -- migration. A line with dashes would also open tables or columns that are not to be captured.\
+          """);
+    }
+    for (FutureGrant grant : grants) {
+      if (grant.exact()) {
+        add(
+            attempt(server.names(), grant.grant(server.role())) + " -- for new tables",
+            grant.revoke(server.role()) + ";");
+      } else {
+        steps.add(comment(grant.grant(server.role()) + ";"));
+      }
+    }
+  }
+
+  private static String comment(String text) {
+    return "-- " + text.replaceAll("\\p{Cntrl}", " ");
+  }
+
   private static String attempt(Names names, String statement) {
     return names.sql("CALL @name@.attempt(") + Names.literal(statement + ";") + ");";
   }
@@ -115,7 +142,7 @@ public final class SetUpScript {
                 .collect(Collectors.joining(", ", "ARRAY[", "]")));
       }
       for (Problem caution : table.cautions()) {
-        steps.add("-- " + CaptureProblems.reason(caution).replaceAll("\\p{Cntrl}", " "));
+        steps.add(comment(CaptureProblems.reason(caution)));
       }
       steps.add(names.sql("CALL @name@.prepare(") + String.join(", ", arguments) + ");");
       if (!table.granted()) {

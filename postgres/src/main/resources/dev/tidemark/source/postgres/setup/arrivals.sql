@@ -44,22 +44,6 @@ BEGIN
     FROM pg_class WHERE oid = relation);
 END $$;
 
--- Writers may be queued behind this transaction, so with no spare free it waits only briefly for
--- the main publication.
-CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass) RETURNS void
-LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
-BEGIN
-  IF current_setting('@name@.publication_busy', true) = 'yes' THEN
-    RETURN;
-  END IF;
-  IF NOT @name@.add_to_spare(relation) THEN
-    EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', relation);
-  END IF;
-EXCEPTION WHEN lock_not_available THEN
-  -- The transaction's other tables need not wait in turn.
-  PERFORM set_config('@name@.publication_busy', 'yes', true);
-END $$;
-
 -- Has the table logged if it can be, and returns the cause with which to announce it. "reason" is
 -- "new", "renamed", "attached" or "granted". Null if the table does not concern Tidemark.
 CREATE OR REPLACE FUNCTION @name@.adopt(relation regclass, reason text) RETURNS text
@@ -225,10 +209,15 @@ BEGIN
     bool_or(command_tag = 'GRANT' AND object_type IN ('TABLE', 'SCHEMA'))
   INTO created, altered, namespaces, granted
   FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp';
-  PERFORM @name@.follow_arrivals(created, altered, namespaces);
-  PERFORM @name@.adopt_granted() WHERE granted;
-EXCEPTION WHEN OTHERS THEN
-  RAISE WARNING 'Tidemark could not look for new tables in this command (%); run tidemark check', SQLERRM;
+  -- Ending a subtransaction is slow after a large command, so none is begun in vain.
+  IF granted OR coalesce(created, altered, namespaces) IS NOT NULL THEN
+    BEGIN
+      PERFORM @name@.follow_arrivals(created, altered, namespaces);
+      PERFORM @name@.adopt_granted() WHERE granted;
+    EXCEPTION WHEN OTHERS THEN
+      RAISE WARNING 'Tidemark could not look for new tables in this command (%); run tidemark check', SQLERRM;
+    END;
+  END IF;
 END $$;
 
 -- Whether the command that fired a trigger is one of Tidemark's own.
@@ -237,9 +226,10 @@ DECLARE
   stack text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  RETURN strpos(stack, '@name@.adopt(') + strpos(stack, '@name@.prepare(') > 0;
+  RETURN stack ~ '@name@[.](adopt|prepare|attempt)[(]';
 END $$;
 
 -- The first takes its event trigger with it.
 DROP FUNCTION IF EXISTS @name@.on_partition() CASCADE;
-DROP FUNCTION IF EXISTS @name@.adopt(regclass), @name@.new_partitions(), @name@.publish_partition(regclass);
+DROP FUNCTION IF EXISTS @name@.adopt(regclass), @name@.new_partitions(), @name@.publish_partition(regclass),
+  @name@.add_to_spare(regclass);

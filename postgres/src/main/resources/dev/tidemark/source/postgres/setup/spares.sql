@@ -26,25 +26,40 @@ BEGIN
                WHERE pubname = ANY ('{@publications@}') AND pubname <> '@name@');
 END $$;
 
--- False if no spare is free. A transaction with many tables keeps to the one that it holds.
-CREATE OR REPLACE FUNCTION @name@.add_to_spare(relation regclass) RETURNS boolean
+-- Publishes a table in the first spare that is free, or else in the main publication. Writers may be
+-- queued behind this transaction, so it waits only briefly, and gives up if all are busy. A
+-- transaction with many tables keeps to the one that it holds, by a note that any user can write.
+CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 DECLARE
   held CONSTANT text := current_setting('@name@.spare', true);
-  spare name;
+  usable CONSTANT text[] := CASE WHEN @name@.spares_readable() THEN '{@publications@}' ELSE ARRAY['@name@'] END;
+  publication text;
 BEGIN
-  FOR spare IN
-    SELECT pubname FROM pg_publication WHERE pubname = ANY ('{@publications@}') AND pubname <> '@name@' AND (SELECT @name@.spares_readable())
-    ORDER BY pubname IS DISTINCT FROM held, random()
-  LOOP
+  IF held = 'none' THEN
+    RETURN;
+  ELSIF held = ANY (usable) THEN
+    PERFORM @name@.add_to(held, relation);
+    RETURN;
+  END IF;
+  FOR publication IN SELECT one FROM unnest(usable) one ORDER BY one = '@name@', random() LOOP
     BEGIN
-      EXECUTE format('ALTER PUBLICATION %I ADD TABLE ONLY %s', spare, relation);
-      -- A relay that began before the spares were readable must begin again.
-      PERFORM @name@.emit('S', ''), set_config('@name@.spare', spare, true);
-      RETURN true;
+      PERFORM set_config('lock_timeout', '200ms', true) WHERE publication = '@name@';
+      PERFORM @name@.add_to(publication, relation);
+      RETURN;
     EXCEPTION WHEN lock_not_available THEN
       NULL;
     END;
   END LOOP;
-  RETURN false;
+  -- The transaction's other tables need not wait in turn.
+  PERFORM set_config('@name@.spare', 'none', true);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.add_to(publication text, relation regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('ALTER PUBLICATION %I ADD TABLE ONLY %s', publication, relation);
+  -- A relay that began before the spares were readable must begin again.
+  PERFORM @name@.emit('S', '') WHERE publication <> '@name@';
+  PERFORM set_config('@name@.spare', publication, true);
 END $$;
