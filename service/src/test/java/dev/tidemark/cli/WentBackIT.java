@@ -111,6 +111,41 @@ class WentBackIT {
     assertThat(operator.status().at("/tables/0/gap/from").asLong()).isLessThan(undonePos);
   }
 
+  @Test
+  void aRestartedSourceWithNoSlotStopsUntilAGapIsAccepted() {
+    source.execute("INSERT INTO ledger VALUES (1)");
+    awaitConfirmation();
+    operator.ok("down");
+    source.restart();
+    source.execute(
+        "SELECT pg_drop_replication_slot('tidemark_orders')", "INSERT INTO ledger VALUES (2)");
+
+    operator.ok("up", "--nodes=1");
+    assertThat(operator.run("status", "--wait-live=120").err()).contains("--accept-gap");
+    operator.ok("new-epoch", "--accept-gap", "--yes");
+    operator.ok("status", "--wait-live=120");
+
+    assertThat(operator.tail("ledger"))
+        .extracting(record -> record.get("op").asString())
+        .containsExactly("read", "insert", "read");
+    assertThat(operator.status().at("/tables/0/gap/to").asLong()).isPositive();
+    operator.ok("verify");
+  }
+
+  /** Shards find a loss one by one, and each must have before the command covers them all. */
+  private void beginNewEpoch(String reason) {
+    Programs.await(
+        "all has stopped",
+        () ->
+            operator
+                .run("status")
+                .err()
+                .matches("(?s).*(the pipeline has|shards .* have) stopped.*"));
+    assertThat(operator.run("status", "--wait-live=120").err()).contains(reason, "new-epoch");
+    operator.ok("new-epoch", "--yes");
+    operator.ok("status", "--wait-live=120");
+  }
+
   private void loseTheSlotAndARelay() {
     source.execute("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()");
     Programs.await(
@@ -135,7 +170,8 @@ class WentBackIT {
 
     Programs.copy(backup, operator.folder());
     meanwhile.run();
-    up();
+    operator.ok("up", "--nodes=1");
+    beginNewEpoch("has been restored");
 
     long lastSeq = seen.getLast().get("seq").asLong();
     assertThat(operator.tail("ledger"))
@@ -154,7 +190,8 @@ class WentBackIT {
     }
     Programs.delete(operator.folder());
     configure(1);
-    up();
+    operator.ok("up", "--nodes=1");
+    beginNewEpoch("catalog");
 
     assertThat(operator.tail("ledger")).hasSize(1);
     operator.ok("verify");
@@ -166,15 +203,14 @@ class WentBackIT {
     try (keeper) {
       operator.cluster().broker().orElseThrow().kill();
       keeper.cluster().startBroker(Config.parse(toml(2)));
-
-      operator.ok("status", "--wait-live=120");
+      beginNewEpoch("catalog");
       assertThat(operator.tail("ledger")).isNotEmpty();
       operator.ok("verify");
     }
   }
 
   @Test
-  void theCatalogIsRebuiltFromTheCheckpointsIfProgressIsLostToo() throws Exception {
+  void aNewEpochNeedsNeitherTheCatalogNorProgress() throws Exception {
     source.execute("INSERT INTO ledger VALUES (1)");
     awaitConfirmation();
     List<JsonNode> seen = operator.tail("ledger");
@@ -183,9 +219,12 @@ class WentBackIT {
       admin.deleteTopics(List.of("orders._catalog", "orders.progress")).all().get();
     }
     source.execute("INSERT INTO ledger VALUES (2)");
-    up();
+    operator.ok("up", "--nodes=1");
+    beginNewEpoch("catalog");
 
-    assertThat(operator.tail("ledger")).hasSize(seen.size() + 1).containsAll(seen);
+    List<JsonNode> all = operator.tail("ledger");
+    assertThat(all).hasSize(seen.size() + 4).containsAll(seen);
+    assertThat(all.get(seen.size()).get("op").asString()).isEqualTo("truncate");
     operator.ok("verify");
   }
 

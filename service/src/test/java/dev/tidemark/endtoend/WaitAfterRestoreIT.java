@@ -46,6 +46,8 @@ class WaitAfterRestoreIT {
         statement.execute("BEGIN; SELECT pg_current_xact_id()");
         lastOpWhenLive =
             CompletableFuture.supplyAsync(() -> {
+              assertThat(rig.run("status", "--wait-live=120").err()).contains("was restored");
+              rig.run("new-epoch", "--yes").succeeded();
               rig.run("status", "--wait-live=120").succeeded();
               return new TopicAccess(rig)
                   .read(Rig.NAME + ".public.ledger")

@@ -9,10 +9,16 @@ import dev.tidemark.load.Tidewater;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.testing.MarkTrap;
 import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.Stopwatch;
 import dev.tidemark.testing.TestSource;
 import dev.tidemark.testing.TopicAccess;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -22,7 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The source or Kafka forgets what it had. The pipeline must notice, and end exact. */
+/**
+ * The source or Kafka forgets what it had. The pipeline must stop, and end exact after one command.
+ */
 class LostHistoryIT {
   private static final List<Table> TABLES = Tidewater.tables(8, 20_000);
   private static final String JOURNAL = Rig.NAME + "._journal";
@@ -47,6 +55,7 @@ class LostHistoryIT {
       Runnable restore =
           () -> whileDown(source, () -> Programs.copy(backup, source.dataDirectory()));
       rig.checker().replaceHistory(restore);
+      Recovery.beginNewEpoch(rig, "source was restored");
       assertExactAfterTruncates(rig, 1, "source restored, " + kind);
 
       // This time its log has grown past the old position before a node sees it.
@@ -56,6 +65,7 @@ class LostHistoryIT {
       rig.awaitWrites(30_000);
       rig.stopLoad();
       rig.startNodes();
+      Recovery.beginNewEpoch(rig, "source was restored");
       assertExactAfterTruncates(rig, 2, "source restored and written to, " + kind);
 
       rig.checker()
@@ -63,6 +73,7 @@ class LostHistoryIT {
             whileDown(source, source::reinitialize);
             new Load(Database.at(source.url()), TABLES, 2).fill();
           });
+      Recovery.beginNewEpoch(rig, "source has been replaced");
       assertExactAfterTruncates(rig, 3, "source replaced, " + kind);
 
       TABLES.forEach(source::truncate);
@@ -99,6 +110,7 @@ class LostHistoryIT {
         topics.refuseWrites(Rig.NAME + ".progress", false);
         Instant began = Instant.now();
         rig.startNodes();
+        Recovery.beginNewEpoch(rig, "Kafka");
         int before = recopies;
         recopies = rig.assertExact().recopies();
         Stopwatch.print("journal lost, until 20,000 rows are copied and judged", kind, began);
@@ -133,7 +145,6 @@ class LostHistoryIT {
           "catalog deleted under running nodes, " + kind,
           () -> {
             topics.delete(CATALOG);
-            awaitNewEpoch(rig);
           });
       assertCopiedAgain(
           rig,
@@ -147,46 +158,69 @@ class LostHistoryIT {
   }
 
   @Test
-  void aLostCatalogWaitsForTheOperatorIfColumnsAreExcluded() {
+  void oneShardsLossCostsOnlyItsOwnTablesAndIsShownEverywhere() {
+    try (Rig rig = Rig.on(TestSource.Kind.STORE).tables(TABLES).nodes(2).build()) {
+      rig.startLoad(2_000);
+      rig.startNodes();
+      rig.assertExact();
+      int lost = rig.watch().shards().getFirst().lanes().size();
+      rig.killNodes();
+      new TopicAccess(rig).empty(CHECKPOINTS, shard -> shard == 0);
+      rig.startNodes();
+
+      String reason = "shard 0 has stopped, as Kafka has lost the checkpoints";
+      assertThat(rig.run("status", "--wait-live", "100").err()).contains(reason);
+      assertThat(rig.run("status").code()).isOne();
+      for (var node : rig.watch().view().nodes()) {
+        Programs.await("a node is unhealthy", () -> health(node.http()).contains("503 " + reason));
+      }
+      assertThat(rig.run("new-epoch").out()).contains("shards [0]", "Nothing was changed");
+      assertThat(rig.run("new-epoch", "--accept-gap", "--yes").err()).contains("will not do");
+      assertThat(rig.run("status").code()).isOne();
+      rig.run("new-epoch", "--yes").succeeded();
+
+      assertThat(rig.assertExact().recopies()).isPositive().isEqualTo(lost);
+      assertThat(rig.watch().shards()).allMatch(shard -> shard.epoch() == 1);
+      rig.run("status", "--wait-live", "100").succeeded();
+    }
+  }
+
+  @Test
+  void theCoordinatorBeginsTheEpochIfItIsSetTo() {
     try (Rig rig =
         Rig.on(TestSource.Kind.STORE)
             .tables(TABLES)
-            .tables(Drill.LANED)
-            .nodes(1)
-            .set(
-                "tables.\"%s\".exclude_columns".formatted(Drill.LANED.tableName()), List.of("note"))
+            .nodes(2)
+            .set("on_lost_history", "restart")
             .build()) {
       rig.startLoad(2_000);
       rig.startNodes();
       rig.assertExact();
-      assertThat(rig.run("resnapshot", "--restore-catalog").err()).contains("has not been lost");
-      assertCopiedAgain(
-          rig,
-          "catalog emptied",
-          () -> {
-            new TopicAccess(rig).empty(CATALOG);
-            rig.watch()
-                .await(
-                    "the node says what to do",
-                    () -> rig.nodes().getFirst().log().contains("--restore-catalog"));
-            assertThat(rig.run("resnapshot", "--restore-catalog").out()).contains("Restored");
-            awaitNewEpoch(rig);
-          });
+
+      new TopicAccess(rig).delete(CATALOG);
+
+      rig.watch()
+          .await(
+              "a new epoch begins",
+              () -> rig.watch().shards().stream().allMatch(shard -> shard.epoch() > 1));
+      assertThat(rig.assertExact().recopies()).isEqualTo(TABLES.size());
     }
   }
 
-  private static void awaitNewEpoch(Rig rig) {
-    rig.watch()
-        .await(
-            "a new epoch begins",
-            () -> rig.watch().shards().stream().allMatch(shard -> shard.epoch() > 1));
+  private static String health(String page) {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest request = HttpRequest.newBuilder(URI.create(page + "healthz")).build();
+      HttpResponse<String> response = client.sendAsync(request, BodyHandlers.ofString()).join();
+      return response.statusCode() + " " + response.body();
+    }
   }
 
   private static void assertCopiedAgain(Rig rig, String fault, Runnable loss) {
     int before = rig.assertExact().recopies();
     loss.run();
-    Instant began = Instant.now();
     rig.startNodes();
+    Instant began = Instant.now();
+    Recovery.beginNewEpoch(rig, "Kafka has lost");
     assertThat(rig.assertExact().recopies()).isGreaterThanOrEqualTo(before + TABLES.size());
     Stopwatch.print(fault, "until 20,000 rows are copied and judged", began);
   }

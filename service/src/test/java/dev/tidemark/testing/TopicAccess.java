@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -71,9 +72,16 @@ public record TopicAccess(Rig rig) {
 
   /** Drops every record, as retention would. */
   public void empty(String topic) {
+    empty(topic, _ -> true);
+  }
+
+  public void empty(String topic, IntPredicate partitions) {
     try (Admin admin = admin()) {
       var description = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic);
-      for (var info : description.partitions()) {
+      for (var info :
+          description.partitions().stream()
+              .filter(one -> partitions.test(one.partition()))
+              .toList()) {
         TopicPartition partition = new TopicPartition(topic, info.partition());
         long end =
             admin
