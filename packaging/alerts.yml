@@ -28,6 +28,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The source will soon discard log that {{ $labels.pipeline }} has not read."
+      - alert: TidemarkHalted
+        expr: max by (pipeline) (tidemark_halted) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.pipeline }} has stopped at a lost history. tidemark status says why."
       - alert: TidemarkTableFailed
         expr: max by (pipeline, table) (tidemark_table_not_live{state="failed"})
         for: 1m

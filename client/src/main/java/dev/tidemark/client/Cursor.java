@@ -192,6 +192,10 @@ final class Cursor {
           .filter(lane -> lane.rows != Rows.FORGONE)
           .forEach(lane -> lane.forgo(targetPos, changes));
     }
+    if (wantsEvents && doubtOffset == 0 && jumpsTo(seq, dueSeq)) {
+      seq = dueSeq;
+      jumpPos = targetPos;
+    }
     if (seq < dueSeq) {
       throw missing(false, dueSeq);
     }
@@ -305,12 +309,17 @@ final class Cursor {
 
   /** Nothing says where the jump ended, so the gap has to cover any record that followed it. */
   private void jumpEarly(long lastSeq, long pos) {
-    if (!earlyMayJump) {
+    if (!earlyMayJump && !jumpsTo(earlySeq, lastSeq)) {
       throw missing(true, lastSeq);
     }
     earlySeq = lastSeq;
     jumpPos = pos;
     earlyMayJump = false;
+  }
+
+  /** A table that takes a name from before a loss has events before it gets its truncate. */
+  private boolean jumpsTo(long fromSeq, long toSeq) {
+    return toSeq - fromSeq >= LOSS_SKIP && schemas.isBase(laneReport.id(), toSeq);
   }
 
   private MissingRecordsException missing(boolean early, long lastSeq) {

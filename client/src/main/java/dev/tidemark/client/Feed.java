@@ -172,7 +172,8 @@ final class Feed {
   /** A lane that no report has named yet began beyond the target. */
   boolean isDue(LaneRecord head, long targetPos) {
     Cursor cursor = cursors.get(head.lane());
-    return cursor != null && cursor.isDue(head, early, targetPos);
+    boolean isOfEarlierEpoch = head.place().epoch() < target.epoch();
+    return cursor != null && cursor.isDue(head, early, isOfEarlierEpoch ? Long.MAX_VALUE : targetPos);
   }
 
   /** The lane's first early record at hand that has not been delivered. */

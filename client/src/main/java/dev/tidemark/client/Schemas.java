@@ -1,4 +1,6 @@
 package dev.tidemark.client;
+import java.util.HashSet;
+import java.util.Set;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -39,6 +41,9 @@ final class Schemas {
     }
   }
 
+  /** By lane, where both its seqs have begun at once, as they do at a jump. */
+  private final Map<LaneId, Set<Long>> bases = new HashMap<>();
+
   void add(Json json) {
     Schema schema = schema(json, json);
     Version version =
@@ -48,8 +53,10 @@ final class Schemas {
             LaneReport.isReadable(json),
             schema,
             json.has("early") ? schema(json, json.object("early")) : schema);
-    Deque<Version> versions =
-        newestFirst.computeIfAbsent(LaneId.of(json), unused -> new ArrayDeque<>());
+    if (version.seq > 1 && version.seq == version.earlySeq) {
+      bases.computeIfAbsent(LaneId.of(json), unused -> new HashSet<>()).add(version.seq - 1);
+    }
+    Deque<Version> versions = newestFirst.computeIfAbsent(LaneId.of(json), unused -> new ArrayDeque<>());
     if (versions.isEmpty() || !version.repeats(versions.getFirst())) {
       versions.addFirst(version);
     }
@@ -89,6 +96,10 @@ final class Schemas {
                     ? version.earlySeq <= early.seq()
                     : version.hasBegun(seq, early.pos()))
         .early;
+  }
+
+  boolean isBase(LaneId lane, long seq) {
+    return bases.getOrDefault(lane, Set.of()).contains(seq);
   }
 
   /** False if the table had the debezium format at this record. */

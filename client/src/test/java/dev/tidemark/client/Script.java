@@ -132,7 +132,12 @@ final class Script {
 
     /** As the pipeline forgets a dropped table. */
     void forget() {
-      state = "retired";
+      end("retired");
+    }
+
+    /** The lane leaves the reports, and this is its last. */
+    void end(String lastState) {
+      state = lastState;
       topics.append(
           new TopicPartition("p.schemas", 0),
           json(
@@ -140,6 +145,15 @@ final class Script {
               epoch, pos, report()),
           FakeTopics.OWN);
       loseReports();
+    }
+
+    /** Both seqs go on above the base, and the table is described there. */
+    void jump(long base) {
+      seq = base;
+      earlySeq = base;
+      firstSeq = base + 1;
+      revive();
+      describe("n", "json");
     }
 
     /** Returns its next lane, which is pending in another topic. */

@@ -1,4 +1,5 @@
 package dev.tidemark.recovery;
+import java.util.stream.Stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,21 +32,29 @@ record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shap
    * One for every table of these shards, by which a namesake knows that it must begin above the
    * base. Only an absent table is buried, and only if no other shard has yet to retire it.
    */
-  List<Tombstone> tombstones(Collection<TableRecord> tables) {
-    return tables.stream()
-        .filter(table -> table.placement().shards().stream().anyMatch(shards::contains))
-        .map(table -> Tombstone.of(table.placement(), ends(table) ? table.relations() : List.of()))
-        .toList();
+  List<Tombstone> tombstones(Collection<TableRecord> tables, List<LaneProgress> lanes) {
+    Stream<Tombstone> all =
+        tables.stream()
+            .filter(table -> table.placement().shards().stream().anyMatch(shards::contains))
+            .map(table -> Tombstone.of(table.placement(), ends(table) ? table.relations() : List.of()));
+    Stream<Tombstone> left =
+        lanes.stream()
+            .filter(lane -> !present.contains(lane.placement().table()))
+            .map(lane -> lane.raise(Tombstone.of(lane.placement(), List.of())));
+    return Stream.concat(all, left).toList();
   }
 
   private boolean ends(TableRecord table) {
     return !present.contains(table.name()) && shards.containsAll(table.placement().shards());
   }
 
-  /** Those of the shard's absent tables. Such a table gets no record in its own topic. */
+  /**
+   * They tell a consumer that is behind how far each lane had come. An absent table gets nothing
+   * else, not even a record in its topic.
+   */
   List<Lane> lastReports(ShardProgress report) {
     return report.lanes().stream()
-        .filter(lane -> lane.settings() != null && !present.contains(lane.placement().table()))
+        .filter(lane -> lane.settings() != null)
         .map(lane -> ended(report, lane))
         .toList();
   }
@@ -54,7 +63,7 @@ record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shap
     TableName name = lane.placement().table();
     Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
     LaneProgress last =
-        lane.state() == TableState.RETIRED ? lane : lane.cutOff(report.pos(), ERROR);
+        lane.state() == TableState.RETIRED ? lane : lane.cutOff(report.pos(), present.contains(name) ? null : ERROR);
     return new Lane(
             new Capture(shape, lane.placement(), requireNonNull(lane.settings()), List.of()),
             lane.lane(),

@@ -82,7 +82,7 @@ public final class NewEpoch {
     if (!shown.absent().isEmpty()) {
       var _ = session.release(shown.absent());
     }
-    catalog.bury(endings.tombstones(catalog.tables().values()));
+    catalog.bury(endings.tombstones(catalog.tables().values(), lanes));
     for (ShardProgress report : reports) {
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
         // This writes, so no replica that is behind can answer.

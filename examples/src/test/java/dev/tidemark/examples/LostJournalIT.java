@@ -1,4 +1,5 @@
 package dev.tidemark.examples;
+import dev.tidemark.testing.Recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The one fault after which seqs jump, in the table's topic and in early. */
+/** After a new epoch seqs jump, in the table's topic and in early. */
 class LostJournalIT {
   private static final Table SCANS = new Table("scans", RowShape.SCAN, Layout.REPEATING, 20_000, 1);
 
@@ -52,8 +53,8 @@ class LostJournalIT {
         rig.source().lengthenLog();
         rig.killNodes();
         topics.empty(Rig.NAME + "._journal");
-        topics.refuseWrites(Rig.NAME + ".progress", false);
-        rig.startNodes();
+        topics.refuseWrites(Rig.NAME + ".progress", false); rig.startNodes();
+ Recovery.beginNewEpoch(rig, "Kafka");
         rig.run("status", "--wait-live", "150").succeeded();
         rig.stopLoad();
         server.execute("INSERT INTO scans VALUES (-1, 1, 'last')");

@@ -41,8 +41,10 @@ final class NewEpochCommand implements Runnable {
           && !(pipeline.exists() && pipeline.catalog().binding().isPresent())) {
         throw new IllegalStateException("no node has read the source's log yet; start one");
       }
-      Source source = Sources.open(config);
-      if (pipeline.catalogLoss().isEmpty()) {
+      // The key of marks is in the catalog. Without one, no mark needs to be written.
+      boolean lost = pipeline.catalogLoss().isPresent();
+      Source source = lost ? Sources.open(config) : Sources.open(config, pipeline.catalog());
+      if (!lost) {
         pipeline.catalog().binding().ifPresent(bound -> source.expect(bound.primary()));
       }
       if (confirmed) {

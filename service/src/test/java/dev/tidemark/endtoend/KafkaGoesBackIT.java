@@ -63,15 +63,15 @@ class KafkaGoesBackIT {
     Programs.await(
         "the node has stopped or copied",
         () ->
-            rig.nodes().getLast().log().contains("--restore-catalog")
+            rig.nodes().getLast().log().contains("new-epoch")
                 || rig.run("tail", "payees").out().contains("visible"));
     assertThat(rig.run("tail", "payees").out()).doesNotContain("withheld");
-    assertThat(rig.run("check").out()).contains("--restore-catalog");
+    assertThat(rig.run("check").out()).contains("new-epoch");
 
     rig.killNodes();
     secrets.exclude(Map.of("cards", List.of("pan"), "pay*", List.of("pan", "pan_old")));
     rig.nodes().forEach(TestNode::start);
-    rig.run("resnapshot", "--restore-catalog").succeeded();
+    rig.run("new-epoch", "--yes").succeeded();
     Programs.await("payees is copied", () -> rig.run("tail", "payees").out().contains("visible"));
     Programs.await("spare is held back", () -> rig.run("status").out().contains("may be a copy"));
     assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
@@ -160,81 +160,14 @@ class KafkaGoesBackIT {
     Programs.await(
         "the node has stopped or copied",
         () ->
-            rig.nodes().getLast().log().contains("--restore-catalog")
+            rig.nodes().getLast().log().contains("new-epoch")
                 || rig.run("tail", "cards").out().contains("visible"));
     assertThat(rig.run("tail", "cards").out()).doesNotContain("withheld");
   }
 
-  @Test
-  void neitherSeqsNorTheEpochOfAHistoryThatKafkaHasForgottenAreUsedAgain() {
-    secrets.createCards("cards");
-    secrets.sql("SELECT pg_switch_wal(), txid_current();".repeat(4));
-    start();
-    withBrokerDown(() -> Programs.copy(disk, backup));
-    secrets.replaceSource();
-    secrets.createCards("cards");
-    start();
-    int epoch = rig.watch().shards().getFirst().epoch();
-    putBack();
 
-    try (Pipeline pipeline = Pipeline.open(rig.config())) {
-      Supplier<List<ShardProgress>> reports =
-          () ->
-              Stream.of(0, 1).flatMap(shard -> pipeline.progress().shard(shard).stream()).toList();
-      Programs.await(
-          "the new history is followed",
-          () -> reports.get().stream().filter(shard -> shard.epoch() >= epoch).count() == 2);
-      assertThat(reports.get()).allMatch(shard -> shard.epoch() > epoch);
-      Programs.await(
-          "seq has jumped",
-          () ->
-              reports.get().stream()
-                  .flatMap(shard -> shard.lanes().stream())
-                  .anyMatch(lane -> lane.state() == TableState.LIVE && lane.seq() > 1_000_000));
-    }
-  }
 
-  @Test
-  void aCompactedTableWhoseConsumersHoldADeletedRowDoesNotGoLive() {
-    rig.set("tables", Map.of("public.keyed", Map.of("format", "debezium", "compact", true)));
-    secrets.sql(
-        "CREATE TABLE keyed (id text PRIMARY KEY); ALTER TABLE keyed REPLICA IDENTITY FULL",
-        "INSERT INTO keyed VALUES ('lasting')");
-    start();
-    withBrokerDown(() -> Programs.copy(disk, backup));
-    start();
-    secrets.sql("INSERT INTO keyed VALUES ('fleeting')");
-    Programs.await("it is emitted", () -> rig.run("tail", "keyed").out().contains("fleeting"));
-    rig.watch().awaitCaughtUp();
-    long emittedPos =
-        rig.watch().shards().stream().mapToLong(ShardProgress::pos).min().orElseThrow();
-    Programs.await("the source has let go of it", () -> number(CONFIRMED) >= emittedPos);
-    rig.killNodes();
-    secrets.sql("DELETE FROM keyed WHERE id = 'fleeting'");
-    putBack();
 
-    try (Pipeline pipeline = Pipeline.open(rig.config())) {
-      Supplier<List<LaneProgress>> settled =
-          () ->
-              Stream.of(0, 1)
-                  .flatMap(shard -> pipeline.progress().shard(shard).stream())
-                  .flatMap(shard -> shard.lanes().stream())
-                  .filter(lane -> lane.placement().table().table().equals("keyed"))
-                  .filter(lane -> lane.seq() > 1_000_000)
-                  .filter(lane -> lane.state() == TableState.LIVE || lane.error() != null)
-                  .toList();
-      Programs.await("the loss is answered", () -> !settled.get().isEmpty());
-      assertThat(settled.get().getFirst().state()).isEqualTo(TableState.FAILED);
-      assertThat(rig.run("resnapshot", "keyed").code()).isOne();
-
-      rig.run("resnapshot", "--fresh", "keyed").succeeded();
-      Programs.await(
-          "it is live, and consumers are told to drop what they had",
-          () ->
-              settled.get().stream()
-                  .anyMatch(lane -> lane.state() == TableState.LIVE && lane.freshSeq() != 0));
-    }
-  }
 
   /** Returns one of them. Waits for backends that are on their way out, as they free a place. */
   private Database takeEveryConnection(List<Database> crowd) {

@@ -1,4 +1,5 @@
 package dev.tidemark.acceptance.trial;
+import java.util.stream.IntStream;
 
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
@@ -207,9 +208,17 @@ final class Injector {
         });
     if (List.of(suffixes).contains("_catalog")) {
       operator.expect(1, "catalog", "check");
-      operator.expect(0, "catalog", "status");
-      operator.expect(0, "", "resnapshot", "--restore-catalog");
     }
+    if (!List.of(suffixes).equals(List.of("_staging"))) {
+      Time.await("every shard has stopped", () -> hasStopped(operator.run("status")));
+      operator.expect(1, "new-epoch", "status", "--wait-live", "60");
+      operator.expect(0, "copied again", "new-epoch", "--yes");
+    }
+  }
+
+  private boolean hasStopped(Installation.Result status) {
+    String all = IntStream.range(0, history.setup.shards()).boxed().toList().toString();
+    return Stream.of("the pipeline has stopped", all + " have stopped").anyMatch(status.toString()::contains);
   }
 
   /**

@@ -1,4 +1,5 @@
 package dev.tidemark.checker.consumer;
+import java.util.stream.Collectors;
 
 import dev.tidemark.checker.evidence.Causes;
 import dev.tidemark.checker.evidence.Columns;
@@ -32,6 +33,9 @@ public final class Progress {
   /** The shards of which no report has been missed since a full one. */
   private final Set<Integer> whole = new HashSet<>();
 
+  /** The lanes that a shard has lost by starting blank, and has not started again. */
+  private final Set<Evidence.LaneName> ended = new HashSet<>();
+
   private int skips;
 
   /** At {@code wholePos}, every lane of the shard is known to have stood as last reported. */
@@ -52,11 +56,17 @@ public final class Progress {
   public synchronized void add(byte[] json) {
     JsonNode report = JsonMapper.shared().readTree(json);
     int shard = report.required("shard").asInt();
-    // A rebuilt catalog raises the epoch too. If no restore can have done so, positions still
-    // compare.
+    // A loss in Kafka raises the epoch too. If no restore can have done so, positions still compare.
     int epoch = causes.complete() ? 0 : report.required("epoch").asInt();
     long pos = report.required("pos").asLong();
     Place previous = shards.get(shard);
+    if (previous != null && report.required("full").asBoolean()) {
+      endLanesThatAreLeftOut(shard, report, previous.wholePos());
+    }
+    if (pos == 0) {
+      // The first report of a new epoch has no position yet.
+      return;
+    }
     if (previous == null || previous.epoch() != epoch) {
       previous = new Place(epoch, 0, 0);
     }
@@ -71,6 +81,12 @@ public final class Progress {
     for (JsonNode lane : report.required("lanes")) {
       String table = lane.required("table").asString();
       int index = lane.required("lane").asInt();
+      if (lane.has("format")) {
+        ended.remove(new Evidence.LaneName(table, index));
+      } else if (ended.contains(new Evidence.LaneName(table, index))) {
+        // It counts none of its earlier records.
+        continue;
+      }
       Report said =
           new Report(
               epoch,
@@ -93,6 +109,18 @@ public final class Progress {
       tables.computeIfAbsent(table, _ -> lanesOf(lane)).timelines().get(index).add(said);
       evidence.reported(new Evidence.LaneName(table, index), said);
     }
+  }
+
+  private void endLanesThatAreLeftOut(int shard, JsonNode report, long lastPos) {
+    Set<String> listed =
+        report.required("lanes").valueStream().map(lane -> lane.required("table").asString()).collect(Collectors.toSet());
+    tables.forEach((table, lanes) -> {
+      int index = lanes.shards().indexOf(shard);
+      Report latest = index < 0 || listed.contains(table) ? null : lanes.timelines().get(index).latest();
+      if (latest != null && !latest.state().equals("retired") && ended.add(new Evidence.LaneName(table, index))) {
+        lanes.timelines().get(index).add(latest.ended(Math.max(lastPos, latest.pos())));
+      }
+    });
   }
 
   /** Whether any lane has been said to have records in this topic. */

@@ -33,6 +33,11 @@ public record Report(
     return (gapFrom < changePos && changePos <= gapTo) || changePos > eventsTo;
   }
 
+  /** What is left of it once its shard has started blank, having come to {@code lastPos}. */
+  public Report ended(long lastPos) {
+    return new Report(epoch, lastPos, lastPos, "pending", generation, seq, firstSeq, earlySeq, rows, digest, false, gapFrom, gapTo, Math.min(eventsTo, lastPos));
+  }
+
   boolean sameStateAs(Report other) {
     return state.equals(other.state)
         && gapFrom == other.gapFrom

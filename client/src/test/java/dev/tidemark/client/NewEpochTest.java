@@ -1,0 +1,115 @@
+package dev.tidemark.client;
+
+import static dev.tidemark.client.Script.wanted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.Script.Table;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A shard starts blank in a new epoch, whose positions lie below those of the last. */
+class NewEpochTest {
+  private static final long BASE = 5_000_000;
+
+  private final Script script = new Script();
+  private Table table;
+
+  @BeforeEach
+  void emit() {
+    script.shared = true;
+    script.pos = 500;
+    table = script.table("s.t");
+    table.early(1);
+    table.insert(2);
+    script.report();
+  }
+
+  @Test
+  void aConsumerThatIsBehindGetsTheEventsOfBothEpochs() {
+    startBlank();
+    startAgain();
+
+    script.open(wanted().events());
+    script.drain();
+
+    assertThat(script.values()).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(script.position("s.t").gapPos()).isPresent();
+  }
+
+  @Test
+  void soItDoesOfRecordsThatNoReportOfTheLastEpochHasCounted() {
+    table.insert(7);
+    table.seq--;
+    startBlank();
+    startAgain();
+
+    script.open(wanted().events());
+    script.drain();
+
+    assertThat(script.values()).containsExactly(1L, 2L, 7L, 3L, 4L);
+  }
+
+  @Test
+  void aTableIsPendingUntilItsNewCopy() {
+    script.open(wanted());
+    script.drain();
+    startBlank();
+    script.drain();
+    assertThat(script.position("s.t").state()).isEqualTo(TablePosition.State.PENDING);
+    assertThat(script.position("s.t").exact()).isFalse();
+
+    startAgain();
+    script.drain();
+
+    assertThat(script.values()).containsExactly(2L, 0L, 4L);
+    assertThat(script.position("s.t").exact()).isTrue();
+  }
+
+  @Test
+  void aNewTableOfAnOldNameHasEventsBeforeItsTruncate() {
+    script.open(wanted().events());
+    script.drain();
+    startBlank();
+    table.jump(BASE);
+    table.early(3);
+    script.report();
+    script.drain();
+    table.truncate(0);
+    table.insert(4);
+    script.report();
+    script.drain();
+
+    assertThat(script.values()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void earlyRecordsThatAreMissingAboveTheBaseAreNoJump() {
+    script.open(wanted().events());
+    script.drain();
+    startBlank();
+    table.jump(BASE);
+    table.earlySeq++;
+    table.early(3);
+    script.report();
+
+    assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
+  }
+
+  private void startBlank() {
+    table.end("pending");
+    script.epoch = 1_000_000;
+    script.pos = 0;
+    script.report();
+    script.pos = 20;
+  }
+
+  private void startAgain() {
+    table.jump(BASE);
+    table.truncate(0);
+    script.report();
+    table.early(3);
+    table.insert(4);
+    script.report();
+  }
+}

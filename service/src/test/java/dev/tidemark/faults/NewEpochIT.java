@@ -1,0 +1,266 @@
+package dev.tidemark.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.local.Broker;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Recovery;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestNode;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource;
+import dev.tidemark.testing.TopicAccess;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What a new epoch does to each kind of table, whatever has happened to it in the loss. */
+class NewEpochIT {
+  private static final List<String> ABSENT = List.of("kept", "kept_keyed", "left_out");
+
+  @AutoClose
+  private final Rig rig =
+      Rig.on(TestSource.Kind.POSTGRES)
+          .nodes(1)
+          .set("shards", 2)
+          .set(
+              "tables",
+              Map.of(
+                  "public.kept", Map.of("on_drop", "keep"),
+                  "public.kept_keyed", Map.of("on_drop", "keep", "format", "debezium"),
+                  "public.keyed", Map.of("format", "debezium", "compact", true),
+                  "public.day*", Map.of("format", "debezium"),
+                  "public.strict", Map.of("on_schema_change", "stop")))
+          .build();
+
+  private final PostgresServer source = ((TestPostgres) rig.source()).server();
+  private final TopicAccess topics = new TopicAccess(rig);
+  private final Path kafkaDisk = rig.directory().resolve("broker/data");
+
+  @Test
+  void afterTheSourceIsReplacedAbsentTablesKeepTheirRecordsAndTheOthersAreCopied() {
+    create("kept", "kept_keyed", "left_out", "keyed", "strict");
+    start();
+    List<List<JsonNode>> before = ABSENT.stream().map(this::records).toList();
+    rig.killNodes();
+    source.crash();
+    rig.source().reinitialize();
+    source.resume();
+    // These two get the ids of the tables that are gone.
+    create("other", "another", "left_out", "keyed", "strict");
+    source.execute("DELETE FROM keyed WHERE id = 1", "ALTER TABLE strict ADD note text DEFAULT 'x'");
+    rig.set("source.exclude", List.of("public.left_out"));
+    rig.set("on_lost_history", "restart");
+    rig.startNodes();
+
+    Recovery.awaitHalt(rig);
+    assertThat(rig.run("status", "--wait-live=6").err()).contains("has been replaced");
+    assertThat(records("strict")).hasSize(2);
+    assertThat(Recovery.beginNewEpoch(rig, "has been replaced"))
+        .containsSubsequence(
+            "copied again:", "public.keyed", "left as they are:", "public.kept", "public.left_out")
+        .containsSubsequence("other columns:", "public.strict");
+    awaitLive();
+
+    assertThat(ABSENT.stream().map(this::records)).isEqualTo(before);
+    ABSENT.forEach(table -> assertThat(lastReport(table).path("error").asString()).contains("lost"));
+    assertThat(keysDownstream("keyed")).containsExactly(2L);
+    assertThat(ops(records("strict"))).containsExactly("read", "read", "truncate", "read", "read");
+
+    source.execute(
+        "CREATE TABLE days (day int) PARTITION BY LIST (day)",
+        "BEGIN; CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1); INSERT INTO days VALUES (1); COMMIT",
+        "BEGIN; CREATE TABLE kept (id int); INSERT INTO kept VALUES (9); COMMIT");
+    awaitLive();
+    assertThat(earlySeqs("day1")).containsExactly(1L);
+    assertThat(earlySeqs("kept")).singleElement().matches(seq -> seq > 1_000_000);
+    assertThat(ops(records("kept"))).containsExactly("read", "read", "truncate", "read");
+    rig.run("verify").succeeded();
+  }
+
+  @Test
+  void aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord() {
+    create("kept", "keyed");
+    source.execute("DELETE FROM kept");
+    start();
+    Runnable restoreKafka = backUpKafka();
+    start();
+    source.execute("INSERT INTO kept VALUES (3)", "DROP TABLE kept", "INSERT INTO keyed VALUES (3)");
+    awaitConfirmation();
+    rig.killNodes();
+    source.execute("DELETE FROM keyed WHERE id = 3");
+
+    restoreKafka.run();
+    Recovery.beginNewEpoch(rig, "Kafka");
+    awaitLive();
+
+    assertThat(records("kept")).isEmpty();
+    assertThat(lastReport("kept").path("error").asString()).contains("lost");
+    assertThat(keysDownstream("keyed")).containsExactly(1L, 2L);
+    assertThat(headers(topic("keyed"), "keyed", "fresh_seq")).isNotEmpty();
+  }
+
+  @Test
+  void whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain() {
+    List<String> tables = List.of("kept", "keyed", "strict");
+    create("kept", "keyed", "strict");
+    start();
+    Path backup = rig.directory().resolve("source-backup");
+    source.crash();
+    Programs.copy(source.dataDirectory(), backup);
+    source.resume();
+    source.execute("SELECT pg_switch_wal(), txid_current();".repeat(4));
+    awaitConfirmation();
+    Runnable restoreKafka = backUpKafka();
+    start();
+    writeEarlyAndLive(tables, 10);
+    List<List<Long>> seqs = tables.stream().map(this::seqs).toList();
+    List<List<Long>> earlySeqs = tables.stream().map(this::earlySeqs).toList();
+    rig.killNodes();
+    source.crash();
+    Programs.copy(backup, source.dataDirectory());
+    source.resume();
+
+    restoreKafka.run();
+    Recovery.beginNewEpoch(rig, "source was restored");
+    awaitLive();
+    writeEarlyAndLive(tables, 20);
+
+    for (int index = 0; index < tables.size(); index++) {
+      long lastSeq = seqs.get(index).getLast();
+      long lastEarlySeq = earlySeqs.get(index).getLast();
+      String table = tables.get(index);
+      assertThat(seqs(table).stream().skip(2)).isNotEmpty().allMatch(seq -> seq > lastSeq);
+      assertThat(earlySeqs(table)).isNotEmpty().allMatch(seq -> seq > lastEarlySeq);
+      assertThat(headers(topic(table), table, "epoch")).isNotEmpty().allMatch(epoch -> epoch > 1_000_000);
+    }
+    rig.run("verify").succeeded();
+  }
+
+  private void writeEarlyAndLive(List<String> tables, int id) {
+    rig.run("pause").succeeded();
+    rig.run("resnapshot", "--all").succeeded();
+    tables.forEach(table -> source.execute("INSERT INTO %s VALUES (%d)".formatted(table, id)));
+    rig.run("resume").succeeded();
+    awaitLive();
+  }
+
+  private void create(String... tables) {
+    for (String table : tables) {
+      source.execute(
+          "CREATE TABLE %s (id int PRIMARY KEY)".formatted(table),
+          "ALTER TABLE %s REPLICA IDENTITY FULL".formatted(table),
+          "INSERT INTO %s VALUES (1), (2)".formatted(table));
+    }
+  }
+
+  private void start() {
+    rig.startNodes();
+    awaitLive();
+  }
+
+  private void awaitLive() {
+    rig.run("status", "--wait-live=120").succeeded();
+  }
+
+  private void awaitConfirmation() {
+    String passed =
+        "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn > '%s'"
+            .formatted(source.query("SELECT pg_current_wal_lsn()"));
+    Programs.await("the slot has moved on", () -> source.query(passed) != null);
+    awaitLive();
+  }
+
+  /** Returns what puts the broker's disk back, and starts the nodes. */
+  private Runnable backUpKafka() {
+    Path backup = rig.directory().resolve("kafka-backup");
+    withBrokerDown(() -> Programs.copy(kafkaDisk, backup));
+    return () -> {
+      withBrokerDown(() -> {
+        Programs.delete(kafkaDisk);
+        Programs.copy(backup, kafkaDisk);
+      });
+      // The rig's watch still sees what Kafka has lost, so it cannot wait for them.
+      rig.nodes().forEach(TestNode::start);
+    };
+  }
+
+  private void withBrokerDown(Runnable step) {
+    rig.killNodes();
+    Broker broker = rig.brokers().getFirst();
+    broker.close();
+    step.run();
+    broker.restart();
+  }
+
+  private static String topic(String table) {
+    return Rig.NAME + ".public." + table;
+  }
+
+  private List<JsonNode> records(String table) {
+    return topics.read(topic(table));
+  }
+
+  private static Stream<String> ops(List<JsonNode> records) {
+    return records.stream().map(record -> record.get("op").asString());
+  }
+
+  private List<Long> seqs(String table) {
+    return headers(topic(table), table, "seq");
+  }
+
+  private List<Long> earlySeqs(String table) {
+    return headers(Rig.NAME + ".early", table, "seq");
+  }
+
+  private List<Long> headers(String topic, String table, String name) {
+    List<Long> values = new ArrayList<>();
+    topics.forEachRecord(
+        topic,
+        record -> {
+          var header = record.headers().lastHeader(name);
+          if (header != null && text(record.headers().lastHeader("table").value()).equals("public." + table)) {
+            values.add(Long.parseLong(text(header.value())));
+          }
+        });
+    return values;
+  }
+
+  private static String text(byte[] bytes) {
+    return new String(bytes, UTF_8);
+  }
+
+  /** As a sink that goes by key has them. */
+  private Set<Long> keysDownstream(String table) {
+    Set<Long> keys = new TreeSet<>();
+    topics.forEachRecord(
+        topic(table),
+        record -> {
+          long id = JsonMapper.shared().readTree(record.key()).get("id").asLong();
+          if (record.value() == null || JsonMapper.shared().readTree(record.value()).get("after").isNull()) {
+            keys.remove(id);
+          } else {
+            keys.add(id);
+          }
+        });
+    return keys;
+  }
+
+  private JsonNode lastReport(String table) {
+    return topics.read(Rig.NAME + ".schemas").stream()
+        .filter(record -> record.get("name").asString().equals(table))
+        .toList()
+        .getLast()
+        .at("/last_report/lanes/0");
+  }
+}
