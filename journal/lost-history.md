@@ -40,7 +40,8 @@ The one place is `Resumption`, with `PresentEntries` for what shows later in the
 - *The base needs only the binding and the reports.* Three of 800 seeds reused a base. The catalog was lost just after a new epoch, whose reports were still blank, and the second operator's clock was four hours behind
   the first's. The base now also clears every `seq` in `schemas`, which is written wherever a lane jumps.
 - *The epoch could give the base,* as the source keeps it. Two restores of Kafka within one minute would then get the same base. It was not built.
-- *A report of a blank lane is harmless.* It claims seq 0 for a topic that has records. The checker now takes a lane that has left the reports for pending until its next start.
+- *A blank shard can report no lanes.* The checker, like any consumer that folds reports, kept them as live while the shard moved on, and then saw `seq` fall to 0. So the blank report
+  lists them as `pending`, and their tombstones carry their counts until they start.
 
 ## What is left
 

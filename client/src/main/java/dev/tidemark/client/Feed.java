@@ -173,7 +173,8 @@ final class Feed {
   boolean isDue(LaneRecord head, long targetPos) {
     Cursor cursor = cursors.get(head.lane());
     boolean isOfEarlierEpoch = head.place().epoch() < target.epoch();
-    return cursor != null && cursor.isDue(head, early, isOfEarlierEpoch ? Long.MAX_VALUE : targetPos);
+    return cursor != null
+        && cursor.isDue(head, early, isOfEarlierEpoch ? Long.MAX_VALUE : targetPos);
   }
 
   /** The lane's first early record at hand that has not been delivered. */

@@ -1,13 +1,13 @@
 package dev.tidemark.client;
-import java.util.HashSet;
-import java.util.Set;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Each lane's columns over time, from the schemas topic. */
@@ -56,7 +56,8 @@ final class Schemas {
     if (version.seq > 1 && version.seq == version.earlySeq) {
       bases.computeIfAbsent(LaneId.of(json), unused -> new HashSet<>()).add(version.seq - 1);
     }
-    Deque<Version> versions = newestFirst.computeIfAbsent(LaneId.of(json), unused -> new ArrayDeque<>());
+    Deque<Version> versions =
+        newestFirst.computeIfAbsent(LaneId.of(json), unused -> new ArrayDeque<>());
     if (versions.isEmpty() || !version.repeats(versions.getFirst())) {
       versions.addFirst(version);
     }

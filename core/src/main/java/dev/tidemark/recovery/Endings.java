@@ -1,5 +1,4 @@
 package dev.tidemark.recovery;
-import java.util.stream.Stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What is recorded of the lanes of shards that start blank.
@@ -36,12 +36,19 @@ record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shap
     Stream<Tombstone> all =
         tables.stream()
             .filter(table -> table.placement().shards().stream().anyMatch(shards::contains))
-            .map(table -> Tombstone.of(table.placement(), ends(table) ? table.relations() : List.of()));
-    Stream<Tombstone> left =
-        lanes.stream()
-            .filter(lane -> !present.contains(lane.placement().table()))
-            .map(lane -> lane.raise(Tombstone.of(lane.placement(), List.of())));
+            .map(table ->
+                Tombstone.of(table.placement(), ends(table) ? table.relations() : List.of()));
+    Stream<Tombstone> left = lanes.stream().map(this::tombstone);
     return Stream.concat(all, left).toList();
+  }
+
+  /** Reports go on from its counts. Rows that a fresh copy is to delete must not pass for kept. */
+  private Tombstone tombstone(LaneProgress lane) {
+    Tombstone none = Tombstone.of(lane.placement(), List.of());
+    boolean deletes = lane.settings() != null && !lane.settings().format().hasTruncate();
+    return deletes && present.contains(lane.placement().table())
+        ? none.raised(lane.lane(), lane.seq(), lane.earlySeq(), false)
+        : lane.raise(none);
   }
 
   private boolean ends(TableRecord table) {
@@ -63,7 +70,9 @@ record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shap
     TableName name = lane.placement().table();
     Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
     LaneProgress last =
-        lane.state() == TableState.RETIRED ? lane : lane.cutOff(report.pos(), present.contains(name) ? null : ERROR);
+        lane.state() == TableState.RETIRED
+            ? lane
+            : lane.cutOff(report.pos(), present.contains(name) ? null : ERROR);
     return new Lane(
             new Capture(shape, lane.placement(), requireNonNull(lane.settings()), List.of()),
             lane.lane(),

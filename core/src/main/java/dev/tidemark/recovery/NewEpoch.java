@@ -12,6 +12,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import java.util.List;
@@ -82,18 +83,18 @@ public final class NewEpoch {
     if (!shown.absent().isEmpty()) {
       var _ = session.release(shown.absent());
     }
+    remains.readoptTopics(
+        catalog.tables().values().stream()
+            .map(TableRecord::placement)
+            .filter(table -> present.contains(table.table()) && shards.containsAll(table.shards()))
+            .toList());
     catalog.bury(endings.tombstones(catalog.tables().values(), lanes));
     for (ShardProgress report : reports) {
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
         // This writes, so no replica that is behind can answer.
         bind(based);
         BlankShard.commit(
-            report.shard(),
-            log,
-            based,
-            () -> whole ? 0 : present(),
-            report.paused(),
-            endings.lastReports(report));
+            report, log, based, () -> whole ? 0 : present(), endings.lastReports(report));
       }
     }
     bind(based.with(based.history().with(null)));

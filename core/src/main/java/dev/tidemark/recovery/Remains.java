@@ -3,8 +3,10 @@ package dev.tidemark.recovery;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import java.util.List;
 import java.util.Map;
 
 /** What Kafka still has of a pipeline. */
@@ -29,6 +31,9 @@ public interface Remains {
 
   /** The highest seq at which any lane has been described. It is so wherever its seq jumps. */
   long describedSeq();
+
+  /** Lets the pipeline use these tables' topics, though they were deleted and made again. */
+  default void readoptTopics(List<Placement> tables) {}
 
   /** Fences the shard's earlier owners. */
   ShardLog openShard(int shard, String owner);

@@ -1,5 +1,4 @@
 package dev.tidemark.examples;
-import dev.tidemark.testing.Recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource;
@@ -53,8 +53,9 @@ class LostJournalIT {
         rig.source().lengthenLog();
         rig.killNodes();
         topics.empty(Rig.NAME + "._journal");
-        topics.refuseWrites(Rig.NAME + ".progress", false); rig.startNodes();
- Recovery.beginNewEpoch(rig, "Kafka");
+        topics.refuseWrites(Rig.NAME + ".progress", false);
+        rig.startNodes();
+        Recovery.beginNewEpoch(rig, "Kafka");
         rig.run("status", "--wait-live", "150").succeeded();
         rig.stopLoad();
         server.execute("INSERT INTO scans VALUES (-1, 1, 'last')");

@@ -262,7 +262,7 @@ public final class Pipeline implements Remains, AutoCloseable {
     tables.review();
   }
 
-  /** Lets the pipeline use these tables' topics, though they were deleted and made again. */
+  @Override
   public void readoptTopics(List<Placement> placements) {
     tables.readopt(placements);
   }

@@ -193,7 +193,9 @@ class WentBackIT {
     operator.ok("up", "--nodes=1");
     beginNewEpoch("catalog");
 
-    assertThat(operator.tail("ledger")).hasSize(1);
+    assertThat(operator.tail("ledger"))
+        .extracting(record -> record.get("op").asString())
+        .containsExactly("truncate", "read");
     operator.ok("verify");
   }
 

@@ -9,9 +9,6 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.local.Broker;
-import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
@@ -23,8 +20,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,10 +159,6 @@ class KafkaGoesBackIT {
                 || rig.run("tail", "cards").out().contains("visible"));
     assertThat(rig.run("tail", "cards").out()).doesNotContain("withheld");
   }
-
-
-
-
 
   /** Returns one of them. Waits for backends that are on their way out, as they free a place. */
   private Database takeEveryConnection(List<Database> crowd) {

@@ -58,7 +58,8 @@ class NewEpochIT {
     source.resume();
     // These two get the ids of the tables that are gone.
     create("other", "another", "left_out", "keyed", "strict");
-    source.execute("DELETE FROM keyed WHERE id = 1", "ALTER TABLE strict ADD note text DEFAULT 'x'");
+    source.execute(
+        "DELETE FROM keyed WHERE id = 1", "ALTER TABLE strict ADD note text DEFAULT 'x'");
     rig.set("source.exclude", List.of("public.left_out"));
     rig.set("on_lost_history", "restart");
     rig.startNodes();
@@ -73,7 +74,8 @@ class NewEpochIT {
     awaitLive();
 
     assertThat(ABSENT.stream().map(this::records)).isEqualTo(before);
-    ABSENT.forEach(table -> assertThat(lastReport(table).path("error").asString()).contains("lost"));
+    ABSENT.forEach(
+        table -> assertThat(lastReport(table).path("error").asString()).contains("lost"));
     assertThat(keysDownstream("keyed")).containsExactly(2L);
     assertThat(ops(records("strict"))).containsExactly("read", "read", "truncate", "read", "read");
 
@@ -95,7 +97,8 @@ class NewEpochIT {
     start();
     Runnable restoreKafka = backUpKafka();
     start();
-    source.execute("INSERT INTO kept VALUES (3)", "DROP TABLE kept", "INSERT INTO keyed VALUES (3)");
+    source.execute(
+        "INSERT INTO kept VALUES (3)", "DROP TABLE kept", "INSERT INTO keyed VALUES (3)");
     awaitConfirmation();
     rig.killNodes();
     source.execute("DELETE FROM keyed WHERE id = 3");
@@ -142,7 +145,9 @@ class NewEpochIT {
       String table = tables.get(index);
       assertThat(seqs(table).stream().skip(2)).isNotEmpty().allMatch(seq -> seq > lastSeq);
       assertThat(earlySeqs(table)).isNotEmpty().allMatch(seq -> seq > lastEarlySeq);
-      assertThat(headers(topic(table), table, "epoch")).isNotEmpty().allMatch(epoch -> epoch > 1_000_000);
+      assertThat(headers(topic(table), table, "epoch"))
+          .isNotEmpty()
+          .allMatch(epoch -> epoch > 1_000_000);
     }
     rig.run("verify").succeeded();
   }
@@ -229,7 +234,8 @@ class NewEpochIT {
         topic,
         record -> {
           var header = record.headers().lastHeader(name);
-          if (header != null && text(record.headers().lastHeader("table").value()).equals("public." + table)) {
+          if (header != null
+              && text(record.headers().lastHeader("table").value()).equals("public." + table)) {
             values.add(Long.parseLong(text(header.value())));
           }
         });
@@ -247,7 +253,8 @@ class NewEpochIT {
         topic(table),
         record -> {
           long id = JsonMapper.shared().readTree(record.key()).get("id").asLong();
-          if (record.value() == null || JsonMapper.shared().readTree(record.value()).get("after").isNull()) {
+          if (record.value() == null
+              || JsonMapper.shared().readTree(record.value()).get("after").isNull()) {
             keys.remove(id);
           } else {
             keys.add(id);

@@ -1,5 +1,4 @@
 package dev.tidemark.acceptance.trial;
-import java.util.stream.IntStream;
 
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
@@ -7,6 +6,7 @@ import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Deed;
+import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
 import dev.tidemark.acceptance.source.Postgres;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import tools.jackson.databind.JsonNode;
@@ -218,7 +219,8 @@ final class Injector {
 
   private boolean hasStopped(Installation.Result status) {
     String all = IntStream.range(0, history.setup.shards()).boxed().toList().toString();
-    return Stream.of("the pipeline has stopped", all + " have stopped").anyMatch(status.toString()::contains);
+    return Stream.of("the pipeline has stopped", all + " have stopped")
+        .anyMatch(status.toString()::contains);
   }
 
   /**

@@ -1,5 +1,4 @@
 package dev.tidemark.checker.consumer;
-import java.util.stream.Collectors;
 
 import dev.tidemark.checker.evidence.Causes;
 import dev.tidemark.checker.evidence.Columns;
@@ -33,8 +32,8 @@ public final class Progress {
   /** The shards of which no report has been missed since a full one. */
   private final Set<Integer> whole = new HashSet<>();
 
-  /** The lanes that a shard has lost by starting blank, and has not started again. */
-  private final Set<Evidence.LaneName> ended = new HashSet<>();
+  /** Where each lane stood whose shard has started blank, until it is started again. */
+  private final Map<Evidence.LaneName, Long> ended = new HashMap<>();
 
   private int skips;
 
@@ -56,15 +55,14 @@ public final class Progress {
   public synchronized void add(byte[] json) {
     JsonNode report = JsonMapper.shared().readTree(json);
     int shard = report.required("shard").asInt();
-    // A loss in Kafka raises the epoch too. If no restore can have done so, positions still compare.
+    // A loss in Kafka raises the epoch too. If no restore can have done so, positions still
+    // compare.
     int epoch = causes.complete() ? 0 : report.required("epoch").asInt();
     long pos = report.required("pos").asLong();
     Place previous = shards.get(shard);
-    if (previous != null && report.required("full").asBoolean()) {
-      endLanesThatAreLeftOut(shard, report, previous.wholePos());
-    }
-    if (pos == 0) {
-      // The first report of a new epoch has no position yet.
+    if (previous != null && report.path("ts").asLong(1) == 0) {
+      // A shard that starts blank has no commit yet.
+      end(report);
       return;
     }
     if (previous == null || previous.epoch() != epoch) {
@@ -81,17 +79,16 @@ public final class Progress {
     for (JsonNode lane : report.required("lanes")) {
       String table = lane.required("table").asString();
       int index = lane.required("lane").asInt();
-      if (lane.has("format")) {
-        ended.remove(new Evidence.LaneName(table, index));
-      } else if (ended.contains(new Evidence.LaneName(table, index))) {
-        // It counts none of its earlier records.
+      Long endedPos = ended.get(new Evidence.LaneName(table, index));
+      if (endedPos != null && !lane.has("format")) {
         continue;
       }
+      ended.remove(new Evidence.LaneName(table, index));
       Report said =
           new Report(
               epoch,
               pos,
-              previous.wholePos(),
+              endedPos == null ? previous.wholePos() : Math.min(endedPos, previous.wholePos()),
               lane.required("state").asString(),
               lane.required("generation").asLong(),
               lane.required("seq").asLong(),
@@ -111,16 +108,19 @@ public final class Progress {
     }
   }
 
-  private void endLanesThatAreLeftOut(int shard, JsonNode report, long lastPos) {
-    Set<String> listed =
-        report.required("lanes").valueStream().map(lane -> lane.required("table").asString()).collect(Collectors.toSet());
-    tables.forEach((table, lanes) -> {
-      int index = lanes.shards().indexOf(shard);
-      Report latest = index < 0 || listed.contains(table) ? null : lanes.timelines().get(index).latest();
-      if (latest != null && !latest.state().equals("retired") && ended.add(new Evidence.LaneName(table, index))) {
-        lanes.timelines().get(index).add(latest.ended(Math.max(lastPos, latest.pos())));
+  /** These lanes vouch for nothing more, and may not count their last records. */
+  private void end(JsonNode report) {
+    long pos = shards.getOrDefault(report.required("shard").asInt(), new Place(0, 0, 0)).wholePos();
+    for (JsonNode lane : report.required("lanes")) {
+      var name =
+          new Evidence.LaneName(lane.required("table").asString(), lane.required("lane").asInt());
+      Timeline timeline =
+          tables.computeIfAbsent(name.table(), _ -> lanesOf(lane)).timelines().get(name.lane());
+      Report latest = timeline.latest();
+      if (latest != null && ended.putIfAbsent(name, Math.max(pos, latest.pos())) == null) {
+        timeline.add(latest.ended(Math.max(pos, latest.pos())));
       }
-    });
+    }
   }
 
   /** Whether any lane has been said to have records in this topic. */

@@ -35,7 +35,21 @@ public record Report(
 
   /** What is left of it once its shard has started blank, having come to {@code lastPos}. */
   public Report ended(long lastPos) {
-    return new Report(epoch, lastPos, lastPos, "pending", generation, seq, firstSeq, earlySeq, rows, digest, false, gapFrom, gapTo, Math.min(eventsTo, lastPos));
+    return new Report(
+        epoch,
+        lastPos,
+        lastPos,
+        "pending",
+        generation,
+        seq,
+        firstSeq,
+        earlySeq,
+        rows,
+        digest,
+        false,
+        gapFrom,
+        gapTo,
+        Math.min(eventsTo, lastPos));
   }
 
   boolean sameStateAs(Report other) {

@@ -124,12 +124,12 @@ public record LaneProgress(
         null);
   }
 
-  /** As retired with this error, with no word of what came after {@code pos}. */
-  public LaneProgress cutOff(long pos, String why) {
+  /** With no word of what came after {@code pos}: pending, or with a reason, retired. */
+  public LaneProgress cutOff(long pos, @Nullable String why) {
     return new LaneProgress(
         placement,
         lane,
-        TableState.RETIRED,
+        why == null ? TableState.PENDING : TableState.RETIRED,
         relation,
         layout,
         settings,

@@ -48,8 +48,9 @@ public record ShardProgress(
     return new ShardProgress(shard, 0, 0, 0, 0, true, List.of());
   }
 
-  /** The first of a shard that starts with no lane. */
-  public static ShardProgress blank(int shard, int epoch, long pos, boolean paused) {
-    return new ShardProgress(shard, epoch, 1, pos, 0, 0, true, List.of(), paused, null);
+  /** The first of a shard that starts blank, and the last with the lanes that it had. */
+  public static ShardProgress blank(
+      int shard, int epoch, long pos, boolean paused, List<LaneProgress> ended) {
+    return new ShardProgress(shard, epoch, 1, pos, 0, 0, true, ended, paused, null);
   }
 }

@@ -67,6 +67,7 @@ public final class PostgresTail implements LogTail {
   private final Thread pinger;
   private volatile long received;
   private long confirmed;
+  private long grownPos;
   private long keptRevision = -1;
   private long keptReach;
   private long crowdedUntilNanos = System.nanoTime();
@@ -242,6 +243,20 @@ public final class PostgresTail implements LogTail {
   public void repeatRequests(long pos) {
     try (Database ordinary = connect.get()) {
       var _ = ordinary.find(names.sql("SELECT @name@.request('{}', ?)"), pos);
+    }
+  }
+
+  /** By 32 MB a second at most, as the standbys have to follow. */
+  @Override
+  public void growTowards(long pos) {
+    if (pos > grownPos) {
+      try (Database ordinary = connect.get()) {
+        for (int step = 0; step < 8 && pos > grownPos; step++) {
+          if (!ordinary.test(names.sql("SELECT @name@.pad_log(?) FROM pg_sleep(0.03)"), pos)) {
+            grownPos = pos;
+          }
+        }
+      }
     }
   }
 

@@ -156,6 +156,18 @@ BEGIN
   END IF;
 END $$;
 
+-- Adds up to 1 MB to a log that ends at or below this position, and says whether it did.
+CREATE OR REPLACE FUNCTION @name@.pad_log(pos bigint) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  missing numeric := pos - (pg_current_wal_insert_lsn() - '0/0');
+BEGIN
+  IF missing >= 0 THEN
+    PERFORM pg_logical_emit_message(false, '@name@', repeat(' ', least(missing, 1 << 20)::int));
+  END IF;
+  RETURN missing >= 0;
+END $$;
+
 CREATE OR REPLACE FUNCTION @name@.mark(marks bytea[]) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
