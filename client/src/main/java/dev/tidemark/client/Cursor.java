@@ -95,6 +95,10 @@ final class Cursor {
         && (laneRecord.pos() <= targetPos || laneRecord.lastSeq() <= settled(early));
   }
 
+  boolean hasJumpedSince(LaneRecord laneRecord) {
+    return schemas.hasBaseFrom(laneReport.id(), laneRecord.lastSeq() + LOSS_SKIP);
+  }
+
   /** Whether no report names the record, and the lane has not begun or has ended. */
   boolean disowns(LaneRecord laneRecord, boolean early) {
     return laneRecord.seq() > reported(early)

@@ -172,9 +172,12 @@ final class Feed {
   /** A lane that no report has named yet began beyond the target. */
   boolean isDue(LaneRecord head, long targetPos) {
     Cursor cursor = cursors.get(head.lane());
-    boolean isOfEarlierEpoch = head.place().epoch() < target.epoch();
-    return cursor != null
-        && cursor.isDue(head, early, isOfEarlierEpoch ? Long.MAX_VALUE : targetPos);
+    if (cursor == null) {
+      return false;
+    }
+    // A record that names no epoch may be of any, unless the lane has jumped since.
+    boolean isOfEarlierEpoch = head.place().epoch() < target.epoch() && cursor.hasJumpedSince(head);
+    return cursor.isDue(head, early, isOfEarlierEpoch ? Long.MAX_VALUE : targetPos);
   }
 
   /** The lane's first early record at hand that has not been delivered. */

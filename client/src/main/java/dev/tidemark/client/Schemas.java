@@ -99,6 +99,10 @@ final class Schemas {
         .early;
   }
 
+  boolean hasBaseFrom(LaneId lane, long seq) {
+    return bases.getOrDefault(lane, Set.of()).stream().anyMatch(base -> base >= seq);
+  }
+
   boolean isBase(LaneId lane, long seq) {
     return bases.getOrDefault(lane, Set.of()).contains(seq);
   }
