@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * One copy of a row changed, or the table was emptied, which has neither image. The images' bytes
  * never change, so any thread may hold them.
  *
- * @param txid with {@code commitMicros}, zero if no source transaction is behind the record
+ * @param txid zero if no source transaction is behind the record. Only the debezium format then
+ *     writes {@code commitMicros}, which is that of a mark.
  * @param origin null for a business event
  * @param afterSeq only for an early change: the last record of the lane's own topic before it
  * @param otherHalf only for half of a debezium table's update: the image that is in another lane

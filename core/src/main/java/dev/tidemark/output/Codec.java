@@ -12,7 +12,13 @@ public interface Codec {
 
   /** As {@link Output#rows}. */
   void rows(
-      long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink);
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags ending,
+      RecordSink sink);
 
   /**
    * Returns what takes records' values in order and hands on their rows. It also reads records that

@@ -9,7 +9,13 @@ public final class MutedOutput implements Output {
 
   @Override
   public void rows(
-      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags end) {}
+      Lane lane,
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags end) {}
 
   @Override
   public void early(Lane lane, Change change) {}

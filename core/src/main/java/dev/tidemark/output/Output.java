@@ -14,7 +14,14 @@ public interface Output {
    * Copied rows: reads for positive counts and, in a repair, deletes for negative ones. They take
    * one seq per entry, or per copy in a format without counts. {@code ending} is the last row's.
    */
-  void rows(Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending);
+  void rows(
+      Lane lane,
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags ending);
 
   /** A change to a part that is not covered. Its seq counts the lane's early records. */
   void early(Lane lane, Change change);

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A row of output, read back: {@code count} copies of {@code before} go and as many of {@code
  * after} come. A truncate has neither. The images' bytes never change.
  *
- * @param txid with {@code commitMicros}, zero if no source transaction is behind the record
+ * @param txid zero if no source transaction is behind the record. Only the debezium format then
+ *     writes {@code commitMicros}, which is that of a mark.
  * @param origin null for a business event
  */
 public record OutputRow(

@@ -31,6 +31,7 @@ public final class Rows {
   public static void of(
       long firstSeq,
       long pos,
+      long commitMicros,
       Segment rows,
       boolean repair,
       RecordFlags ending,
@@ -42,8 +43,8 @@ public final class Rows {
       long seq = nextSeq[0]++;
       sink.accept(
           count > 0
-              ? new OutputRow(seq, pos, Op.READ, count, null, image, 0, 0, origin)
-              : new OutputRow(seq, pos, Op.DELETE, -count, image, null, 0, 0, origin),
+              ? new OutputRow(seq, pos, Op.READ, count, null, image, 0, commitMicros, origin)
+              : new OutputRow(seq, pos, Op.DELETE, -count, image, null, 0, commitMicros, origin),
           seq == lastSeq ? ending : RecordFlags.MORE);
     });
   }

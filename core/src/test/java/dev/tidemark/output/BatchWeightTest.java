@@ -46,7 +46,7 @@ class BatchWeightTest {
             });
     Slice row = Samples.image("x");
 
-    splitter.rows(1, 9, Samples.segments(1, List.of(row)).getFirst(), false, RecordFlags.LAST);
+    splitter.rows(1, 9, 0, Samples.segments(1, List.of(row)).getFirst(), false, RecordFlags.LAST);
     assertThat(opened(out)).isLessThan(4 * weight[0]);
 
     weight[0] = 0;

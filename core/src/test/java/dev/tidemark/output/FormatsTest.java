@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -38,7 +39,7 @@ class FormatsTest {
     Recorder out = new Recorder(Samples.capture(TABLE, format));
     List<OutputRow> expected = new ArrayList<>();
     for (int seq = 1; seq <= 5_000; seq++) {
-      int kind = random.nextInt(format.hasTruncate() ? 4 : 3);
+      int kind = random.nextInt(4);
       Slice before = kind == 1 || kind == 2 ? randomImage(random) : null;
       Slice after = kind <= 1 ? randomImage(random) : null;
       Change.Origin origin = random.nextBoolean() ? null : Change.Origin.BOUNDARY;
@@ -53,17 +54,35 @@ class FormatsTest {
 
   @ParameterizedTest
   @EnumSource
+  void onlyDebeziumGivesACopiedRowTheTimeOfItsMark(Format format) {
+    Recorder out = new Recorder(Samples.capture(TABLE, format));
+    Segment row = Samples.segments(1, List.of(image("1", "a"))).getFirst();
+    out.splitter.rows(1, 9, 1_000_123, row, false, RecordFlags.LAST);
+
+    assertThat(out.decode())
+        .extracting(OutputRow::commitMicros)
+        .containsExactly(format == Format.DEBEZIUM ? 1_000_123L : 0L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aRepairDeletesAKeysOldRowBeforeItsNewOneAlsoAcrossSegments(Format format) {
     Recorder out = new Recorder(Samples.capture(TABLE, format));
     out.splitter.rows(
         1,
         9,
+        0,
         Samples.segments(1, List.of(image("1", "a"), image("2", "a"))).getFirst(),
         true,
         RecordFlags.MORE);
     assertThat(out.splitter.isHolding()).isTrue();
     out.splitter.rows(
-        3, 9, Samples.segments(-1, List.of(image("2", "b"))).getFirst(), true, RecordFlags.EXACT);
+        3,
+        9,
+        0,
+        Samples.segments(-1, List.of(image("2", "b"))).getFirst(),
+        true,
+        RecordFlags.EXACT);
     assertThat(out.splitter.isHolding()).isFalse();
     assertThat(out.decode())
         .extracting(
@@ -81,6 +100,7 @@ class FormatsTest {
     out.splitter.rows(
         5,
         9,
+        0,
         Samples.segments(50_000, List.of(image("1", "a"))).getFirst(),
         false,
         RecordFlags.EXACT);
@@ -130,6 +150,7 @@ class FormatsTest {
     out.splitter.rows(
         2,
         9,
+        0,
         Samples.segments(1, Collections.nCopies(200, row)).getFirst(),
         false,
         RecordFlags.LAST);
@@ -155,6 +176,7 @@ class FormatsTest {
     out.splitter.rows(
         41,
         208,
+        0,
         Samples.segments(200_000, List.of(image("7", "X\n\u0001"))).getFirst(),
         false,
         RecordFlags.MORE);

@@ -202,7 +202,13 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public void rows(
-      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags end) {
+      Lane lane,
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags end) {
     List<Map.Entry<Slice, Long>> entries = new ArrayList<>();
     boolean counts = lane.capture().settings().format().hasCounts();
     rows.forEach((image, count) ->

@@ -78,7 +78,8 @@ class AbortedRowsIT {
   /** Returns once the rows are in an open transaction. */
   private static void store(ShardLog log, Admin admin, Lane lane, List<Slice> rows) {
     long before = end(admin, lane);
-    log.output().rows(lane, 2, 20, Samples.segments(1, rows).getFirst(), false, RecordFlags.LAST);
+    log.output()
+        .rows(lane, 2, 20, 0, Samples.segments(1, rows).getFirst(), false, RecordFlags.LAST);
     ((KafkaShardLog) log).flush();
     await(() -> end(admin, lane) > before);
   }

@@ -87,7 +87,7 @@ final class CopyBenchmark {
     try (ShardLog log = pipeline.openShard(0, "benchmark")) {
       for (int index = 0; index < chunks; index++) {
         emitChunk(
-            (first, rows) -> log.output().rows(lane, first, pos, rows, false, RecordFlags.MORE));
+            (first, rows) -> log.output().rows(lane, first, pos, 0, rows, false, RecordFlags.MORE));
         log.commit(new byte[40], null, null);
       }
       Observe.commit(pipeline, log, pos);
@@ -100,7 +100,7 @@ final class CopyBenchmark {
     for (int index = 0; index < chunks; index++) {
       BatchBuilder batch =
           new BatchBuilder(Compression.of(compression).build(), 4 << 20).about(Headers.of(lane));
-      emitChunk((first, rows) -> codec.rows(first, pos, rows, false, RecordFlags.MORE, batch));
+      emitChunk((first, rows) -> codec.rows(first, pos, 0, rows, false, RecordFlags.MORE, batch));
       bytes += batch.build().bytes().remaining();
     }
     System.out.printf("%d stored bytes per row; ", bytes / chunks / CHUNK_ROWS);
@@ -129,7 +129,7 @@ final class CopyBenchmark {
       RecordSink sink = new ProducerSink(producer, lane.capture().placement().topic());
       for (int index = 0; index < chunks; index++) {
         producer.beginTransaction();
-        emitChunk((first, rows) -> codec.rows(first, pos, rows, false, RecordFlags.MORE, sink));
+        emitChunk((first, rows) -> codec.rows(first, pos, 0, rows, false, RecordFlags.MORE, sink));
         producer.commitTransaction();
       }
     }

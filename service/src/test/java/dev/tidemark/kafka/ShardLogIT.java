@@ -55,7 +55,7 @@ class ShardLogIT extends OnOneBroker {
       commit(pipeline, old, 10);
       long before = endOffset(name + ".public.orders");
       for (Segment segment : Samples.segments(1, Samples.images(100_000))) {
-        old.output().rows(lane, 2, 20, segment, false, RecordFlags.MORE);
+        old.output().rows(lane, 2, 20, 0, segment, false, RecordFlags.MORE);
       }
       await(() -> endOffset(name + ".public.orders") > before + 1);
       try (ShardLog next = pipeline.openShard(0, "b")) {

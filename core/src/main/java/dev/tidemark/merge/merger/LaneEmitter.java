@@ -78,7 +78,8 @@ final class LaneEmitter {
   /** A repair's replacement of one row by another, which no source transaction made. */
   void correct(Lane lane, Slice before, Slice after) {
     digest = digest.plus(before, -1).plus(after, 1);
-    Change change = new Change(take(1), shard.pos(), before, after, 0, 0, Change.Origin.REPAIR);
+    Change change =
+        new Change(take(1), shard.pos(), before, after, 0, micros(), Change.Origin.REPAIR);
     hold(new HeldChange(lane, change));
   }
 
@@ -93,8 +94,9 @@ final class LaneEmitter {
     boolean counts = lane.capture().settings().format().hasCounts();
     long first = take(counts ? rows.entries() : rows.copies());
     long pos = shard.pos();
+    long micros = micros();
     Lane present = shard.stamp(lane);
-    hold(ending -> shard.output.rows(present, first, pos, rows, repair, ending));
+    hold(ending -> shard.output.rows(present, first, pos, micros, rows, repair, ending));
   }
 
   /** {@code bySource} tells the source's own truncate from one that precedes a fresh copy. */
@@ -102,7 +104,7 @@ final class LaneEmitter {
     Change change =
         bySource
             ? inTransaction(take(1), null, null, null)
-            : new Change(take(1), shard.pos(), null, null, 0, 0, Change.Origin.REPAIR);
+            : new Change(take(1), shard.pos(), null, null, 0, micros(), Change.Origin.REPAIR);
     hold(new HeldChange(lane, change));
   }
 
@@ -163,6 +165,11 @@ final class LaneEmitter {
   private void hold(Consumer<RecordFlags> record) {
     release(RecordFlags.MORE);
     held = record;
+  }
+
+  /** A record that no source transaction made has the time of its mark, which a replay repeats. */
+  private long micros() {
+    return shard.transaction.commitMicros();
   }
 
   private long take(long count) {

@@ -51,9 +51,15 @@ public final class ArrowCodec implements Codec {
 
   @Override
   public void rows(
-      long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink) {
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags ending,
+      RecordSink sink) {
     Vector[] vectors = vectors(rows.entries());
-    Rows.of(firstSeq, pos, rows, repair, ending, new RowVectors(vectors)::add);
+    Rows.of(firstSeq, pos, commitMicros, rows, repair, ending, new RowVectors(vectors)::add);
     write(rows.entries(), vectors, firstSeq, firstSeq + rows.entries() - 1, pos, sink);
   }
 

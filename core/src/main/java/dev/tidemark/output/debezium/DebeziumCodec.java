@@ -93,8 +93,14 @@ public final class DebeziumCodec implements Codec {
 
   @Override
   public void rows(
-      long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink) {
-    Rows.of(firstSeq, pos, rows, repair, ending, new Writer(sink, null)::write);
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags ending,
+      RecordSink sink) {
+    Rows.of(firstSeq, pos, commitMicros, rows, repair, ending, new Writer(sink, null)::write);
   }
 
   @Override

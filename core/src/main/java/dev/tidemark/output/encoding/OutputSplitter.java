@@ -57,6 +57,7 @@ public final class OutputSplitter {
   private long nextSeq;
   private long endSeq;
   private long pos;
+  private long micros;
   private boolean repair;
   private RecordFlags ending = RecordFlags.MORE;
 
@@ -124,20 +125,27 @@ public final class OutputSplitter {
    * As {@link Output#rows}. Where a repair replaces the row of a key, the delete is put first: a
    * consumer that keeps rows by key would otherwise end up with neither.
    */
-  public void rows(long firstSeq, long rowsPos, Segment rows, boolean isRepair, RecordFlags last) {
+  public void rows(
+      long firstSeq,
+      long rowsPos,
+      long commitMicros,
+      Segment rows,
+      boolean isRepair,
+      RecordFlags last) {
     endRun(RecordFlags.MORE);
     RowHasher byKey = isRepair ? keys : null;
     if (byKey == null) {
       releaseReads();
       boolean fits = rows.entries() * rowWeightBytes <= PIECE_BYTES;
       if (fits && (format.hasCounts() || rows.copies() == rows.entries())) {
-        add(firstSeq, rowsPos, rows, isRepair, last);
+        add(firstSeq, rowsPos, commitMicros, rows, isRepair, last);
         return;
       }
     }
     nextSeq = heldReads.isEmpty() ? firstSeq : nextSeq;
     endSeq = firstSeq + seqs(rows);
     pos = rowsPos;
+    micros = commitMicros;
     repair = isRepair;
     ending = last;
     rows.forEach(
@@ -217,12 +225,19 @@ public final class OutputSplitter {
     recutEntries = 0;
     long firstSeq = nextSeq;
     nextSeq += seqs(rows);
-    add(firstSeq, pos, rows, repair, nextSeq == endSeq ? ending : RecordFlags.MORE);
+    add(firstSeq, pos, micros, rows, repair, nextSeq == endSeq ? ending : RecordFlags.MORE);
   }
 
-  private void add(long firstSeq, long rowsPos, Segment rows, boolean isRepair, RecordFlags last) {
+  private void add(
+      long firstSeq,
+      long rowsPos,
+      long commitMicros,
+      Segment rows,
+      boolean isRepair,
+      RecordFlags last) {
     long bytes = rows.rows().length() + rowWeightBytes * rows.entries();
-    pieces.add(bytes, sink -> codec.rows(firstSeq, rowsPos, rows, isRepair, last, sink));
+    pieces.add(
+        bytes, sink -> codec.rows(firstSeq, rowsPos, commitMicros, rows, isRepair, last, sink));
   }
 
   private long seqs(Segment rows) {

@@ -59,8 +59,14 @@ public final class JsonCodec implements Codec {
 
   @Override
   public void rows(
-      long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink) {
-    Rows.of(firstSeq, pos, rows, repair, ending, new Writer(sink)::write);
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags ending,
+      RecordSink sink) {
+    Rows.of(firstSeq, pos, commitMicros, rows, repair, ending, new Writer(sink)::write);
   }
 
   private final class Writer {

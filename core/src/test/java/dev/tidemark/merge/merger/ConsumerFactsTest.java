@@ -402,7 +402,14 @@ class ConsumerFactsTest implements Output {
   }
 
   @Override
-  public void rows(Lane lane, long seq, long at, Segment rows, boolean repair, RecordFlags end) {}
+  public void rows(
+      Lane lane,
+      long seq,
+      long at,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags end) {}
 
   @Override
   public void early(Lane lane, Change change) {

@@ -314,7 +314,14 @@ class EditedExclusionsTest implements Output {
   }
 
   @Override
-  public void rows(Lane of, long seq, long at, Segment rows, boolean repair, RecordFlags end) {}
+  public void rows(
+      Lane of,
+      long seq,
+      long at,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags end) {}
 
   @Override
   public void schema(Lane of, long seq, long at) {}

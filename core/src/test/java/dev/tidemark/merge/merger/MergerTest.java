@@ -72,7 +72,14 @@ class MergerTest {
     }
 
     @Override
-    public void rows(Lane lane, long seq, long pos, Segment rows, boolean repair, RecordFlags end) {
+    public void rows(
+        Lane lane,
+        long seq,
+        long pos,
+        long commitMicros,
+        Segment rows,
+        boolean repair,
+        RecordFlags end) {
       rows.forEach((image, count) -> counts.merge(image, count, Long::sum));
       segments.add(rows);
       ending = end;

@@ -97,7 +97,14 @@ final class ScriptedMerger implements Output {
   }
 
   @Override
-  public void rows(Lane lane, long seq, long at, Segment rows, boolean repair, RecordFlags end) {
+  public void rows(
+      Lane lane,
+      long seq,
+      long at,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags end) {
     records.add("rows " + seq);
   }
 

@@ -417,7 +417,13 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public void rows(
-      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags end) {
+      Lane lane,
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags end) {
     long[] seq = {firstSeq};
     rows.forEach((image, _) -> send(new Sent(seq[0]++, pos, value(image), end)));
   }

@@ -128,10 +128,16 @@ final class KafkaOutput implements Output {
 
   @Override
   public void rows(
-      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending) {
+      Lane lane,
+      long firstSeq,
+      long pos,
+      long commitMicros,
+      Segment rows,
+      boolean repair,
+      RecordFlags ending) {
     OutputSplitter splitter = writer(lane).splitter();
     chunkPos = pos;
-    splitter.rows(firstSeq, pos, rows, repair, ending);
+    splitter.rows(firstSeq, pos, commitMicros, rows, repair, ending);
     chunkPos = 0;
     note(splitter);
   }
@@ -182,7 +188,13 @@ final class KafkaOutput implements Output {
 
       @Override
       public void rows(
-          Lane lane, long seq, long pos, Segment rows, boolean repair, RecordFlags end) {}
+          Lane lane,
+          long seq,
+          long pos,
+          long commitMicros,
+          Segment rows,
+          boolean repair,
+          RecordFlags end) {}
 
       @Override
       public void schema(Lane lane, long seq, long pos) {}
