@@ -27,30 +27,31 @@ public record TopicNaming(
   }
 
   /**
-   * Why the config does not fit the topic that a table has, with the remedy. A table cannot move,
-   * as its consumers would go on reading the old topic and see no error.
+   * Why the config does not fit the topic that a table has, if it has these parents, with the remedy.
    */
-  public Optional<String> conflict(Placement placed) {
-    Placement wanted = place(placed.table(), placed.parents(), placed.shards());
+  public Optional<String> conflict(Placement placed, List<TableName> parents) {
+    Placement wanted = place(placed.table(), parents, placed.shards());
     boolean same = TopicTemplate.standsFor(placed.topic(), wanted.topic());
     if (same && wanted.shared() && !placed.shared()) {
       return Optional.of(
           "the topic %s was made for %s alone, and the config gives it to other tables too; name another topic for those"
               .formatted(placed.topic(), placed.table()));
     }
-    return same || (hasBuiltInName(placed) && !hasTemplate(placed))
+    return same || (hasBuiltInName(placed) && !hasTemplate(wanted))
         ? Optional.empty()
         : Optional.of(
             "%s was created in the topic %s, which cannot change, and the config means %s; set topic = \"%2$s\" for it, or start a pipeline with a new name"
                 .formatted(placed.table(), placed.topic(), wanted.topic()));
   }
 
-  /** Whether a section spells the table's topic out, as it must for one that is attached later. */
-  public boolean isPinned(Placement placement) {
-    return templates
-        .of(placement.table(), placement.parents())
-        .filter(template -> template.text().replace("{name}", pipeline).equals(placement.topic()))
-        .isPresent();
+  /** Whether it is a partition, and its topic is one that {@code {root}} or a section gives. */
+  public boolean isFamilyTopic(TableName table, List<TableName> parents) {
+    if (parents.isEmpty()) {
+      return false;
+    }
+    TopicTemplate template =
+        templates.of(table, parents).orElse(fallback.namesRoot() ? fallback : TopicTemplate.SHARED);
+    return !template.equals(TopicTemplate.SHARED) && !template.singlesOut(table, parents.getLast());
   }
 
   /** Whether a {@code topic} key applies to the table. */

@@ -35,6 +35,10 @@ public record TopicTemplate(String text) {
     return text.contains("{table}") || (text.contains("{root}") && table.equals(root));
   }
 
+  boolean namesRoot() {
+    return text.contains("{root}");
+  }
+
   /** The result may be too long for Kafka, or {@linkplain #isReserved reserved}. */
   String render(String pipeline, TableName table, TableName root) {
     return PLACEHOLDER

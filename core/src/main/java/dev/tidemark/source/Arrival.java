@@ -11,11 +11,10 @@ import org.jspecify.annotations.Nullable;
  * source says this only while no other transaction can be writing to it unlogged.
  *
  * @param parents the tables that it is a partition of, the nearest first
- * @param sibling the relation of a logged table under the same root, or zero
  * @param refusal why it cannot be followed, and the remedy
  */
 public record Arrival(
-    Shape shape, List<TableName> parents, long sibling, Past past, @Nullable String refusal) {
+    Shape shape, List<TableName> parents, Past past, @Nullable String refusal) {
 
   /** What the table has been through before. */
   public enum Past {
@@ -28,8 +27,8 @@ public record Arrival(
   }
 
   public Arrival(
-      Shape shape, List<TableName> parents, long sibling, boolean late, @Nullable String refusal) {
-    this(shape, parents, sibling, late ? Past.UNLOGGED : Past.NONE, refusal);
+      Shape shape, List<TableName> parents, boolean late, @Nullable String refusal) {
+    this(shape, parents, late ? Past.UNLOGGED : Past.NONE, refusal);
   }
 
   public boolean late() {

@@ -1,5 +1,6 @@
 package dev.tidemark.source;
 
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Token;
@@ -150,9 +151,10 @@ public interface Session extends AutoCloseable {
       long rows,
       long writes,
       boolean hasChildren,
-      List<TableName> parents) {
+      List<TableName> parents,
+ Attachment attachment) {
     public Listing(TableName name, long relation, long bytes, long rows, long writes) {
-      this(name, relation, bytes, rows, writes, false, List.of());
+      this(name, relation, bytes, rows, writes, false, List.of(), Attachment.NONE);
     }
   }
 }

@@ -7,7 +7,6 @@ final class Steps {
   private Steps() {}
 
   static List<Step> all() {
-    return List.of(
-        new CountedKeptRows(), new DistinctKeys(), new OneRecordEach(), new LaneMachines());
+    return List.of(new CountedKeptRows(), new DistinctKeys(), new OneRecordEach(), new RecordedLanes(), new LaneMachines());
   }
 }

@@ -54,7 +54,7 @@ class TopicNamingTest {
     Placement placed = naming.place(new TableName("public", table), List.of(), List.of(0));
 
     assertThat(placed.topic()).matches("p\\." + table + "-[0-9a-f]{8}");
-    assertThat(naming.conflict(placed)).isEmpty();
+    assertThat(naming.conflict(placed, placed.parents())).isEmpty();
   }
 
   @ParameterizedTest
@@ -94,7 +94,7 @@ class TopicNamingTest {
           tables.'public.scans'.topic = 'a'  | output.topic = 'a'                       | true
           """)
   void aChangeOfTopicIsAConflict(String before, String after, boolean conflicts) {
-    assertThat(naming(after).conflict(place(before, SCANS)).isPresent()).isEqualTo(conflicts);
+    assertThat(naming(after).conflict(place(before, SCANS), List.of()).isPresent()).isEqualTo(conflicts);
   }
 
   private static Placement place(String keys, TableName table) {

@@ -74,7 +74,7 @@ class RereadCreationTest {
     beforeReading =
         () -> {
           placer(new Host("successor"))
-              .admit(List.of(new Arrival(TABLE, List.of(), 0, false, null)));
+              .admit(List.of(new Arrival(TABLE, List.of(), false, null)));
           forget();
         };
     create();
@@ -101,7 +101,7 @@ class RereadCreationTest {
     commit(log -> {
       readings++;
       beforeReading.run();
-      log.arrived(new Arrival(TABLE, List.of(), 0, false, null));
+      log.arrived(new Arrival(TABLE, List.of(), false, null));
     });
     relayOneRound();
   }

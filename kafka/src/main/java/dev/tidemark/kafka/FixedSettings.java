@@ -1,5 +1,10 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.cluster.coordinator.tables.Families;
+import dev.tidemark.model.table.TableRecord;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Collection;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.TopicNaming;
 import dev.tidemark.follow.journal.Catalog;
@@ -42,12 +47,10 @@ public final class FixedSettings {
     if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
       return problems;
     }
-    List<Placement> tables =
-        pipeline.catalog().routes().stream()
-            .map(Catalog.Route::placement)
-            .distinct()
-            .filter(table -> config.includes(table.table()))
-            .toList();
+    Collection<TableRecord> records = pipeline.catalog().tables().values();
+    List<TableRecord> included =
+        records.stream().filter(table -> !table.isBuried() && config.includes(table.name())).toList();
+    List<Placement> tables = included.stream().map(TableRecord::placement).toList();
     for (Placement table : tables) {
       int partitions = config.table(table.table()).partitions();
       if (partitions != table.lanes() && isCaptured(pipeline.progress().lanes(table))) {
@@ -59,21 +62,28 @@ public final class FixedSettings {
                     .formatted(table.lanes())));
       }
     }
-    FormatSwitch.conflict(config, pipeline, tables).ifPresent(problems::add);
     TopicNaming topics = config.topics();
-    List<Placement> moved =
-        tables.stream()
-            .filter(table -> topics.conflict(table).isPresent())
-            .filter(table -> isCaptured(pipeline.progress().lanes(table)))
-            .toList();
+    Families families = new Families(config, pipeline.shards(), records);
+    List<String> moved = new ArrayList<>();
+    Set<String> misfits = new TreeSet<>();
+    for (TableRecord table : included) {
+      Optional<String> conflict = topics.conflict(table.placement(), table.parents());
+      Optional<String> misfit = families.misfit(table.placement());
+      if (conflict.isEmpty()) {
+        misfit.ifPresent(misfits::add);
+      } else if (misfit.isEmpty() && isCaptured(pipeline.progress().lanes(table.placement()))) {
+        moved.add(conflict.get());
+      }
+    }
+    misfits.forEach(why -> problems.add(new Problem("tables with a key cannot be captured", why, true)));
     if (!moved.isEmpty()) {
       problems.add(
           new Problem(
               "the config changes the topic of %d of the tables".formatted(moved.size()),
-              topics.conflict(moved.getFirst()).orElseThrow()));
+              moved.getFirst()));
     }
     if (tables.stream()
-        .filter(table -> !topics.hasTemplate(table) && topics.conflict(table).isEmpty())
+        .filter(table -> !topics.hasTemplate(table) && topics.conflict(table, table.parents()).isEmpty())
         .anyMatch(table -> table.shared() != config.output().sharedTopics())) {
       problems.add(
           new Problem(
@@ -82,44 +92,6 @@ public final class FixedSettings {
               true));
     }
     return problems;
-  }
-
-  /**
-   * A note on those of the {@code wanted} placements whose table is elsewhere for a reason that no
-   * config can mend: it was placed before it was attached or before 0.4.0, or its topic was taken.
-   */
-  public static Optional<Problem> strays(Config config, Pipeline pipeline, List<Placement> wanted) {
-    if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
-      return Optional.empty();
-    }
-    Map<TableName, Placement> placed = new HashMap<>();
-    pipeline
-        .catalog()
-        .routes()
-        .forEach(one -> placed.put(one.placement().table(), one.placement()));
-    List<String> strays = new ArrayList<>();
-    for (Placement table : wanted) {
-      Placement found = placed.getOrDefault(table.table(), table);
-      boolean detached = table.parents().isEmpty() && !found.parents().isEmpty();
-      if (!found.topic().equals(table.topic())
-          && !detached
-          && config.topics().hasTemplate(table)
-          && config.topics().conflict(found).isEmpty()) {
-        strays.add(
-            "%s is in %s and not in %s".formatted(table.table(), found.topic(), table.topic()));
-      }
-    }
-    String more =
-        strays.size() > 1 ? ", and %d more are elsewhere too".formatted(strays.size() - 1) : "";
-    return strays.stream()
-        .findFirst()
-        .map(first ->
-            new Problem(
-                first
-                    + more
-                    + ", as a table stays in the topic where it began, and gets another if its own is taken",
-                "have consumers read the topics that tidemark status --json gives",
-                true));
   }
 
   private static boolean isCaptured(List<LaneProgress> lanes) {

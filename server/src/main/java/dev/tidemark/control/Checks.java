@@ -137,8 +137,7 @@ public final class Checks {
       uncompacted(config, included).ifPresent(problems::add);
       Stream.of(
               pipeline.check(included, table -> config.settings(table).compact()).stream(),
-              FixedSettings.conflicts(config, pipeline).stream(),
-              FixedSettings.strays(config, pipeline, included).stream())
+              FixedSettings.conflicts(config, pipeline).stream())
           .flatMap(found -> found)
           .forEach(found ->
               problems.add(

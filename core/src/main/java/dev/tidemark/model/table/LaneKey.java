@@ -8,5 +8,6 @@ import java.util.List;
  *
  * @param columns in the order in which they are hashed
  * @param verbatim those in which a decimal's trailing zeros count
+ * @param splitsNumbers whether one of those is a number that may have any count of them
  */
-public record LaneKey(List<String> columns, List<String> verbatim) {}
+public record LaneKey(List<String> columns, List<String> verbatim, boolean splitsNumbers) {}

@@ -17,7 +17,7 @@ public record RowHashes(List<Integer> lane, List<Integer> verbatim, List<Integer
    * A key goes by the order of its columns' names, as the leaves of one table, and a table that is
    * swapped in, number their columns differently.
    *
-   * @param laneColumns as {@link TableRecord.Admission#laneColumns}
+   * @param laneColumns as {@link TableRecord#laneColumns}
    */
   public static RowHashes choose(Shape shape, Placement placement, List<String> laneColumns) {
     if (shape.key().isEmpty()) {

@@ -61,6 +61,11 @@ public record Shape(
     return new Shape(name, relation, layout, columns, key, indexes, omitted, priorColumns, other);
   }
 
+  /** True if the source does not say. */
+  public boolean isAttachedAs(Attachment other) {
+    return attachment == null || attachment.equals(other);
+  }
+
   public List<String> names() {
     return columns.stream().map(Column::name).toList();
   }

@@ -63,6 +63,25 @@ public record TableRecord(
     return relations.isEmpty();
   }
 
+  /** Whether its latest start is known to have been of this relation, attached like this. */
+  public boolean admits(long relation, Attachment attachment) {
+    return admission != null && admission.relation() != 0 && !excludes(relation, attachment);
+  }
+
+  /** Whether it is known to have been of another relation, or of one attached otherwise. */
+  public boolean excludes(long relation, Attachment attachment) {
+    return admission != null
+        && admission.relation() != 0
+        && (admission.relation() != relation
+            || (admission.attachment() != null && !attachment.equals(admission.attachment())));
+  }
+
+  public boolean hasWrittenTo(String topic) {
+    return placement.topic().equals(topic)
+        && (admission != null
+            || (tombstone != null && tombstone.seqs().stream().anyMatch(seq -> seq > placement.baseSeq())));
+  }
+
   /** The placements that may have lanes, the present one last. */
   public List<Placement> placements() {
     return leaving == null ? List.of(placement) : List.of(earlier.getLast(), placement);
@@ -94,6 +113,22 @@ public record TableRecord(
         version, placement, relations, parents, first, latest, earlier, leaving, tombstone);
   }
 
+  /** For a start with this capture. */
+  public TableRecord admitting(Capture capture) {
+    Shape shape = capture.shape();
+    List<String> columns =
+        placement.lanes() > 1 && shape.key().isEmpty()
+            ? RowHashes.laneColumns(shape, laneColumns())
+            : List.of();
+    return withRelation(shape.relation())
+        .with(new Admission(shape.relation(), shape.attachment(), columns));
+  }
+
+  /** As {@link Admission#laneColumns}; empty if none are on record. */
+  public List<String> laneColumns() {
+    return admission == null ? List.of() : admission.laneColumns();
+  }
+
   /** In another history of the source, ids may be those of any other table. */
   public TableRecord withoutRelations() {
     return with(isBuried() ? List.of() : List.of(0L))
@@ -105,13 +140,14 @@ public record TableRecord(
     if (dead.placement().version() != placement.version()) {
       return this;
     }
+    List<Long> left = relations.stream().filter(one -> !dead.relations().contains(one)).toList();
     return new TableRecord(
         version,
         placement,
-        relations.stream().filter(relation -> !dead.relations().contains(relation)).toList(),
+        left,
         parents,
         first,
-        admission,
+        left.isEmpty() ? null : admission,
         earlier,
         leaving,
         (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead));

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Fingerprint;
@@ -17,7 +18,7 @@ import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
 import dev.tidemark.source.postgres.catalog.GrantWatch;
 import dev.tidemark.source.postgres.catalog.Inventory;
-import dev.tidemark.source.postgres.catalog.PartitionedTables;
+import dev.tidemark.source.postgres.catalog.PartitionTrees;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
@@ -104,11 +105,11 @@ final class PostgresSession implements Session {
           c.reltuples::bigint, pg_stat_get_live_tuples(c.oid),
           pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid)
             + pg_stat_get_tuples_deleted(c.oid), c.relhassubclass,
-          (SELECT inhparent FROM pg_inherits WHERE c.relispartition AND inhrelid = c.oid), c.relpages
-        %s AND c.relkind = 'r'
+          c.relpages, %s
+        %s AND c.relkind IN ('r', 'p')
         """
-            .formatted(Inventory.TABLES);
-    PartitionedTables partitioned = new PartitionedTables(database);
+            .formatted(PartitionTrees.COLUMNS, Inventory.TABLES);
+    PartitionTrees trees = new PartitionTrees();
     List<Listing> tables =
         database.query(
             sql,
@@ -118,12 +119,13 @@ final class PostgresSession implements Session {
               // Only values out of line make a row larger than a page. Without this floor, a
               // bloated
               // table would pass for one of a few huge rows.
-              long pages = row.getLong(10);
+              long pages = row.getLong(9);
               long rows = Math.max(pages, Math.max(measuredRows, row.getLong(6)));
               long rowBytes =
                   measuredRows > 0 ? measuredBytes / Math.max(pages, measuredRows) : 100;
               TableName name = new TableName(row.getString(1), row.getString(2));
               long bytes = Math.max(measuredBytes, rows * rowBytes);
+              trees.add(row.getLong(3), name, row);
               return new Listing(
                   name,
                   row.getLong(3),
@@ -131,10 +133,9 @@ final class PostgresSession implements Session {
                   rows,
                   row.getLong(7),
                   row.getBoolean(8),
-                  partitioned.line(row.getLong(9)));
+                  List.of(), Attachment.NONE);
             });
-    tables.sort(Comparator.comparing(Listing::name));
-    return tables;
+    return tables.stream().filter(trees::isLeaf).map(trees::attach).sorted(Comparator.comparing(Listing::name)).toList();
   }
 
   @Override

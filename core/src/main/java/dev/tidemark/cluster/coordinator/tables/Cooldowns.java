@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 final class Cooldowns {
   private final ProgressView progress;
-  private final Map<TableName, Hold> cooldowns = new HashMap<>();
+  private final Map<Placement.Id, Hold> cooldowns = new HashMap<>();
 
   /** Of each shard's report, from before any of this round's lanes were read. */
   private final Map<Integer, Integer> epochs = new HashMap<>();
@@ -29,7 +29,7 @@ final class Cooldowns {
 
   /** Until each of the table's shards has reached the position, and the time has come. */
   void hold(Placement placement, long pos, long untilMillis) {
-    cooldowns.put(placement.table(), new Hold(placement.shards(), pos, untilMillis));
+    cooldowns.put(placement.id(), new Hold(placement.shards(), pos, untilMillis));
   }
 
   /** Call this before reading lanes, so that they are at least as new as the positions. */
@@ -47,7 +47,7 @@ final class Cooldowns {
    * acted on. That may be the mark of an earlier coordinator, whose holds have gone with it.
    */
   Optional<List<LaneProgress>> lanesIfDue(Placement placement) {
-    if (held(placement.table())) {
+    if (held(placement)) {
       return Optional.empty();
     }
     placement.shards().forEach(this::epoch);
@@ -80,7 +80,7 @@ final class Cooldowns {
         shard, _ -> progress.shard(shard).map(ShardProgress::epoch).orElse(0));
   }
 
-  boolean held(TableName table) {
-    return cooldowns.containsKey(table);
+  boolean held(Placement placement) {
+    return cooldowns.containsKey(placement.id());
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.TableName;
+import java.util.Set;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
@@ -14,7 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Carries decisions out. A table's route and topic come first, and only then its start mark. */
+/** Carries decisions out. A table's record and topic come first, and only then its start mark. */
 final class DecisionWriter {
   /** Each holds a batch of tables' shapes, and two are enough to keep Kafka busy. */
   private static final int MOST_WAITING = 2;
@@ -25,6 +27,7 @@ final class DecisionWriter {
   private final FingerprintScanner fingerprintScanner;
   private final Cooldowns cooldowns;
   private final StartMarkGuard starts;
+  private final Moves moves;
   private final Deque<PendingDecisions> waiting = new ArrayDeque<>();
 
   /** Decisions whose marks wait for their topics. */
@@ -37,7 +40,8 @@ final class DecisionWriter {
       TableTopics topics,
       FingerprintScanner fingerprintScanner,
       Cooldowns cooldowns,
-      StartMarkGuard starts) {
+      StartMarkGuard starts, Moves moves) {
+ this.moves = moves;
     this.session = session;
     this.placements = placements;
     this.topics = topics;
@@ -48,16 +52,18 @@ final class DecisionWriter {
 
   /** Waits for Kafka to create topics only if earlier decisions have piled up. */
   void file(List<Decision> chosen, long nowMillis) {
-    List<Decision> decisions = chosen.stream().filter(decision -> !isOutdated(decision)).toList();
-    List<Catalog.Route> routes = routes(decisions);
-    placements.route(routes);
-    topics.expectStarts(captures(decisions));
+    List<Decision> decisions = new ArrayList<>(chosen);
+    decisions.removeIf(this::isOutdated);
+    Set<TableName> overtaken = placements.admit(captures(decisions));
+    decisions.removeIf(decision -> overtaken.contains(decision.placement().table()));
+    List<Capture> captures = captures(decisions);
+    topics.expectStarts(captures);
     waiting.add(
         new PendingDecisions(
             decisions,
-            routes.isEmpty()
+            captures.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : topics.create(routes.stream().map(Catalog.Route::placement).toList())));
+                : topics.create(captures.stream().map(Capture::placement).toList())));
     while (waiting.size() > MOST_WAITING
         || (!waiting.isEmpty() && waiting.getFirst().topicsCreated().isDone())) {
       conclude(waiting.removeFirst(), nowMillis);
@@ -74,12 +80,6 @@ final class DecisionWriter {
   private boolean isOutdated(Decision decision) {
     return decision.mark() instanceof Mark.Start start
         && cooldowns.isOutdated(start.placement(), start.epoch());
-  }
-
-  private static List<Catalog.Route> routes(List<Decision> decisions) {
-    return captures(decisions).stream()
-        .map(capture -> new Catalog.Route(capture.shape().relation(), capture.placement()))
-        .toList();
   }
 
   private static List<Capture> captures(List<Decision> decisions) {
@@ -115,12 +115,14 @@ final class DecisionWriter {
   }
 
   private List<byte[]> revivals(List<Decision> decisions) {
-    List<Placement> marked =
-        decisions.stream()
-            .filter(decision -> decision.mark() != null)
-            .map(Decision::placement)
-            .toList();
-    return placements.revivals(marked).stream().map(Mark::encode).toList();
+    return placements.revivals(marked(decisions)).stream().map(Mark::encode).toList();
+  }
+
+  private static List<Placement> marked(List<Decision> decisions) {
+    return decisions.stream()
+        .filter(decision -> decision.mark() != null)
+        .map(Decision::placement)
+        .toList();
   }
 
   /** For decisions that need no topic, or whose topics exist. */
@@ -130,11 +132,12 @@ final class DecisionWriter {
     }
     // Asked after the watch: a lane that is forgotten later than that voids its start.
     List<byte[]> marks = new ArrayList<>(revivals(decisions));
+    moves.retirements(marked(decisions)).forEach(mark -> marks.add(mark.encode()));
     decisions.forEach(
         decision -> Optional.ofNullable(decision.mark()).map(Mark::encode).ifPresent(marks::add));
     marks.addAll(
         fingerprintScanner.baselines(
-            routes(decisions).stream().map(Catalog.Route::relation).toList()));
+            captures(decisions).stream().map(capture -> capture.shape().relation()).toList()));
     if (!marks.isEmpty()) {
       session.mark(marks);
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -94,19 +95,24 @@ final class DroppedTableCleaner {
       return List.of();
     }
     Set<Long> existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
-    Map<TableName, Tombstone> routed = new HashMap<>();
-    for (Catalog.Route route : catalog.routes()) {
-      Placement placement = route.placement();
-      routed.merge(
-          placement.table(), Tombstone.of(placement, List.of(route.relation())), Tombstone::and);
-    }
-    Map<TableName, Tombstone> buried = catalog.tombstones();
+    Map<TableName, TableRecord> records = catalog.tables();
     List<Tombstone> found = new ArrayList<>();
-    lanes.forEach((name, own) ->
-        Optional.ofNullable(routed.getOrDefault(name, buried.get(name)))
-            .filter(table -> table.relations().stream().noneMatch(existing::contains))
-            .filter(table -> !routed.containsKey(name) || isRetired(table.placement(), own))
-            .ifPresent(table -> found.add(withSeqs(table, own))));
+    lanes.forEach((name, own) -> {
+      TableRecord record = records.get(name);
+      // Lanes of an earlier placement go first.
+      if (record == null
+          || record.leaving() != null
+          || own.stream().anyMatch(lane -> !lane.placement().id().equals(record.placement().id()))) {
+        return;
+      }
+      Tombstone table =
+          record.isBuried() ? record.tombstone() : Tombstone.of(record.placement(), record.relations());
+      if (table != null
+          && table.relations().stream().noneMatch(existing::contains)
+          && (record.isBuried() || isRetired(record.placement(), own))) {
+        found.add(withSeqs(table, own));
+      }
+    });
     return found;
   }
 
@@ -115,7 +121,7 @@ final class DroppedTableCleaner {
         && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED);
   }
 
-  private static Tombstone withSeqs(Tombstone table, List<LaneProgress> lanes) {
+  static Tombstone withSeqs(Tombstone table, List<LaneProgress> lanes) {
     Tombstone raised = table;
     for (LaneProgress lane : lanes) {
       raised = lane.raise(raised);

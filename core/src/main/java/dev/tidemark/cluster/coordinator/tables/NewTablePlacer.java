@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -43,10 +44,11 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
             .map(table ->
                 Optional.ofNullable(table.refusal()).or(() -> objection(table, exclusions)))
             .toList();
+    Families families = new Families(config, shards, catalog.tables().values());
     List<Route> routes =
         catalog.add(
             IntStream.range(0, included.size())
-                .mapToObj(index -> route(included.get(index), objections.get(index).isEmpty()))
+                .mapToObj(index -> route(included.get(index), families, objections.get(index).isEmpty()))
                 .toList());
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
     long seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
@@ -80,7 +82,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     }
     Settings settings = config.settings(shape.name(), table.parents(), List.of());
     return new Mark.Created(
-        new Capture(shape, placement, settings, List.of()), table.late(), namesake);
+        new Capture(shape, placement, settings, List.of(), shape.key().isEmpty() ? null : RowHashes.choose(shape, placement, List.of())), table.late(), namesake);
   }
 
   @Override
@@ -107,23 +109,10 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   }
 
   /** A new table has no size to go by, so its name picks the shards. */
-  private Route route(Arrival table, boolean followed) {
+  private Route route(Arrival table, Families families, boolean followed) {
     TableName name = table.shape().name();
-    List<Integer> lanes = ShardChooser.byName(name, config.table(name).partitions(), shards);
+    List<Integer> lanes = ShardChooser.byName(name.toString(), config.table(name).partitions(), shards);
     return new Route(
-        followed ? table.shape().relation() : 0,
-        ShardChooser.place(
-            config,
-            name,
-            table.parents(),
-            lanes,
-            shards,
-            () -> catalog.routes().stream().map(Route::placement).toList(),
-            () ->
-                catalog.routes().stream()
-                    .filter(route -> table.sibling() != 0 && route.relation() == table.sibling())
-                    .map(route -> route.placement().table())
-                    .collect(Collectors.toSet()),
-            () -> !table.shape().key().isEmpty()));
+        followed ? table.shape().relation() : 0, families.place(name, table.parents(), lanes));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -8,9 +9,13 @@ import java.util.List;
 
 /** A table that the source must be asked about, and its lanes as they stood before that. */
 record PendingTable(
-    Listing listing, Placement placement, List<LaneProgress> lanes, RequiredAction need) {
+    Listing listing, TableRecord record, List<LaneProgress> lanes, RequiredAction need) {
   TableName name() {
-    return placement.table();
+    return record.name();
+  }
+
+  Placement placement() {
+    return record.placement();
   }
 
   long basis() {

@@ -1,5 +1,13 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.TableRecord;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -29,10 +37,13 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog's placements, and new ones for tables that have none. */
+/** The catalog's records as they were last read, and placements for tables that have none. */
 final class Placements {
   private final Catalog catalog;
   private final int shards;
+  private final Map<TableName, TableRecord> records = new LinkedHashMap<>();
+
+  /** Of the names that are not buried. */
   private final Map<TableName, Placement> placed = new TreeMap<>();
 
   private final Map<Long, Set<TableName>> names = new HashMap<>();
@@ -45,29 +56,45 @@ final class Placements {
 
   /** Takes in the tables that the relay has placed, and lets go of those that were buried. */
   void refresh() {
-    List<Route> routes = catalog.routes();
-    placed.clear();
-    names.clear();
-    remember(routes);
+    Map<TableName, TableRecord> read = catalog.tables();
+ records.clear();
+ placed.clear();
+ names.clear();
+ read.values().forEach(this::remember);
   }
 
   /** Whether the pipeline has never had a table. */
   boolean isNew() {
-    return placed.isEmpty() && catalog.tombstones().isEmpty();
+    return records.isEmpty();
   }
 
   /** The marks that let these tables go on from earlier ones of their names. */
   List<Mark> revivals(List<Placement> tables) {
     Map<TableName, Tombstone> tombstones = tables.isEmpty() ? Map.of() : catalog.tombstones();
     return tables.stream()
-        .map(table -> tombstones.get(table.table()))
-        .filter(Objects::nonNull)
+        .flatMap(table ->
+            Stream.ofNullable(tombstones.get(table.table()))
+                .filter(dead -> dead.placement().version() == table.version()))
         .<Mark>map(Mark.Revive::new)
         .toList();
   }
 
   Collection<Placement> all() {
     return placed.values();
+  }
+
+  Collection<TableRecord> records() {
+    return records.values();
+  }
+
+  @Nullable TableRecord record(TableName table) {
+    return records.get(table);
+  }
+
+  /** Whether the table has moved on from this placement. */
+  boolean hasLeft(Placement placement) {
+    TableRecord record = records.get(placement.table());
+    return record != null && record.placement().version() > placement.version();
   }
 
   boolean isRouted(long relation) {
@@ -83,15 +110,14 @@ final class Placements {
   }
 
   /**
-   * Places, for good, each of these tables that has no placement and fits the shards.
+   * Places each of these tables that has no placement and fits the shards.
    *
    * @param routed whether one's rows may reach the journal even before it is started
    */
   void place(
       Collection<Listing> tables,
       Config config,
-      Predicate<TableName> routed,
-      Predicate<Listing> keyed) {
+      Predicate<TableName> routed) {
     List<Listing> homeless = new ArrayList<>(tables);
     homeless.removeIf(table -> placed.containsKey(table.name()));
     homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
@@ -100,29 +126,12 @@ final class Placements {
     }
     ShardChooser placer = new ShardChooser(shards, tables, placed);
     homeless.sort(Comparator.comparingDouble(table -> -placer.weight(table)));
-    Map<TableName, Set<TableName>> byRoot =
-        tables.stream()
-            .filter(table -> !table.parents().isEmpty())
-            .collect(
-                groupingBy(table -> table.parents().getLast(), mapping(Listing::name, toSet())));
+    Families families = new Families(config, shards, records());
     List<Route> added = new ArrayList<>();
-    List<Placement> known = new ArrayList<>(placed.values());
     for (Listing table : homeless) {
       List<Integer> lanes = placer.place(table, config.table(table.name()).partitions());
-      known.add(
-          ShardChooser.place(
-              config,
-              table.name(),
-              table.parents(),
-              lanes,
-              shards,
-              () -> known,
-              () ->
-                  table.parents().isEmpty()
-                      ? Set.of()
-                      : byRoot.getOrDefault(table.parents().getLast(), Set.of()),
-              () -> keyed.test(table)));
-      added.add(new Route(routed.test(table.name()) ? table.relation() : 0, known.getLast()));
+      Placement placement = families.place(table.name(), table.parents(), lanes);
+      added.add(new Route(routed.test(table.name()) ? table.relation() : 0, placement));
     }
     route(added);
   }
@@ -141,20 +150,64 @@ final class Placements {
             .toList());
   }
 
-  /**
-   * Makes sure that the catalog has these routes. One that was restored may have forgotten some.
-   */
-  void route(List<Route> needed) {
+  private void route(List<Route> needed) {
     if (!needed.isEmpty()) {
-      remember(catalog.add(needed));
+      catalog.add(needed, isNew());
+      remember(catalog.tables(), needed.stream().map(Route::table).toList());
     }
   }
 
-  private void remember(List<Route> known) {
-    known.forEach(route ->
-        names
-            .computeIfAbsent(route.relation(), _ -> new HashSet<>())
-            .add(route.placement().table()));
-    known.forEach(route -> placed.put(route.placement().table(), route.placement()));
+  /** Writes those that differ from what was read. One stands only if that is still in force. */
+  void offer(List<TableRecord> revised) {
+    List<TableRecord> changed =
+        revised.stream()
+            .filter(record -> !record.equals(records.get(record.name())))
+            .map(record -> record.withVersion(record.version() + 1))
+            .toList();
+    if (!changed.isEmpty()) {
+      remember(catalog.write(changed), changed.stream().map(TableRecord::name).toList());
+    }
+  }
+
+  /**
+   * Puts the captures' relations on record, with what their starts are based on. Returns the tables
+   * whose records have moved on since those were chosen.
+   */
+  Set<TableName> admit(List<Capture> captures) {
+    Map<TableName, Capture> byName = new LinkedHashMap<>();
+    captures.forEach(capture -> byName.put(capture.name(), capture));
+    if (!byName.isEmpty()) {
+      remember(
+          catalog.update(
+              byName.keySet(),
+              (name, record) -> {
+                Capture capture = requireNonNull(byName.get(name));
+                return record != null && fits(record, capture) ? record.admitting(capture) : record;
+              }), byName.keySet());
+    }
+    return captures.stream()
+        .filter(capture -> !fits(records.get(capture.name()), capture))
+        .map(Capture::name)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean fits(@Nullable TableRecord record, Capture capture) {
+    Attachment attachment = requireNonNullElse(capture.shape().attachment(), Attachment.NONE);
+    return record != null
+        && record.placement().id().equals(capture.placement().id())
+        && !(record.placement().family() && record.excludes(capture.shape().relation(), attachment));
+  }
+
+  /** Only these, as another table may have been placed since the source was listed. */
+  private void remember(Map<TableName, TableRecord> read, Collection<TableName> written) {
+    written.stream().map(read::get).filter(Objects::nonNull).forEach(this::remember);
+  }
+
+  private void remember(TableRecord record) {
+    records.put(record.name(), record);
+    for (long relation : record.relations()) {
+      names.computeIfAbsent(relation, _ -> new HashSet<>()).add(record.name());
+      placed.put(record.name(), record.placement());
+    }
   }
 }

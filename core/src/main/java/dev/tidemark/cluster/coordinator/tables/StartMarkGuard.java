@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import java.util.Objects;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
@@ -148,6 +149,7 @@ final class StartMarkGuard {
             && shape.layout() == described.layout()
             && shape.columns().equals(described.columns())
             && shape.key().equals(described.key())
+ && Objects.equals(shape.attachment(), described.attachment())
         ? start.confirmed(pos, isLate(start))
         : null;
   }

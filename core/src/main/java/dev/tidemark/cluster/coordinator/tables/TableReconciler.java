@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -48,6 +49,10 @@ public final class TableReconciler implements AutoCloseable {
   private final MarkChooser markChooser;
   private final FingerprintScanner fingerprintScanner;
   private final StartMarkGuard starts;
+  private final int shards;
+  private final Sightings sightings;
+  private final Departures departures;
+  private final Moves moves;
   private final DecisionWriter decisionWriter;
   private final DroppedTableCleaner droppedTableCleaner;
   private final Map<TableName, Listing> included = new TreeMap<>();
@@ -78,8 +83,12 @@ public final class TableReconciler implements AutoCloseable {
         new MarkChooser(config, placements::isRouted, relation -> existing.contains(relation));
     fingerprintScanner = new FingerprintScanner(session);
     starts = new StartMarkGuard(session);
+    this.shards = shards;
+    sightings = new Sightings(session, progress);
+    departures = new Departures(placements, progress, sightings);
+    moves = new Moves(placements, progress, sightings, departures, shards);
     decisionWriter =
-        new DecisionWriter(session, placements, topics, fingerprintScanner, cooldowns, starts);
+        new DecisionWriter(session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
     exclusions = ExclusionGuard.among(config, List.of());
   }
@@ -107,11 +116,11 @@ public final class TableReconciler implements AutoCloseable {
     nextLookMillis = nowMillis + Math.min(included.size() / TABLES_PER_MILLI, LIST_MILLIS);
     cooldowns.release(nowMillis);
     starts.refresh();
-    if (nowMillis < nextListMillis && pendingTables().isEmpty()) {
+    if (nowMillis < nextListMillis && !moves.areDue() && pendingTables().isEmpty()) {
       return;
     }
     nextListMillis = nowMillis + LIST_MILLIS;
-    requireBoundSource();
+    long seqBase = requireBoundSource().map(bound -> bound.history().seqBase()).orElse(0L);
     witness.compare();
     included.clear();
     // A table is placed only once it exists. So if the placements are read before the source's
@@ -130,13 +139,14 @@ public final class TableReconciler implements AutoCloseable {
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
     boolean inView = firstTables && !isCatalogRebuilt();
     placements.place(
-        included.values(), config, table -> exclusions.trusts(table, inView), this::mayHaveKey);
+        included.values(), config, table -> exclusions.trusts(table, inView));
     placements.exhume(progress);
+    move(listed, seqBase, nowMillis);
     retire(sight.token(), nowMillis);
     releaseRenamed(listed);
     List<PendingTable> pending = pendingTables();
     pending.removeIf(table -> sight.isBehind(table.lanes()));
-    hear(inOrder(pending), betweenBatches, nowMillis);
+    hear(inOrder(pending), sight, betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
     droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
   }
@@ -146,30 +156,39 @@ public final class TableReconciler implements AutoCloseable {
     return catalog.binding().filter(bound -> bound.history().seqBase() > 0).isPresent();
   }
 
-  private boolean mayHaveKey(Listing table) {
-    return session.shapes(List.of(table.relation())).stream()
-        .noneMatch(shape -> shape.key().isEmpty());
+  private void move(List<Listing> listed, long seqBase, long nowMillis) {
+    sightings.listed(included);
+    departures.look(listed);
+    MovePlanner planner = new MovePlanner(config, shards, families(), progress, existing::contains);
+    moves.plan(included.values(), planner, seqBase);
+    decisionWriter.publish(moves.finish(cooldowns), nowMillis);
+  }
+
+  private Families families() {
+    return new Families(config, shards, placements.records());
   }
 
   /**
    * The catalog's ids are those of the bound database. Either the relay has yet to meet a replaced
    * source, or this session is still on the former one, which only a new session can tell.
    */
-  private void requireBoundSource() {
+  private Optional<Catalog.Binding> requireBoundSource() {
     Optional<Catalog.Binding> binding = catalog.binding();
     binding.ifPresent(bound -> Halts.heed(bound, Halt::isOfAll));
     if (binding.filter(bound -> !bound.identity().equals(session.identity())).isPresent()) {
       throw new SourceException("the relay and the coordinator are on different databases");
     }
+    return binding;
   }
 
   private List<PendingTable> pendingTables() {
     List<PendingTable> pendingTables = new ArrayList<>();
     for (Listing table : included.values()) {
+      TableRecord record = placements.record(table.name());
       Placement placement = placements.of(table.name());
       Optional<List<LaneProgress>> due =
           placement == null ? Optional.empty() : cooldowns.lanesIfDue(placement);
-      if (placement != null && due.isPresent()) {
+      if (record != null && placement != null && due.isPresent()) {
         List<LaneProgress> lanes = due.get();
         RequiredAction need =
             RequiredAction.of(table, lanes, config.settings(table.name(), table.parents(), lanes));
@@ -177,9 +196,10 @@ public final class TableReconciler implements AutoCloseable {
           need = RequiredAction.RETRY;
         }
         if (need != RequiredAction.NOTHING
+            && !moves.holds(table.name(), lanes)
             && !starts.holds(table.name(), lanes)
             && !(need == RequiredAction.AUDIT && markChooser.audited(table, lanes))) {
-          pendingTables.add(new PendingTable(table, placement, lanes, need));
+          pendingTables.add(new PendingTable(table, record, lanes, need));
         }
       }
     }
@@ -196,17 +216,17 @@ public final class TableReconciler implements AutoCloseable {
   private void retire(Token listedAfter, long nowMillis) {
     List<Decision> decisions = new ArrayList<>();
     List<TableName> released = new ArrayList<>();
-    Map<TableName, TableRecord> records = catalog.tables();
     Retirements retirements = new Retirements(config, existing, listedAfter);
     for (Placement placement : placements.all()) {
       TableName name = placement.table();
-      if (!included.containsKey(name) && !cooldowns.held(name)) {
-        TableRecord known = records.get(name);
+      if (included.containsKey(name) || cooldowns.held(placement) || departures.holds(placement)) {
+        continue;
+      }
+      List<LaneProgress> lanes = progress.lanes(placement);
+      TableRecord record = placements.record(name);
+      if (record != null && !moves.holds(name, lanes)) {
         retirements
-            .choose(
-                placement,
-                known == null ? placement.parents() : known.parents(),
-                progress.lanes(placement))
+            .choose(placement, record.parents(), lanes)
             .ifPresent(mark -> {
               decisions.add(new Decision(placement, mark, LIST_MILLIS));
               if (!config.includes(name)) {
@@ -242,7 +262,7 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */
-  private void hear(List<PendingTable> pendingTables, Runnable betweenBatches, long nowMillis) {
+  private void hear(List<PendingTable> pendingTables, CatalogSight sight, Runnable betweenBatches, long nowMillis) {
     // Until a relay has bound the source, nothing reads its log.
     Optional<Catalog.Binding> binding =
         pendingTables.isEmpty() ? Optional.empty() : catalog.binding();
@@ -256,12 +276,12 @@ public final class TableReconciler implements AutoCloseable {
       List<PendingTable> batch =
           pendingTables.subList(from, Math.min(pendingTables.size(), from + BATCH_TABLES));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
-      decisionWriter.file(choose(batch, binding.get()), nowMillis);
+      decisionWriter.file(choose(batch, sight, binding.get()), nowMillis);
     }
     decisionWriter.finish(nowMillis);
   }
 
-  private List<Decision> choose(List<PendingTable> batch, Catalog.Binding binding) {
+  private List<Decision> choose(List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
     ExclusionReview review =
         new ExclusionReview(
             session,
@@ -280,17 +300,16 @@ public final class TableReconciler implements AutoCloseable {
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
     ExclusionGuard guard = review.widen(exclusions);
-    TakenTopics taken =
-        new TakenTopics(config.topics(), placements.all(), included, catalog, progress);
+    Families families = families();
+    FamilyBarrier barrier = new FamilyBarrier(departures, progress, sightings, sight);
     return batch.stream()
-        .map(table ->
-            markChooser.choose(
-                table,
-                taken.review(
-                    table,
-                    review.of(descriptions.getOrDefault(table.name(), new Description.Dropped()))),
-                binding.epoch(),
-                guard))
+        .map(table -> {
+          Description description =
+              review.of(descriptions.getOrDefault(table.name(), new Description.Dropped()));
+          Decision decision =
+              markChooser.choose(table, families.review(table, description), binding.epoch(), guard);
+          return barrier.review(table, moves.review(decision));
+        })
         .map(decision -> decision.above(binding.history().seqBase()))
         .toList();
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.TableRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
@@ -50,7 +51,7 @@ class FormerKeysTest {
     List<LaneProgress> lanes = List.of(Samples.live(capture, 1));
     RequiredAction need =
         RequiredAction.of(listing, lanes, CONFIG.settings(capture.name(), List.of(), lanes));
-    PendingTable table = new PendingTable(listing, capture.placement(), lanes, need);
+    PendingTable table = new PendingTable(listing, TableRecord.of(capture.placement(), false), lanes, need);
     MarkChooser chooser = new MarkChooser(CONFIG, _ -> true, _ -> true);
     Description description = new Description.Usable(capture.shape());
     ExclusionGuard exclusions = ExclusionGuard.among(CONFIG, List.of(listing));

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNull;
+import dev.tidemark.model.table.Attachment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
@@ -52,9 +54,9 @@ class TakenTopicsTest {
     place(new Placement(ROOT, MEANT, false, List.of(0)));
     Placement started = partition("orders_1");
     place(started);
-    world.lanes.put(
-        started.table(),
-        List.of(FakeWorld.lane(Samples.capture(started, Format.JSON), 0, TableState.RETIRED, 1)));
+    world.update(
+        List.of(started.table()),
+        (_, record) -> requireNonNull(record).admitting(Samples.capture(started, Format.JSON)));
 
     assertThat(firstMark(partition("orders_2"), "n.{root}")).isInstanceOf(Mark.Start.class);
   }
@@ -85,7 +87,7 @@ class TakenTopicsTest {
   private Mark firstMark(Placement table, String topic) {
     place(table);
     world.tables.put(
-        table.table(), new Listing(table.table(), 99, 1, 1, 0, false, table.parents()));
+        table.table(), new Listing(table.table(), 99, 1, 1, 0, false, table.parents(), Attachment.NONE));
     Config config =
         Config.parse(
             "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\noutput.topic = '%s'"

@@ -1,5 +1,7 @@
 package dev.tidemark.source.postgres.catalog;
 
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.model.table.Attachment;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.table.Column;
@@ -25,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param oddMoney whether the describing session's currency lacks two decimals
  * @param parents the tables that it is a partition of, the nearest first
+ * @param attachments by relation, for partitions; null in what 0.5.0 and earlier logged
  */
 public record Definition(
     long relation,
@@ -37,6 +40,7 @@ public record Definition(
     String encoding,
     boolean oddMoney,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableName> parents,
+    @Nullable Map<Long, Attachment> attachments,
     List<Attribute> attributes,
     List<Index> indexes) {
 
@@ -170,7 +174,7 @@ public record Definition(
       }
     }
     return new Shape(
-        name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(options));
+        name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(options)).withAttachment(attachments == null ? null : attachments.getOrDefault(relation, Attachment.NONE));
   }
 
   private Optional<String> firstCaptured(SourceOptions options, Predicate<Attribute> test) {

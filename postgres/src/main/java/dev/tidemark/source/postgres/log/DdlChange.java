@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition null if the table was dropped, or the cause is unknown
  */
-record DdlChange(long relation, Cause cause, @Nullable Definition definition, long sibling) {
+record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
 
   enum Cause {
     /** Nothing is known to have touched stored values, though a new column may have a default. */
@@ -60,7 +60,7 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition, lo
       if (past != null) {
         String refusal = now instanceof Description.Refused refused ? refused.reason() : null;
         listener.arrived(
-            new Arrival(definition.shape(options), definition.parents(), sibling, past, refusal));
+            new Arrival(definition.shape(options), definition.parents(), past, refusal));
       } else {
         int prior = definition.captured(options).size() - added(definition, options).size();
         listener.altered(

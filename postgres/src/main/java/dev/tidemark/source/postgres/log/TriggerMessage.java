@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.catalog.Definition;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param definition the first table's; null if the tables were dropped, or the cause is unknown
  * @param names by relation, without the schema
  * @param parents of a new partition, in messages up to 0.5.0, whose definitions have none
- * @param sibling a published table under the same root as a new partition, if there is one
+ * @param attachments in place of the definition's, if there are several tables
  */
 record TriggerMessage(
     long relation,
@@ -24,7 +25,7 @@ record TriggerMessage(
     @Nullable Definition definition,
     @Nullable Map<Long, String> names,
     @Nullable List<TableName> parents,
-    @Nullable Long sibling) {
+    @Nullable Map<Long, Attachment> attachments) {
 
   static TriggerMessage parse(Slice json) {
     return Definition.JSON.readValue(
@@ -32,12 +33,11 @@ record TriggerMessage(
   }
 
   List<DdlChange> alterations() {
-    long beside = sibling == null ? 0 : sibling;
     if (relations == null) {
-      return List.of(new DdlChange(relation, cause, definition, beside));
+      return List.of(new DdlChange(relation, cause, definition));
     }
     return relations.stream()
-        .map(each -> new DdlChange(each, cause, definitionOf(each), beside))
+        .map(each -> new DdlChange(each, cause, definitionOf(each)))
         .toList();
   }
 
@@ -57,6 +57,7 @@ record TriggerMessage(
         definition.encoding(),
         definition.oddMoney(),
         parents == null ? definition.parents() : parents,
+        attachments == null ? definition.attachments() : attachments,
         definition.attributes(),
         definition.indexes());
   }

@@ -75,13 +75,7 @@ BEGIN
     'cause', cause,
     'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe_since(relations[1], older) END,
     'relations', relations::bigint[],
-    'sibling', CASE WHEN cause IN ('CREATED', 'ATTACHED') THEN (
-      WITH RECURSIVE below (id) AS (
-        SELECT pg_partition_root(relations[1])::oid
-        UNION ALL
-        SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = id)
-      SELECT id::bigint FROM below
-      WHERE id <> ALL (relations) AND @name@.published(id) IS NOT NULL LIMIT 1) END,
+    'attachments', CASE WHEN cause <> 'UNKNOWN' AND cardinality(relations) > 1 THEN @name@.attachments(relations) END,
     'names', (SELECT json_object_agg(oid, relname) FROM pg_class
               WHERE cause <> 'UNKNOWN' AND oid = ANY (relations)));
 END $$;

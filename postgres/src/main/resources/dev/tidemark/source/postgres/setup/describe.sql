@@ -29,6 +29,25 @@ BEGIN
       AND refclassid = 'pg_namespace'::regclass AND @name@.mine(xmin));
 END $$;
 
+-- By id, how those of these tables that are partitions hang under their roots. A partition's row in
+-- pg_inherits is written anew whenever it is attached. PartitionTrees works out the same for the list.
+CREATE OR REPLACE FUNCTION @name@.attachments(relations oid[]) RETURNS json
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off AS $$
+BEGIN
+  RETURN (
+    WITH RECURSIVE line (leaf, top, stamp, catch_all) AS (
+      SELECT id, id, '', false FROM unnest(relations) id
+      UNION ALL
+      SELECT leaf, inhparent, concat(inhparent, ':', i.xmin, ' ', stamp), catch_all OR partdefid = top
+      FROM line JOIN pg_inherits i ON inhrelid = top AND NOT inhdetachpending
+      JOIN pg_partitioned_table ON partrelid = inhparent)
+    SELECT coalesce(json_object_agg(leaf, json_build_object(
+      'root', top::bigint, 'stamp', stamp, 'catchAll', catch_all,
+      'keyed', EXISTS (SELECT FROM pg_index WHERE indrelid = top AND indisprimary AND indisvalid))), '{}')
+    FROM (SELECT DISTINCT ON (leaf) * FROM line WHERE top <> leaf ORDER BY leaf, length(stamp) DESC) whole);
+END $$;
+
 -- The one description of a table, for capture, for reads and for the event triggers. It takes no
 -- lock on the table. A column is "recent" if this transaction has written it, and it is not among the
 -- first "older" that the table ever had.
@@ -50,6 +69,7 @@ BEGIN
       FROM pg_partition_ancestors(c.oid) WITH ORDINALITY above
       JOIN pg_class p ON p.oid = relid JOIN pg_namespace s ON s.oid = p.relnamespace
       WHERE ordinality > 1 ORDER BY ordinality) END,
+    'attachments', CASE WHEN c.relispartition THEN @name@.attachments(ARRAY[c.oid]) ELSE '{}' END,
     'attributes', (
       SELECT coalesce(json_agg(json_build_object(
         'name', a.attname, 'type', format_type(b.oid, CASE WHEN t.typtype <> 'd' THEN a.atttypmod ELSE (

@@ -1,0 +1,150 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import java.util.stream.Stream;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.Description;
+import dev.tidemark.config.Config;
+import dev.tidemark.config.TopicTemplate;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.LaneKey;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Keeps the debezium leaves of each partitioned table's topic on the same shards. A key can pass
+ * between them, and a sink that goes by key needs its delete and its return in one Kafka partition,
+ * which in a shared topic is the shard. An instance serves one look at the catalog.
+ */
+public final class Families {
+  private final Config config;
+  private final int shards;
+  private final Collection<TableRecord> records;
+
+  /** For each family's topic, the leaf whose shards the others get. */
+  private final Map<String, Placement> models = new LinkedHashMap<>();
+
+  /** Topics whose leaves have rows on different shards. Only an upgrade brings those. */
+  private final Set<String> scattered = new HashSet<>();
+
+  public Families(Config config, int shards, Collection<TableRecord> records) {
+    this.config = config;
+    this.shards = shards;
+    this.records = records;
+    for (TableRecord record : records) {
+      Placement leaf = record.placement();
+      if (leaf.family() && record.admission() != null) {
+        Placement model = models.putIfAbsent(leaf.topic(), leaf);
+        if (model != null && !model.shards().equals(leaf.shards())) {
+          scattered.add(leaf.topic());
+        }
+      }
+    }
+    // The deletes of leaves that have gone may be yet to be read.
+    for (TableRecord record : records) {
+      record.earlier().forEach(this::offer);
+      offer(record.placement());
+    }
+  }
+
+  private void offer(Placement leaf) {
+    if (leaf.family()) {
+      models.putIfAbsent(leaf.topic(), leaf);
+    }
+  }
+
+  /** Whether the config makes a table with these parents a leaf of a family. */
+  public static boolean isLeaf(Config config, TableName table, List<TableName> parents) {
+    return config.topics().isFamilyTopic(table, parents)
+        && config.table(table).format() == Format.DEBEZIUM;
+  }
+
+  /** The placement that the config means, on the {@code chosen} shards unless it is a leaf's. */
+  Placement place(TableName table, List<TableName> parents, List<Integer> chosen) {
+    return fit(config.topics().place(table, parents, chosen));
+  }
+
+  /**
+   * As this, but with its family's shards if it is a leaf. The first leaves of a topic may be
+   * placed by two nodes at once, so its name picks them.
+   */
+  Placement fit(Placement table) {
+    if (!table.shared() || !isLeaf(config, table.table(), table.parents())) {
+      return table;
+    }
+    Placement model =
+        Optional.ofNullable(models.get(table.topic()))
+            .or(() ->
+                models.values().stream()
+                    .filter(other -> TopicTemplate.standsFor(other.topic(), table.topic()))
+                    .findFirst())
+            .orElseGet(
+                () -> table.inFamily(ShardChooser.byName(table.topic(), table.lanes(), shards), null));
+    models.putIfAbsent(table.topic(), model);
+    return table.inFamily(model.shards(), model.laneKey());
+  }
+
+  /** The description, or a refusal in its place. */
+  Description review(PendingTable table, Description description) {
+    if (!(description instanceof Description.Usable(Shape shape))) {
+      return description;
+    }
+    return misfit(table.placement())
+        .filter(_ -> !shape.key().isEmpty())
+        .or(() -> takenTopic(table.placement(), table.listing().parents()))
+        .<Description>map(reason -> new Description.Refused(table.name(), reason))
+        .orElse(description);
+  }
+
+  /**
+   * A topic is laid out either for one table or for several, so the catalog gives the other kind a
+   * suffix. Its consumers know nothing of that topic, unless it has had records already.
+   */
+  private Optional<String> takenTopic(Placement table, List<TableName> parents) {
+    String meant = config.topics().place(table.table(), parents, table.shards()).topic();
+    if (meant.equals(table.topic())
+        || !TopicTemplate.standsFor(table.topic(), meant)
+        || records.stream().anyMatch(other -> other.hasWrittenTo(table.topic()))) {
+      return Optional.empty();
+    }
+    return records.stream()
+        .flatMap(other -> Stream.concat(other.earlier().stream(), Stream.of(other.placement())))
+        .filter(other -> other.topic().equals(meant) && other.shared() != table.shared())
+        .findFirst()
+        .map(other ->
+            "its topic %s was made for %s, which cannot change; have its consumers read %s, and set topic = \"%3$s\" for %s"
+                .formatted(
+                    meant,
+                    other.shared() ? "several tables" : other.table() + " alone",
+                    table.topic(),
+                    parents.isEmpty() ? "it" : "it or its parent"));
+  }
+
+  /**
+   * Why a sink that goes by key cannot trust the table's topic, if the table has a key. No order
+   * can be had across Kafka partitions, so such a table may move to another topic.
+   */
+  public Optional<String> misfit(Placement table) {
+    if (table.family() && scattered.contains(table.topic())) {
+      return Optional.of(
+          "the partitions in %s lie in different Kafka partitions, so a sink that goes by key could lose a row that passes between them; set another topic for their table, and have its consumers read that"
+              .formatted(table.topic()));
+    }
+    LaneKey key = table.laneKey();
+    return key != null
+            && key.splitsNumbers()
+            && config.table(table.table()).format() == Format.DEBEZIUM
+            && !config.output().decimalStrings()
+        ? Optional.of(
+            "%s has keys such as 1.0 and 1.00 in different Kafka partitions, so a sink that goes by key could lose a row; set another topic, and have its consumers read that"
+                .formatted(table.topic()))
+        : Optional.empty();
+  }
+}

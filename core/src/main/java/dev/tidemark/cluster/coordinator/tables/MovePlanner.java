@@ -1,0 +1,123 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.TableRecord.Admission;
+import dev.tidemark.model.table.TableRecord.Leaving;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Session.Listing;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/**
+ * Decides where a table belongs after DDL. A partitioned table's topic holds exactly its attached
+ * leaves, so a table moves if its parents mean another topic. A leaf of a family also leaves and
+ * joins again if its bounds may have changed, as its rows then lie in others' ranges.
+ *
+ * @param exists whether the source lists a relation
+ */
+record MovePlanner(
+    Config config, int shards, Families families, ProgressView progress, LongPredicate exists) {
+  /** More records than a lane emits between the last report and the mark that stops it. */
+  private static final long SEQ_STRIDE = 100_000_000_000L;
+
+  /** Empty if the table stays in its lanes. {@code exposed} is as in {@link Departures}. */
+  Optional<Placement> destination(TableRecord record, Listing table, boolean exposed) {
+    Placement placed = record.placement();
+    boolean reparented = !table.parents().equals(record.parents());
+    if (!reparented && !placed.family() && placed.laneKey() == null && table.parents().isEmpty()) {
+      return Optional.empty();
+    }
+    if (config.topics().conflict(placed, table.parents()).isPresent()) {
+      // The config alone moves no table, as its consumers would read on and see no error.
+      return reparented || families.misfit(placed).isPresent()
+          ? Optional.of(families.place(table.name(), table.parents(), ownShards(placed)))
+          : Optional.empty();
+    }
+    Placement wanted =
+        families.fit(
+            new Placement(
+                table.name(), placed.topic(), placed.shared(), ownShards(placed), table.parents()));
+    boolean rejoins =
+        record.admission() == null
+            ? !wanted.shards().equals(placed.shards())
+            : record.excludes(table.relation(), table.attachment());
+    return wanted.family() != placed.family() || (placed.family() && (rejoins || exposed))
+        ? Optional.of(wanted)
+        : Optional.empty();
+  }
+
+  /** The reports must have caught up with the list. */
+  TableRecord moved(TableRecord record, Listing table, Placement destination, long leastSeq) {
+    List<LaneProgress> lanes = progress.lanes(record.placement());
+    long seq = Math.max(leastSeq, lastSeq(record, lanes));
+    return record
+        .movedTo(destination, leaving(record, table, lanes), (seq / SEQ_STRIDE + 2) * SEQ_STRIDE)
+        .withRelation(table.relation());
+  }
+
+  /** For a table that stays. */
+  static TableRecord updated(TableRecord record, Listing table) {
+    Admission admission = record.admission();
+    boolean learns =
+        admission != null
+            && admission.attachment() == null
+            && admission.relation() == table.relation()
+            && !table.parents().isEmpty();
+    return record
+        .withParents(table.parents())
+        .with(
+            admission != null && learns
+                ? new Admission(table.relation(), table.attachment(), admission.laneColumns())
+                : admission);
+  }
+
+  /**
+   * Rows are kept only of a table that has left its root. One that is still under it emits them
+   * again, as after a rename. A topic that the config gives up stays as it is, since a sink that
+   * reads both would meet its deletes in no order.
+   */
+  private Leaving leaving(TableRecord record, Listing table, List<LaneProgress> lanes) {
+    Placement placed = record.placement();
+    if (table.parents().equals(record.parents())
+        && config.topics().conflict(placed, table.parents()).isPresent()) {
+      return Leaving.KEEP;
+    }
+    Admission admission = record.admission();
+    Attachment was = admission == null ? null : admission.attachment();
+    boolean gone =
+        admission != null && admission.relation() != table.relation()
+            ? !exists.test(admission.relation())
+            : was == null || was.root() != table.attachment().root();
+    return gone && config.settings(table.name(), record.parents(), lanes).keepOnDrop()
+        ? Leaving.KEEP
+        : Leaving.DELETE;
+  }
+
+  private List<Integer> ownShards(Placement placed) {
+    int lanes = Math.min(shards, config.table(placed.table()).partitions());
+    return lanes == placed.lanes()
+        ? placed.shards()
+        : ShardChooser.byName(placed.table().toString(), lanes, shards);
+  }
+
+  private static long lastSeq(TableRecord record, List<LaneProgress> lanes) {
+    Tombstone earlier = record.tombstone();
+    LongStream buried =
+        earlier == null
+            ? LongStream.empty()
+            : LongStream.concat(
+                earlier.seqs().stream().mapToLong(Long::longValue),
+                earlier.earlySeqs().stream().mapToLong(Long::longValue));
+    return LongStream.concat(
+            buried, lanes.stream().mapToLong(lane -> Math.max(lane.seq(), lane.earlySeq())))
+        .max()
+        .orElse(0);
+  }
+}

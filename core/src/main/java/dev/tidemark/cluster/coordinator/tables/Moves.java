@@ -1,0 +1,182 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Session.Listing;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Moves tables. Each step follows from the catalog and the reports, so any coordinator can go on.
+ *
+ * <pre>
+ * 1. the record gets the next placement, and says what becomes of the old rows
+ * 2. one transaction retires the old lanes and creates the new, which take the events as early
+ * 3. the old lanes delete their rows or keep them, and are forgotten
+ * 4. the record lets go of the old placement, and the table is started like any other
+ * </pre>
+ */
+final class Moves {
+  private static final long REST_MILLIS = 200;
+
+  private final Placements placements;
+  private final ProgressView progress;
+  private final Sightings sightings;
+  private final Departures departures;
+  private final int shards;
+
+  /** Tables that are to move once the reports have caught up, or have only just begun to. */
+  private final Set<TableName> due = new HashSet<>();
+
+  private boolean isBusy;
+
+  Moves(Placements placements, ProgressView progress, Sightings sightings, Departures departures, int shards) {
+ this.departures = departures;
+    this.placements = placements;
+    this.progress = progress;
+    this.sightings = sightings;
+    this.shards = shards;
+  }
+
+  /**
+   * Brings the records up to date with the list. A table moves only once its old and new shards
+   * have passed its creation, as a relay that read that again would name the new lanes too.
+   *
+   * @param leastSeq what lanes count from in this epoch
+   */
+  void plan(Collection<Listing> tables, MovePlanner planner, long leastSeq) {
+    due.clear();
+    List<TableRecord> revised = new ArrayList<>();
+    for (Listing table : tables) {
+      TableRecord record = placements.record(table.name());
+      if (record == null || record.isBuried() || record.leaving() != null) {
+        continue;
+      }
+      Optional<Placement> to = planner.destination(record, table, departures.isExposed(table.name()));
+      if (to.isEmpty()) {
+        revised.add(MovePlanner.updated(record, table));
+        continue;
+      }
+      due.add(table.name());
+      List<Integer> both =
+          Stream.concat(record.placement().shards().stream(), to.get().shards().stream()).toList();
+      if (sightings.isReported(table, both)) {
+        revised.add(planner.moved(record, table, to.get(), leastSeq));
+      }
+    }
+    placements.offer(revised);
+  }
+
+  /** Whether the table can get no mark now. */
+  boolean holds(TableName table, List<LaneProgress> lanes) {
+    TableRecord record = placements.record(table);
+    if (record == null || record.leaving() == null) {
+      return due.contains(table);
+    }
+    return due.contains(table) || !lanes.isEmpty() || departures.holds(record.earlier().getLast());
+  }
+
+  /** In place of a start, a table that is leaving gets the lanes that take its events. */
+  Decision review(Decision decision) {
+    return decision.mark() instanceof Mark.Start start && isLeaving(start.placement().table())
+        ? new Decision(start.placement(), new Mark.Created(start.capture(), false, null), 0)
+        : decision;
+  }
+
+  private boolean isLeaving(TableName table) {
+    TableRecord record = placements.record(table);
+    return record != null && record.leaving() != null;
+  }
+
+  /** Whether a move awaits a look, which should then come soon. */
+  boolean areDue() {
+    return !due.isEmpty() || departures.areDue() || isBusy;
+  }
+
+  /** The marks that must share a transaction with the first mark of these placements' lanes. */
+  List<Mark> retirements(List<Placement> marked) {
+    return marked.stream()
+        .flatMap(next ->
+            Stream.ofNullable(placements.record(next.table()))
+                .filter(record -> record.leaving() != null && record.placement().equals(next))
+                .filter(_ -> progress.lanes(next).isEmpty())
+                .map(record -> retire(record.earlier().getLast(), record)))
+        .toList();
+  }
+
+  /**
+   * The marks that the lanes of earlier placements need. It goes by the reports, as a late mark can
+   * bring such a lane back.
+   */
+  List<Decision> finish(Cooldowns cooldowns) {
+    List<Decision> decisions = new ArrayList<>();
+    Set<TableName> unfinished = new HashSet<>();
+    for (List<LaneProgress> lanes : formerLanes()) {
+      Placement old = lanes.getFirst().placement();
+      TableRecord record = placements.record(old.table());
+      unfinished.add(old.table());
+      if (record == null || cooldowns.held(old) || departures.holds(old) || isUnmarked(record)) {
+        continue;
+      }
+      if (lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)) {
+        Tombstone dead = DroppedTableCleaner.withSeqs(Tombstone.of(old, List.of()), lanes);
+        decisions.add(new Decision(old, new Mark.Forget(dead), REST_MILLIS));
+      } else if (RequiredAction.mustRetire(lanes)) {
+        decisions.add(new Decision(old, retire(old, record), REST_MILLIS));
+      }
+    }
+    placements.offer(
+        placements.records().stream()
+            .filter(record -> record.leaving() != null && !unfinished.contains(record.name()))
+            .filter(this::hasLeft)
+            .map(TableRecord::arrived)
+            .toList());
+    isBusy = !decisions.isEmpty();
+    return decisions;
+  }
+
+  private boolean isUnmarked(TableRecord record) {
+    return record.leaving() != null && progress.lanes(record.placement()).isEmpty();
+  }
+
+  /** A shard that has not come as far as the move may have yet to report an old lane. */
+  private boolean hasLeft(TableRecord record) {
+    List<LaneProgress> lanes = progress.lanes(record.placement());
+    Placement old = record.earlier().getLast();
+    return !lanes.isEmpty()
+        && old.shards().stream().allMatch(shard -> progress.pos(shard) >= PendingTable.basis(lanes))
+        && progress.lanes(old).isEmpty();
+  }
+
+  private Collection<List<LaneProgress>> formerLanes() {
+    Map<Placement.Id, List<LaneProgress>> found = new TreeMap<>();
+    IntStream.range(0, shards)
+        .mapToObj(progress::shard)
+        .flatMap(Optional::stream)
+        .flatMap(report -> report.lanes().stream())
+        .filter(lane -> placements.hasLeft(lane.placement()))
+        .forEach(lane -> found.computeIfAbsent(lane.placement().id(), _ -> new ArrayList<>()).add(lane));
+    return found.values();
+  }
+
+  /** A placement never comes back, so no generation overtakes this mark. */
+  private Mark retire(Placement old, TableRecord record) {
+    boolean written = PendingTable.written(progress.lanes(old));
+    return new Mark.Retire(old, Long.MAX_VALUE, written, record.leaving() != TableRecord.Leaving.KEEP);
+  }
+}
