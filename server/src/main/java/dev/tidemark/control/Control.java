@@ -51,6 +51,11 @@ public final class Control implements AutoCloseable {
     return TableChoice.among(config, captured, names);
   }
 
+  /** Where this table is now, if it has moved. */
+  public Placement latest(Placement table) {
+    return reader.placements().getOrDefault(table.table().toString(), table);
+  }
+
   /** Pauses or resumes these tables, or all if there are no names. Returns which, in words. */
   public String setPaused(List<String> names, boolean paused, Duration timeout) {
     if (names.isEmpty()) {

@@ -1,5 +1,7 @@
 package dev.tidemark.control;
 
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.HaltedException;
@@ -156,9 +158,11 @@ public final class LiveWait implements AutoCloseable {
 
   private Optional<Obstacle> obstacle(
       List<Session.Listing> tables, long pos, Optional<Map<Long, Integer>> layouts) {
+    // First, as a move that has ended by then is in the placements too.
+    Map<TableName, TableRecord> records = reader().pipeline().catalog().tables();
     Map<String, Placement> placements = reader().placements();
     ProgressView progress = reader().pipeline().progress();
-    // First, as the end of a dropped table can take a sibling out of the live state.
+    // Before the others, as the end of a dropped leaf can take a catch-all out of the live state.
     Optional<Obstacle> dropped = dropped(tables, pos, placements.values(), progress);
     List<String> behind = new ArrayList<>();
     for (Session.Listing table : tables) {
@@ -172,6 +176,7 @@ public final class LiveWait implements AutoCloseable {
         }
         behind.addFirst(text);
       } else if (placement == null
+          || !isSettled(records.get(table.name()), table)
           || lanes.size() < placement.lanes()
           || !lanes.stream().allMatch(lane -> isLive(lane, table))) {
         Failure last = failures.get(table.name());
@@ -254,6 +259,10 @@ public final class LiveWait implements AutoCloseable {
             (earlier, now) -> earlier.error.equals(now.error) ? earlier : now);
     return lane.state() == TableState.FAILED
         && (!lane.retry() || nowNanos - first.sinceNanos > RETRY_PATIENCE.toNanos());
+  }
+
+  private static boolean isSettled(@Nullable TableRecord record, Session.Listing table) {
+    return record != null && record.isSettled(table.relation(), table.parents(), table.attachment());
   }
 
   /** A lane may still be live for an earlier table of that name, or under earlier settings. */

@@ -46,7 +46,7 @@ final class StatusBuilder {
   private final ClusterView cluster;
   private final long nowMillis;
   private final Set<String> alive;
-  private final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
+  private final Map<Placement.Id, List<LaneProgress>> lanes = new HashMap<>();
 
   StatusBuilder(List<Optional<ShardProgress>> shards, ClusterView cluster, long nowMillis) {
     this.shards = shards;
@@ -57,7 +57,7 @@ final class StatusBuilder {
         .flatMap(shard -> shard.stream().flatMap(report -> report.lanes().stream()))
         .sorted(Comparator.comparingInt(LaneProgress::lane))
         .forEach(lane ->
-            lanes.computeIfAbsent(lane.placement().table(), _ -> new ArrayList<>()).add(lane));
+            lanes.computeIfAbsent(lane.placement().id(), _ -> new ArrayList<>()).add(lane));
   }
 
   Status build(String name, Collection<Placement> placements) {
@@ -138,7 +138,7 @@ final class StatusBuilder {
 
   /** Empty for a table that is no longer captured. */
   private Optional<Status.Table> table(Placement placement) {
-    List<LaneProgress> own = lanes.getOrDefault(placement.table(), List.of());
+    List<LaneProgress> own = lanes.getOrDefault(placement.id(), List.of());
     List<TableState> states = new ArrayList<>(own.stream().map(LaneProgress::state).toList());
     if (own.size() < placement.lanes()) {
       states.add(TableState.PENDING);

@@ -1,5 +1,7 @@
 package dev.tidemark.status;
 
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -78,10 +80,22 @@ public final class StatusReader implements AutoCloseable {
 
   private Map<String, Placement> routes() {
     Map<String, Placement> placements = new TreeMap<>();
-    for (Catalog.Route route : pipeline.catalog().routes()) {
-      placements.putIfAbsent(route.placement().table().toString(), route.placement());
+    for (TableRecord table : pipeline.catalog().tables().values()) {
+      if (!table.isBuried()) {
+        placements.put(table.name().toString(), inUse(table));
+      }
     }
     return placements;
+  }
+
+  /** A table that moves waits for its old lanes, so those are the ones to show and to command. */
+  private Placement inUse(TableRecord table) {
+    Placement first = table.placements().getFirst();
+    return table.leaving() != null
+            && pipeline.progress().lanes(first).stream()
+                .anyMatch(lane -> lane.state() != TableState.RETIRED)
+        ? first
+        : table.placement();
   }
 
   @Override

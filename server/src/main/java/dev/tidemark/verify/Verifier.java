@@ -65,7 +65,7 @@ public final class Verifier {
 
   /** A table that has no finding yet. */
   private static final class Open {
-    final Placement placement;
+    Placement placement;
     final Set<Integer> suspects = new HashSet<>();
     int buckets;
     int rounds;
@@ -130,10 +130,10 @@ public final class Verifier {
   private void awaitLive() {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     for (Open table : List.copyOf(open.values())) {
-      List<LaneProgress> lanes = access.progress().lanes(table.placement);
+      List<LaneProgress> lanes = follow(table);
       while (!isLive(table, lanes) && !hasStopped(lanes) && System.nanoTime() < deadlineNanos) {
         LockSupport.parkNanos(NAP.toNanos());
-        lanes = access.progress().lanes(table.placement);
+        lanes = follow(table);
       }
       if (failure(lanes).isEmpty()
           && lanes.stream()
@@ -144,6 +144,20 @@ public final class Verifier {
         conclude(new Finding.Unverified(table.placement.table(), whyNotLive(lanes)));
       }
     }
+  }
+
+  /** Its lanes, which are others once it has moved. */
+  private List<LaneProgress> follow(Open table) {
+    List<LaneProgress> lanes = access.progress().lanes(table.placement);
+    if (isLive(table, lanes)) {
+      return lanes;
+    }
+    Placement latest = access.control().latest(table.placement);
+    if (latest.id().equals(table.placement.id())) {
+      return lanes;
+    }
+    table.placement = latest;
+    return access.progress().lanes(latest);
   }
 
   private void runRound(List<Open> batch) {

@@ -76,6 +76,13 @@ public record TableRecord(
             || (admission.attachment() != null && !attachment.equals(admission.attachment())));
   }
 
+  /** Whether no move is due or under way for a table that the source has like this. */
+  public boolean isSettled(long relation, List<TableName> latestParents, Attachment attachment) {
+    return leaving == null
+        && parents.equals(latestParents)
+        && !(placement.family() && excludes(relation, attachment));
+  }
+
   public boolean hasWrittenTo(String topic) {
     return placement.topic().equals(topic)
         && (admission != null
