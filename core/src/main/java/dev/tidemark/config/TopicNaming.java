@@ -27,7 +27,8 @@ public record TopicNaming(
   }
 
   /**
-   * Why the config does not fit the topic that a table has, if it has these parents, with the remedy.
+   * Why the config does not fit the topic that a table has, if it has these parents, with the
+   * remedy.
    */
   public Optional<String> conflict(Placement placed, List<TableName> parents) {
     Placement wanted = place(placed.table(), parents, placed.shards());

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param parents the tables that it is a partition of, the nearest first
  * @param refusal why it cannot be followed, and the remedy
  */
-public record Arrival(
-    Shape shape, List<TableName> parents, Past past, @Nullable String refusal) {
+public record Arrival(Shape shape, List<TableName> parents, Past past, @Nullable String refusal) {
 
   /** What the table has been through before. */
   public enum Past {
@@ -26,8 +25,7 @@ public record Arrival(
     UNLOGGED
   }
 
-  public Arrival(
-      Shape shape, List<TableName> parents, boolean late, @Nullable String refusal) {
+  public Arrival(Shape shape, List<TableName> parents, boolean late, @Nullable String refusal) {
     this(shape, parents, late ? Past.UNLOGGED : Past.NONE, refusal);
   }
 

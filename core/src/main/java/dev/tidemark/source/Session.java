@@ -1,9 +1,9 @@
 package dev.tidemark.source;
 
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -152,7 +152,7 @@ public interface Session extends AutoCloseable {
       long writes,
       boolean hasChildren,
       List<TableName> parents,
- Attachment attachment) {
+      Attachment attachment) {
     public Listing(TableName name, long relation, long bytes, long rows, long writes) {
       this(name, relation, bytes, rows, writes, false, List.of(), Attachment.NONE);
     }

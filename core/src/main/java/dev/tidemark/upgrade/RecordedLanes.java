@@ -54,7 +54,8 @@ final class RecordedLanes implements Step {
             Trees.of(new TableRecord.Admission(capture.shape().relation(), null, List.of())));
       }
     }
-    warnOfMisfits(old, records.stream().map(one -> Trees.as(one, TableRecord.class)).toList(), captures);
+    warnOfMisfits(
+        old, records.stream().map(one -> Trees.as(one, TableRecord.class)).toList(), captures);
   }
 
   private static boolean isLeaf(OldData old, Placement table, Map<TableName, Capture> captures) {
@@ -68,8 +69,7 @@ final class RecordedLanes implements Step {
   private static Optional<LaneKey> keyOf(Capture capture) {
     List<Column> columns = capture.shape().columns();
     List<String> key = capture.shape().key().stream().map(capture.shape().names()::get).toList();
-    List<Column> verbatim =
-        capture.unrecordedVerbatim().stream().map(columns::get).toList();
+    List<Column> verbatim = capture.unrecordedVerbatim().stream().map(columns::get).toList();
     boolean usual =
         key.equals(key.stream().sorted().toList())
             && verbatim.stream().allMatch(one -> one.kind() != Column.Kind.TEXT);
@@ -86,8 +86,10 @@ final class RecordedLanes implements Step {
       OldData old, List<TableRecord> records, Map<TableName, Capture> captures) {
     Families families = new Families(old.config(), old.shards().size(), records);
     records.stream()
-        .filter(record -> old.config().topics().conflict(record.placement(), record.parents()).isEmpty())
-        .filter(record -> captures.get(record.name()) instanceof Capture known && !known.shape().key().isEmpty())
+        .filter(record ->
+            old.config().topics().conflict(record.placement(), record.parents()).isEmpty())
+        .filter(record ->
+            captures.get(record.name()) instanceof Capture known && !known.shape().key().isEmpty())
         .flatMap(record -> families.misfit(record.placement()).stream())
         .distinct()
         .forEach(why -> old.needsConsent("Some tables will stop, as " + why + "."));

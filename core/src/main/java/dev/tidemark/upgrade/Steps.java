@@ -7,6 +7,11 @@ final class Steps {
   private Steps() {}
 
   static List<Step> all() {
-    return List.of(new CountedKeptRows(), new DistinctKeys(), new OneRecordEach(), new RecordedLanes(), new LaneMachines());
+    return List.of(
+        new CountedKeptRows(),
+        new DistinctKeys(),
+        new OneRecordEach(),
+        new RecordedLanes(),
+        new LaneMachines());
   }
 }

@@ -94,7 +94,8 @@ class TopicNamingTest {
           tables.'public.scans'.topic = 'a'  | output.topic = 'a'                       | true
           """)
   void aChangeOfTopicIsAConflict(String before, String after, boolean conflicts) {
-    assertThat(naming(after).conflict(place(before, SCANS), List.of()).isPresent()).isEqualTo(conflicts);
+    assertThat(naming(after).conflict(place(before, SCANS), List.of()).isPresent())
+        .isEqualTo(conflicts);
   }
 
   private static Placement place(String keys, TableName table) {

@@ -73,8 +73,7 @@ class RereadCreationTest {
   void norFromARelayThatWasFrozenJustBeforeIt() {
     beforeReading =
         () -> {
-          placer(new Host("successor"))
-              .admit(List.of(new Arrival(TABLE, List.of(), false, null)));
+          placer(new Host("successor")).admit(List.of(new Arrival(TABLE, List.of(), false, null)));
           forget();
         };
     create();

@@ -1,23 +1,19 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.cluster.coordinator.tables.Families;
-import dev.tidemark.model.table.TableRecord;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Collection;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.TopicNaming;
-import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Finds where a config asks for another value of something that a pipeline cannot change. */
 public final class FixedSettings {
@@ -49,7 +45,9 @@ public final class FixedSettings {
     }
     Collection<TableRecord> records = pipeline.catalog().tables().values();
     List<TableRecord> included =
-        records.stream().filter(table -> !table.isBuried() && config.includes(table.name())).toList();
+        records.stream()
+            .filter(table -> !table.isBuried() && config.includes(table.name()))
+            .toList();
     List<Placement> tables = included.stream().map(TableRecord::placement).toList();
     for (Placement table : tables) {
       int partitions = config.table(table.table()).partitions();
@@ -75,7 +73,8 @@ public final class FixedSettings {
         moved.add(conflict.get());
       }
     }
-    misfits.forEach(why -> problems.add(new Problem("tables with a key cannot be captured", why, true)));
+    misfits.forEach(
+        why -> problems.add(new Problem("tables with a key cannot be captured", why, true)));
     if (!moved.isEmpty()) {
       problems.add(
           new Problem(
@@ -83,7 +82,8 @@ public final class FixedSettings {
               moved.getFirst()));
     }
     if (tables.stream()
-        .filter(table -> !topics.hasTemplate(table) && topics.conflict(table, table.parents()).isEmpty())
+        .filter(table ->
+            !topics.hasTemplate(table) && topics.conflict(table, table.parents()).isEmpty())
         .anyMatch(table -> table.shared() != config.output().sharedTopics())) {
       problems.add(
           new Problem(

@@ -1,7 +1,5 @@
 package dev.tidemark.control;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.HaltedException;
@@ -12,6 +10,7 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.ExclusionMemory.Known;
 import dev.tidemark.source.ExclusionRules;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until every included table is live.
@@ -262,7 +262,8 @@ public final class LiveWait implements AutoCloseable {
   }
 
   private static boolean isSettled(@Nullable TableRecord record, Session.Listing table) {
-    return record != null && record.isSettled(table.relation(), table.parents(), table.attachment());
+    return record != null
+        && record.isSettled(table.relation(), table.parents(), table.attachment());
   }
 
   /** A lane may still be live for an earlier table of that name, or under earlier settings. */

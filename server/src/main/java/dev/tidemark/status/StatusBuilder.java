@@ -7,7 +7,6 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -56,8 +55,8 @@ final class StatusBuilder {
     shards.stream()
         .flatMap(shard -> shard.stream().flatMap(report -> report.lanes().stream()))
         .sorted(Comparator.comparingInt(LaneProgress::lane))
-        .forEach(lane ->
-            lanes.computeIfAbsent(lane.placement().id(), _ -> new ArrayList<>()).add(lane));
+        .forEach(
+            lane -> lanes.computeIfAbsent(lane.placement().id(), _ -> new ArrayList<>()).add(lane));
   }
 
   Status build(String name, Collection<Placement> placements) {

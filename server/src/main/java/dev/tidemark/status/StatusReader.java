@@ -1,7 +1,5 @@
 package dev.tidemark.status;
 
-import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -9,7 +7,9 @@ import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

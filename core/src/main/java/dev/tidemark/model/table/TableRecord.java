@@ -86,7 +86,8 @@ public record TableRecord(
   public boolean hasWrittenTo(String topic) {
     return placement.topic().equals(topic)
         && (admission != null
-            || (tombstone != null && tombstone.seqs().stream().anyMatch(seq -> seq > placement.baseSeq())));
+            || (tombstone != null
+                && tombstone.seqs().stream().anyMatch(seq -> seq > placement.baseSeq())));
   }
 
   /** The placements that may have lanes, the present one last. */

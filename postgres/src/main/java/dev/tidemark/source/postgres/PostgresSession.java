@@ -1,8 +1,8 @@
 package dev.tidemark.source.postgres;
 
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -133,9 +133,14 @@ final class PostgresSession implements Session {
                   rows,
                   row.getLong(7),
                   row.getBoolean(8),
-                  List.of(), Attachment.NONE);
+                  List.of(),
+                  Attachment.NONE);
             });
-    return tables.stream().filter(trees::isLeaf).map(trees::attach).sorted(Comparator.comparing(Listing::name)).toList();
+    return tables.stream()
+        .filter(trees::isLeaf)
+        .map(trees::attach)
+        .sorted(Comparator.comparing(Listing::name))
+        .toList();
   }
 
   @Override

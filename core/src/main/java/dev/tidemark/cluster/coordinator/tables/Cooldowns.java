@@ -4,7 +4,6 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

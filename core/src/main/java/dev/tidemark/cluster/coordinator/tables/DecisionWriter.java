@@ -1,18 +1,17 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.table.TableName;
-import java.util.Set;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
-import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -40,8 +39,9 @@ final class DecisionWriter {
       TableTopics topics,
       FingerprintScanner fingerprintScanner,
       Cooldowns cooldowns,
-      StartMarkGuard starts, Moves moves) {
- this.moves = moves;
+      StartMarkGuard starts,
+      Moves moves) {
+    this.moves = moves;
     this.session = session;
     this.placements = placements;
     this.topics = topics;

@@ -101,7 +101,9 @@ final class Departures {
   }
 
   static boolean mayDelete(LaneProgress lane) {
-    return isEmitting(lane) || lane.parked() != null || (lane.state() != TableState.RETIRED && lane.digest().rows() != 0);
+    return isEmitting(lane)
+        || lane.parked() != null
+        || (lane.state() != TableState.RETIRED && lane.digest().rows() != 0);
   }
 
   private static boolean isEmitting(LaneProgress lane) {

@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -9,6 +8,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -102,11 +101,14 @@ final class DroppedTableCleaner {
       // Lanes of an earlier placement go first.
       if (record == null
           || record.leaving() != null
-          || own.stream().anyMatch(lane -> !lane.placement().id().equals(record.placement().id()))) {
+          || own.stream()
+              .anyMatch(lane -> !lane.placement().id().equals(record.placement().id()))) {
         return;
       }
       Tombstone table =
-          record.isBuried() ? record.tombstone() : Tombstone.of(record.placement(), record.relations());
+          record.isBuried()
+              ? record.tombstone()
+              : Tombstone.of(record.placement(), record.relations());
       if (table != null
           && table.relations().stream().noneMatch(existing::contains)
           && (record.isBuried() || isRetired(record.placement(), own))) {

@@ -1,15 +1,14 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import java.util.stream.Stream;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.source.Description;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.source.Description;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Keeps the debezium leaves of each partitioned table's topic on the same shards. A key can pass
@@ -85,8 +85,8 @@ public final class Families {
                 models.values().stream()
                     .filter(other -> TopicTemplate.standsFor(other.topic(), table.topic()))
                     .findFirst())
-            .orElseGet(
-                () -> table.inFamily(ShardChooser.byName(table.topic(), table.lanes(), shards), null));
+            .orElseGet(() ->
+                table.inFamily(ShardChooser.byName(table.topic(), table.lanes(), shards), null));
     models.putIfAbsent(table.topic(), model);
     return table.inFamily(model.shards(), model.laneKey());
   }

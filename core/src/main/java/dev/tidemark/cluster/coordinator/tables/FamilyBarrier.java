@@ -5,7 +5,6 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -51,10 +50,7 @@ final class FamilyBarrier {
   private final Map<List<Object>, Debts> debts = new HashMap<>();
 
   FamilyBarrier(
-      Departures departures,
-      ProgressView progress,
-      Sightings sightings,
-      CatalogSight sight) {
+      Departures departures, ProgressView progress, Sightings sightings, CatalogSight sight) {
     this.departures = departures;
     this.progress = progress;
     this.sightings = sightings;
@@ -78,7 +74,8 @@ final class FamilyBarrier {
       return true;
     }
     List<Long> positions = placement.shards().stream().map(progress::pos).toList();
-    Debts owed = debts.computeIfAbsent(List.of(placement.topic(), positions), _ -> debts(placement));
+    Debts owed =
+        debts.computeIfAbsent(List.of(placement.topic(), positions), _ -> debts(placement));
     return owed.unseen()
         || owed.departed()
         || (!admitted && owed.lagging().stream().anyMatch(other -> !other.equals(table.name())));
@@ -105,5 +102,4 @@ final class FamilyBarrier {
   private static boolean isCurrent(LaneProgress lane) {
     return lane.state() == TableState.LIVE || lane.state() == TableState.COPYING;
   }
-
 }

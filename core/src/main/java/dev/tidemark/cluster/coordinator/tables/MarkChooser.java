@@ -1,11 +1,11 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -86,7 +86,8 @@ final class MarkChooser {
           "%s was created with partitions = %d, which cannot change; the config says %d"
               .formatted(table.name(), table.placement().lanes(), partitions));
     }
-    Optional<String> conflict = config.topics().conflict(table.placement(), table.listing().parents());
+    Optional<String> conflict =
+        config.topics().conflict(table.placement(), table.listing().parents());
     if (conflict.isPresent()) {
       return refuse(table, conflict.get());
     }
@@ -116,8 +117,10 @@ final class MarkChooser {
   }
 
   private Decision accept(PendingTable table, Shape shape, int epoch) {
-    if (shape.relation() != table.listing().relation() || !shape.isAttachedAs(table.listing().attachment())) {
-      // It was replaced or moved after the list was made, and only the next list says what became of it.
+    if (shape.relation() != table.listing().relation()
+        || !shape.isAttachedAs(table.listing().attachment())) {
+      // It was replaced or moved after the list was made, and only the next list says what became
+      // of it.
       return new Decision(table.placement(), null, 0);
     }
     Settings settings = config.settings(table.name(), table.listing().parents(), table.lanes());
@@ -137,7 +140,10 @@ final class MarkChooser {
     } catch (TableException e) {
       return refuse(table, String.valueOf(e.getMessage()));
     }
-    RowHashes hashes = shape.key().isEmpty() ? null : RowHashes.choose(shape, table.placement(), table.record().laneColumns());
+    RowHashes hashes =
+        shape.key().isEmpty()
+            ? null
+            : RowHashes.choose(shape, table.placement(), table.record().laneColumns());
     Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
     Mark start =
         new Mark.Start(

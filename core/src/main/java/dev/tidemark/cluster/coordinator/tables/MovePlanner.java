@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 record MovePlanner(
     Config config, int shards, Families families, ProgressView progress, LongPredicate exists) {
   /** More records than a lane emits between the last report and the mark that stops it. */
-  private static final long SEQ_STRIDE = 100_000_000_000L;
+  private static final long SEQ_STRIDE = 10_000_000_000L;
 
   /** Empty if the table stays in its lanes. {@code exposed} is as in {@link Departures}. */
   Optional<Placement> destination(TableRecord record, Listing table, boolean exposed) {

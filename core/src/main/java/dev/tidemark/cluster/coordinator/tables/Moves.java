@@ -45,8 +45,13 @@ final class Moves {
 
   private boolean isBusy;
 
-  Moves(Placements placements, ProgressView progress, Sightings sightings, Departures departures, int shards) {
- this.departures = departures;
+  Moves(
+      Placements placements,
+      ProgressView progress,
+      Sightings sightings,
+      Departures departures,
+      int shards) {
+    this.departures = departures;
     this.placements = placements;
     this.progress = progress;
     this.sightings = sightings;
@@ -67,7 +72,8 @@ final class Moves {
       if (record == null || record.isBuried() || record.leaving() != null) {
         continue;
       }
-      Optional<Placement> to = planner.destination(record, table, departures.isExposed(table.name()));
+      Optional<Placement> to =
+          planner.destination(record, table, departures.isExposed(table.name()));
       if (to.isEmpty()) {
         revised.add(MovePlanner.updated(record, table));
         continue;
@@ -170,13 +176,15 @@ final class Moves {
         .flatMap(Optional::stream)
         .flatMap(report -> report.lanes().stream())
         .filter(lane -> placements.hasLeft(lane.placement()))
-        .forEach(lane -> found.computeIfAbsent(lane.placement().id(), _ -> new ArrayList<>()).add(lane));
+        .forEach(
+            lane -> found.computeIfAbsent(lane.placement().id(), _ -> new ArrayList<>()).add(lane));
     return found.values();
   }
 
   /** A placement never comes back, so no generation overtakes this mark. */
   private Mark retire(Placement old, TableRecord record) {
     boolean written = PendingTable.written(progress.lanes(old));
-    return new Mark.Retire(old, Long.MAX_VALUE, written, record.leaving() != TableRecord.Leaving.KEEP);
+    return new Mark.Retire(
+        old, Long.MAX_VALUE, written, record.leaving() != TableRecord.Leaving.KEEP);
   }
 }

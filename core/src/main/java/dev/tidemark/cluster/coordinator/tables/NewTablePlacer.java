@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -9,6 +8,7 @@ import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -48,7 +48,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     List<Route> routes =
         catalog.add(
             IntStream.range(0, included.size())
-                .mapToObj(index -> route(included.get(index), families, objections.get(index).isEmpty()))
+                .mapToObj(
+                    index -> route(included.get(index), families, objections.get(index).isEmpty()))
                 .toList());
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
     long seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
@@ -82,7 +83,14 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     }
     Settings settings = config.settings(shape.name(), table.parents(), List.of());
     return new Mark.Created(
-        new Capture(shape, placement, settings, List.of(), shape.key().isEmpty() ? null : RowHashes.choose(shape, placement, List.of())), table.late(), namesake);
+        new Capture(
+            shape,
+            placement,
+            settings,
+            List.of(),
+            shape.key().isEmpty() ? null : RowHashes.choose(shape, placement, List.of())),
+        table.late(),
+        namesake);
   }
 
   @Override
@@ -111,7 +119,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   /** A new table has no size to go by, so its name picks the shards. */
   private Route route(Arrival table, Families families, boolean followed) {
     TableName name = table.shape().name();
-    List<Integer> lanes = ShardChooser.byName(name.toString(), config.table(name).partitions(), shards);
+    List<Integer> lanes =
+        ShardChooser.byName(name.toString(), config.table(name).partitions(), shards);
     return new Route(
         followed ? table.shape().relation() : 0, families.place(name, table.parents(), lanes));
   }

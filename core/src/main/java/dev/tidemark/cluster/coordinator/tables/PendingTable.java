@@ -1,9 +1,9 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
 

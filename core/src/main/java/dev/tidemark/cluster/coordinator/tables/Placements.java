@@ -1,16 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import dev.tidemark.model.table.Attachment;
-import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.TableRecord;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toSet;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -18,8 +9,11 @@ import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
@@ -27,6 +21,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +29,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's records as they were last read, and placements for tables that have none. */
@@ -57,10 +54,10 @@ final class Placements {
   /** Takes in the tables that the relay has placed, and lets go of those that were buried. */
   void refresh() {
     Map<TableName, TableRecord> read = catalog.tables();
- records.clear();
- placed.clear();
- names.clear();
- read.values().forEach(this::remember);
+    records.clear();
+    placed.clear();
+    names.clear();
+    read.values().forEach(this::remember);
   }
 
   /** Whether the pipeline has never had a table. */
@@ -114,10 +111,7 @@ final class Placements {
    *
    * @param routed whether one's rows may reach the journal even before it is started
    */
-  void place(
-      Collection<Listing> tables,
-      Config config,
-      Predicate<TableName> routed) {
+  void place(Collection<Listing> tables, Config config, Predicate<TableName> routed) {
     List<Listing> homeless = new ArrayList<>(tables);
     homeless.removeIf(table -> placed.containsKey(table.name()));
     homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
@@ -183,7 +177,8 @@ final class Placements {
               (name, record) -> {
                 Capture capture = requireNonNull(byName.get(name));
                 return record != null && fits(record, capture) ? record.admitting(capture) : record;
-              }), byName.keySet());
+              }),
+          byName.keySet());
     }
     return captures.stream()
         .filter(capture -> !fits(records.get(capture.name()), capture))
@@ -195,7 +190,8 @@ final class Placements {
     Attachment attachment = requireNonNullElse(capture.shape().attachment(), Attachment.NONE);
     return record != null
         && record.placement().id().equals(capture.placement().id())
-        && !(record.placement().family() && record.excludes(capture.shape().relation(), attachment));
+        && !(record.placement().family()
+            && record.excludes(capture.shape().relation(), attachment));
   }
 
   /** Only these, as another table may have been placed since the source was listed. */

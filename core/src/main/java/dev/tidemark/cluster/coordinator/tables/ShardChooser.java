@@ -1,7 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.config.Config;
-import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
@@ -9,10 +7,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**

@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import java.util.Objects;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +149,7 @@ final class StartMarkGuard {
             && shape.layout() == described.layout()
             && shape.columns().equals(described.columns())
             && shape.key().equals(described.key())
- && Objects.equals(shape.attachment(), described.attachment())
+            && Objects.equals(shape.attachment(), described.attachment())
         ? start.confirmed(pos, isLate(start))
         : null;
   }

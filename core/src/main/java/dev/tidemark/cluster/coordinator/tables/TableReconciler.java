@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -88,7 +87,8 @@ public final class TableReconciler implements AutoCloseable {
     departures = new Departures(placements, progress, sightings);
     moves = new Moves(placements, progress, sightings, departures, shards);
     decisionWriter =
-        new DecisionWriter(session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
+        new DecisionWriter(
+            session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
     exclusions = ExclusionGuard.among(config, List.of());
   }
@@ -138,8 +138,7 @@ public final class TableReconciler implements AutoCloseable {
     boolean firstTables = placements.isNew();
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
     boolean inView = firstTables && !isCatalogRebuilt();
-    placements.place(
-        included.values(), config, table -> exclusions.trusts(table, inView));
+    placements.place(included.values(), config, table -> exclusions.trusts(table, inView));
     placements.exhume(progress);
     move(listed, seqBase, nowMillis);
     retire(sight.token(), nowMillis);
@@ -262,7 +261,11 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */
-  private void hear(List<PendingTable> pendingTables, CatalogSight sight, Runnable betweenBatches, long nowMillis) {
+  private void hear(
+      List<PendingTable> pendingTables,
+      CatalogSight sight,
+      Runnable betweenBatches,
+      long nowMillis) {
     // Until a relay has bound the source, nothing reads its log.
     Optional<Catalog.Binding> binding =
         pendingTables.isEmpty() ? Optional.empty() : catalog.binding();
@@ -281,7 +284,8 @@ public final class TableReconciler implements AutoCloseable {
     decisionWriter.finish(nowMillis);
   }
 
-  private List<Decision> choose(List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
+  private List<Decision> choose(
+      List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
     ExclusionReview review =
         new ExclusionReview(
             session,
@@ -307,7 +311,8 @@ public final class TableReconciler implements AutoCloseable {
           Description description =
               review.of(descriptions.getOrDefault(table.name(), new Description.Dropped()));
           Decision decision =
-              markChooser.choose(table, families.review(table, description), binding.epoch(), guard);
+              markChooser.choose(
+                  table, families.review(table, description), binding.epoch(), guard);
           return barrier.review(table, moves.review(decision));
         })
         .map(decision -> decision.above(binding.history().seqBase()))

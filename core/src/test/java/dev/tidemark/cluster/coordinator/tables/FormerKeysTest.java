@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.table.TableRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
@@ -9,6 +8,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Listing;
@@ -51,7 +51,8 @@ class FormerKeysTest {
     List<LaneProgress> lanes = List.of(Samples.live(capture, 1));
     RequiredAction need =
         RequiredAction.of(listing, lanes, CONFIG.settings(capture.name(), List.of(), lanes));
-    PendingTable table = new PendingTable(listing, TableRecord.of(capture.placement(), false), lanes, need);
+    PendingTable table =
+        new PendingTable(listing, TableRecord.of(capture.placement(), false), lanes, need);
     MarkChooser chooser = new MarkChooser(CONFIG, _ -> true, _ -> true);
     Description description = new Description.Usable(capture.shape());
     ExclusionGuard exclusions = ExclusionGuard.among(CONFIG, List.of(listing));

@@ -1,13 +1,12 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import static java.util.Objects.requireNonNull;
-import dev.tidemark.model.table.Attachment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -87,7 +86,8 @@ class TakenTopicsTest {
   private Mark firstMark(Placement table, String topic) {
     place(table);
     world.tables.put(
-        table.table(), new Listing(table.table(), 99, 1, 1, 0, false, table.parents(), Attachment.NONE));
+        table.table(),
+        new Listing(table.table(), 99, 1, 1, 0, false, table.parents(), Attachment.NONE));
     Config config =
         Config.parse(
             "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\noutput.topic = '%s'"

@@ -1,9 +1,8 @@
 package dev.tidemark.source.postgres.catalog;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.model.table.Attachment;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Layout;
 import dev.tidemark.model.table.Shape;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -174,7 +174,9 @@ public record Definition(
       }
     }
     return new Shape(
-        name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(options)).withAttachment(attachments == null ? null : attachments.getOrDefault(relation, Attachment.NONE));
+            name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(options))
+        .withAttachment(
+            attachments == null ? null : attachments.getOrDefault(relation, Attachment.NONE));
   }
 
   private Optional<String> firstCaptured(SourceOptions options, Predicate<Attribute> test) {

@@ -1,7 +1,7 @@
 package dev.tidemark.source.postgres.log;
 
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.catalog.Definition;
 import java.util.List;
@@ -36,9 +36,7 @@ record TriggerMessage(
     if (relations == null) {
       return List.of(new DdlChange(relation, cause, definition));
     }
-    return relations.stream()
-        .map(each -> new DdlChange(each, cause, definitionOf(each)))
-        .toList();
+    return relations.stream().map(each -> new DdlChange(each, cause, definitionOf(each))).toList();
   }
 
   private @Nullable Definition definitionOf(long table) {
