@@ -72,6 +72,10 @@ final class KeptRowsOracle {
     if (lane.relation() != 0 && relationAt(lane, Long.MAX_VALUE) != lane.relation()) {
       relationsOf(lane).put(lane.generation(), lane.relation());
     }
+    if (lane.state() == TableState.REPAIRING && lane.frozen() == null) {
+      world.count(
+          database.droppedAt.containsKey(lane.relation()) ? "copy after a drop" : "replacement");
+    }
     if (isKeptAt(earlier, livePos, lane.generation())) {
       world.count("kept rows");
       Oracle.require(

@@ -9,6 +9,9 @@ sealed interface Count {
   /** The topic's records add up to the digest. */
   record Exact() implements Count {}
 
+  /** They do, and a fresh copy is to follow the deletes that only they can give. */
+  record Recalled() implements Count, Fact {}
+
   /** The topic no longer has all the rows that consumers hold. */
   record Unreadable() implements Count, Fact {}
 
@@ -37,6 +40,7 @@ sealed interface Count {
   default Count after(Fact fact) {
     return switch (fact) {
       case Lost lost -> this instanceof Lost ? this : lost;
+      case Recalled recalled -> this instanceof Exact ? recalled : this;
       case Unreadable unreadable -> this instanceof Lost ? this : unreadable;
       case Fresh(long base, Abandoned records, boolean emptied) -> {
         GivenUp given = this instanceof GivenUp earlier ? earlier : new GivenUp(0, records);

@@ -149,17 +149,8 @@ final class LaneLifecycle {
         && fresh.failedAt().get(lane.index) < pos) {
       return;
     }
-    boolean lost = output.count() instanceof Count.Lost;
-    // Only its count can tell which rows of a keyless table are to go. Any table that follows is
-    // copied whole anyway.
-    boolean wouldCancelDeletes =
-        lane.events() instanceof Events.Vacant
-            && output.count() instanceof Count.Exact
-            && output.isStarted()
-            && !output.hasTruncate()
-            && output.capture().shape().key().isEmpty();
-    if (lost
-        || !(wouldCancelDeletes || lane.work() instanceof Work.Retired || !output.isStarted())) {
+    if (output.count() instanceof Count.Lost
+        || (output.isStarted() && !(lane.work() instanceof Work.Retired))) {
       output.giveUp(fresh.seqBase(), fresh.emptied());
     }
     approve(lane);

@@ -105,6 +105,11 @@ final class LaneOutput {
 
   /** Has the next start empty it. Early records may come sooner, so their seq jumps at once. */
   void giveUp(long seqBase, boolean emptied) {
+    boolean counted = count instanceof Count.Exact || count instanceof Count.Recalled;
+    if (counted && !emptied && isStarted() && !hasTruncate() && capture().shape().key().isEmpty()) {
+      note(new Count.Recalled());
+      return;
+    }
     LaneEmitter.Saved emitted = emitter.save();
     // What a fresh copy has left lies below the first seq, but so do a kept namesake's rows.
     long fromSeq = isStarted() && capture().settings().keepOnDrop() ? emitted.firstSeq() : 1;

@@ -179,7 +179,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         full,
         reported,
         shard.paused,
-        rollCalls.latest());
+        rollCalls.latest(),
+        gaps.report());
   }
 
   /** What has happened to tables since the last call, other than in a replay. */

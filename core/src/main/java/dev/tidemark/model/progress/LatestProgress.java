@@ -54,7 +54,8 @@ public final class LatestProgress implements ProgressView {
             true,
             List.copyOf(known.lanes().values()),
             latest.paused(),
-            null));
+            null,
+            latest.gap()));
   }
 
   @Override

@@ -64,6 +64,7 @@ public final class ProgressJson {
             rollCall == null
                 ? null
                 : new RollCallReport(rollCall.pos(), rollCall.commitMicros(), rollCall.absent()),
+            GapReport.of(progress.gap()),
             progress.lanes().stream().map(LaneReport::of).toList()));
   }
 
@@ -83,7 +84,8 @@ public final class ProgressJson {
           report.full(),
           report.lanes().stream().map(LaneReport::toModel).toList(),
           report.paused(),
-          null);
+          null,
+          GapReport.toModel(report.gap()));
     } catch (RuntimeException e) {
       throw new DamagedDataException("a progress record is not of version " + VERSION, e);
     }
@@ -109,6 +111,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @Nullable Schemas schemas,
       @Nullable RollCallReport rollCall,
+      @Nullable GapReport gap,
       List<LaneReport> lanes) {}
 
   private record RollCallReport(long pos, long ts, List<String> absent) {}
@@ -119,7 +122,15 @@ public final class ProgressJson {
 
   private record ParkedReport(long bytes, TableState state) {}
 
-  private record GapReport(long from, long to) {}
+  private record GapReport(long from, long to) {
+    static @Nullable GapReport of(LaneProgress.@Nullable Gap gap) {
+      return gap == null ? null : new GapReport(gap.from(), gap.to());
+    }
+
+    static LaneProgress.@Nullable Gap toModel(@Nullable GapReport gap) {
+      return gap == null ? null : new LaneProgress.Gap(gap.from(), gap.to());
+    }
+  }
 
   private record LaneReport(
       String table,
@@ -176,7 +187,6 @@ public final class ProgressJson {
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
       Settings settings = lane.settings();
-      LaneProgress.Gap gap = lane.gap();
       LaneProgress.Parked parked = lane.parked();
       LaneProgress.Frozen frozen = lane.frozen();
       return new LaneReport(
@@ -194,7 +204,7 @@ public final class ProgressJson {
           lane.digest().rows(),
           lane.digest().hex(),
           settings == null ? null : settings.format(),
-          gap == null ? null : new GapReport(gap.from(), gap.to()),
+          GapReport.of(lane.gap()),
           lane.eventsTo(),
           lane.error(),
           frozen == null
@@ -284,7 +294,7 @@ public final class ProgressJson {
           waiting,
           error,
           retry,
-          gap == null ? null : new LaneProgress.Gap(gap.from(), gap.to()),
+          GapReport.toModel(gap),
           eventsTo,
           map == null ? "" : map,
           scanPercent,

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param full whether {@code lanes} has every lane, or only those that differ from the last report
  * @param paused whether all copying is, that of future tables too
  * @param rollCall for consumers alone, so null in a report that a node has read back
+ * @param gap the latest stretch of the log that the shard has missed, also for tables with no lane
  */
 public record ShardProgress(
     int shard,
@@ -25,7 +26,8 @@ public record ShardProgress(
     boolean full,
     List<LaneProgress> lanes,
     boolean paused,
-    @Nullable RollCall rollCall) {
+    @Nullable RollCall rollCall,
+    LaneProgress.@Nullable Gap gap) {
 
   public ShardProgress(
       int shard,
@@ -35,12 +37,22 @@ public record ShardProgress(
       long changes,
       boolean full,
       List<LaneProgress> lanes) {
-    this(shard, epoch, 1, pos, commitMicros, changes, full, lanes, false, null);
+    this(shard, epoch, 1, pos, commitMicros, changes, full, lanes, false, null, null);
   }
 
   public ShardProgress withLanes(List<LaneProgress> others) {
     return new ShardProgress(
-        shard, epoch, unnamedEpoch, pos, commitMicros, changes, full, others, paused, rollCall);
+        shard,
+        epoch,
+        unnamedEpoch,
+        pos,
+        commitMicros,
+        changes,
+        full,
+        others,
+        paused,
+        rollCall,
+        gap);
   }
 
   /** Says nothing of any lane. */
@@ -51,6 +63,6 @@ public record ShardProgress(
   /** The first of a shard that starts blank, and the last with the lanes that it had. */
   public static ShardProgress blank(
       int shard, int epoch, long pos, boolean paused, List<LaneProgress> ended) {
-    return new ShardProgress(shard, epoch, 1, pos, 0, 0, true, ended, paused, null);
+    return new ShardProgress(shard, epoch, 1, pos, 0, 0, true, ended, paused, null, null);
   }
 }

@@ -100,6 +100,17 @@ class ConsumerFactsTest implements Output {
   }
 
   @Test
+  void aShardsOwnGapOutlastsATakeoverAndNeedsNoLane(@TempDir Path spills) {
+    merger = resume(MergerState.EMPTY, spills);
+    merger.gap(100, 110);
+    merger.gap(115, 120);
+    merger = resume(merger.save(), spills);
+
+    assertThat(ProgressJson.decode(ProgressJson.encode(merger.report(120, false))).gap())
+        .isEqualTo(new LaneProgress.Gap(100, 120));
+  }
+
+  @Test
   void aPlainDropIsNoGap() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));

@@ -68,17 +68,18 @@ class LaneTransitionsTest {
   @TempDir Path spills;
   private Placement placement;
   private Settings settings;
+  private List<Integer> key;
 
   @ParameterizedTest
   @CsvSource({
-    "JSON, false, false, false",
-    "JSON, false, true, false",
-    "JSON, false, false, true",
-    "DEBEZIUM, false, false, false",
-    "DEBEZIUM, true, false, true",
-    "DEBEZIUM, true, true, false"
+    "JSON, false, false, false, true",
+    "JSON, false, true, true, true",
+    "DEBEZIUM, false, false, true, false",
+    "DEBEZIUM, true, true, false, true"
   })
-  void everyStateTakesEveryEntry(Format format, boolean shared, boolean keep, boolean stop) {
+  void everyStateTakesEveryEntry(
+      Format format, boolean shared, boolean keep, boolean stop, boolean keyed) {
+    key = keyed ? List.of(0) : List.of();
     placement = new Placement(new TableName("public", "t"), "p.t", shared, List.of(0));
     settings = new Settings(format, stop, false, false, false, false, keep);
     ScriptedMerger first = new ScriptedMerger(spills, MergerState.EMPTY);
@@ -109,7 +110,8 @@ class LaneTransitionsTest {
         .contains((Object[]) Rows.values())
         .contains((Object[]) TableState.values())
         .contains((Object[]) Events.class.getPermittedSubclasses())
-        .contains((Object[]) Count.class.getPermittedSubclasses());
+        .contains(Count.Exact.class, Count.Unreadable.class, Count.GivenUp.class, Count.Lost.class);
+    assertThat(parts.contains(Count.Recalled.class)).isEqualTo(!keyed);
   }
 
   private MergerState check(MergerState state, Step step) {
@@ -221,7 +223,7 @@ class LaneTransitionsTest {
 
   private Capture capture(long relation, int layout) {
     var columns = List.of(Samples.column("c" + layout, "text"));
-    Shape shape = new Shape(placement.table(), relation, layout, columns, List.of(0), List.of());
+    Shape shape = new Shape(placement.table(), relation, layout, columns, key, List.of());
     return new Capture(shape, placement, settings, List.of());
   }
 

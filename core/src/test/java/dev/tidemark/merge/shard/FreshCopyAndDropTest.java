@@ -59,12 +59,21 @@ class FreshCopyAndDropTest {
   }
 
   @Test
-  void aDropBeforeTheCopyHasBegunDoesNotHideIt() {
+  void norDoesOneJustBeforeTheDrop() {
     copyAfresh();
     shard.drop();
     retire();
 
-    assertLeavesItsRowAndSaysSo();
+    assertDeletesItsRow();
+  }
+
+  @Test
+  void aFreshCopyAloneDeletesItToo() {
+    copyAfresh();
+    table.start(table.capture, true);
+    shard.settle();
+
+    assertDeletesItsRow();
   }
 
   private void copyAfresh() {

@@ -1,0 +1,94 @@
+package dev.tidemark.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.CommandResult;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Rows are taken back where that is hard: their records have expired, or they may be the last. */
+class EmptyingIT {
+  @AutoClose
+  private final Rig rig =
+      Rig.on(Kind.POSTGRES)
+          .nodes(1)
+          .set("shards", 2)
+          .set("output.format", "debezium")
+          .set("tables.\"public.split\".partitions", 2)
+          .build();
+
+  private final TopicAccess topics = new TopicAccess(rig);
+
+  @Test
+  void expiredRowsGetATruncateOrElseStopTheirTableUntilTheSinksAreEmptied() {
+    rig.set("kafka.properties.\"topic.retention.ms\"", "86400000");
+    copy("whole", "split");
+    assertThat(rig.run("check").out()).contains("public.split: once records have expired");
+    topics.empty("rig.public.whole");
+    topics.empty("rig.public.split");
+
+    execute(
+        "TRUNCATE whole, split", "INSERT INTO whole VALUES (1)", "INSERT INTO split VALUES (1)");
+
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.split", "--emptied");
+    CommandResult unverified = rig.run("verify", "split");
+    assertThat(unverified.code()).isOne();
+    assertThat(unverified.out()).contains("empty the table in every sink");
+    assertThat(rig.run("resnapshot", "--fresh", "split").code()).isOne();
+    rig.run("resnapshot", "--fresh", "--emptied", "split").succeeded();
+    awaitExact();
+    assertThat(ops("whole")).containsExactly("t", "r");
+    assertThat(ops("split")).containsExactly("r");
+  }
+
+  @Test
+  void keptRowsStayUntilTheirReplacementIsRead() {
+    List<String> tables = List.of("plain", "split", "dropped");
+    tables.forEach(table -> rig.set("tables.\"public.%s\".on_drop".formatted(table), "keep"));
+    rig.set("tables.\"public.plain\".format", "json");
+    copy("plain", "split", "dropped");
+    rig.run("pause").succeeded();
+    tables.forEach(table -> execute("ALTER TABLE " + table + " RENAME note TO remark"));
+    assertThat(rig.run("status", "--wait-live=3").code()).isOne();
+    tables.forEach(table -> assertThat(ops(table)).hasSize(50));
+
+    execute("DROP TABLE dropped");
+    rig.run("resume").succeeded();
+
+    awaitExact();
+    assertThat(ops("dropped")).hasSize(50).containsOnly("r");
+    assertThat(ops("plain")).hasSize(101).containsOnlyOnce("truncate");
+    assertThat(ops("split")).hasSize(150).filteredOn("d"::equals).hasSize(50);
+  }
+
+  private void copy(String... tables) {
+    for (String table : tables) {
+      execute(
+          "CREATE TABLE %1$s (id int PRIMARY KEY, note text); ALTER TABLE %1$s REPLICA IDENTITY FULL"
+              .formatted(table),
+          "INSERT INTO " + table + " SELECT generate_series(1, 50)");
+    }
+    rig.startNodes();
+    rig.run("status", "--wait-live=120").succeeded();
+  }
+
+  private void execute(String... commands) {
+    ((TestPostgres) rig.source()).server().execute(commands);
+  }
+
+  private void awaitExact() {
+    rig.run("status", "--wait-live=120").succeeded();
+    assertThat(rig.run("verify").succeeded().out()).contains("Exact");
+  }
+
+  private List<String> ops(String table) {
+    return topics.read("rig.public." + table).stream()
+        .map(record -> record.get("op").asString())
+        .toList();
+  }
+}
