@@ -135,6 +135,11 @@ public final class Checks {
       List<SourceAdmin.Problem> problems = new ArrayList<>();
       List<Placement> included = placed(config, listed(config));
       uncompacted(config, included).ifPresent(problems::add);
+      ExpiryRisk.of(
+              config,
+              included,
+              table -> pipeline.expires(table, config.settings(table.table()).compact()))
+          .ifPresent(problems::add);
       Stream.of(
               pipeline.check(included, table -> config.settings(table).compact()).stream(),
               FixedSettings.conflicts(config, pipeline).stream())

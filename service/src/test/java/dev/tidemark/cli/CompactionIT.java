@@ -103,7 +103,8 @@ class CompactionIT extends OnGuardedKafka {
     operator.run("resnapshot", "few");
     assertThat(await("few", "failed")).contains("--fresh");
     sql("DELETE FROM few WHERE id = 8");
-    operator.ok("resnapshot", "--fresh", "few");
+    assertThat(operator.run("resnapshot", "--fresh", "few").code()).isOne();
+    operator.ok("resnapshot", "--fresh", "--emptied", "few");
     operator.ok("status", "--wait-live=60");
     assertThat(operator.ok("verify", "few")).doesNotContain("from before");
     assertThat(late("few")).isEqualTo(rows("few"));
@@ -113,7 +114,8 @@ class CompactionIT extends OnGuardedKafka {
     assertThat(latest(records)).isEqualTo(rows("few"));
 
     kafka.delete(topic("few"));
-    operator.ok("resnapshot", "--fresh", "few");
+    assertThat(operator.run("resnapshot", "--fresh", "few").code()).isOne();
+    operator.ok("resnapshot", "--fresh", "--emptied", "few");
     operator.ok("status", "--wait-live=60");
     assertThat(late("few")).isEqualTo(rows("few"));
     assertThat(kafka.setting(topic("few"), "cleanup.policy")).isEqualTo("compact");
