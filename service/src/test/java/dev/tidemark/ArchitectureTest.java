@@ -1,14 +1,21 @@
 package dev.tidemark;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tidemark.recovery.Bases;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -204,6 +211,27 @@ class ArchitectureTest {
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(Thread.class, java.util.concurrent.Executors.class)
+        .check(CODE);
+  }
+
+  /** Its output must follow from the journal, so only those who write marks may know the date. */
+  @Test
+  void theMergeHasNoWallClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(own("merge"))
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Instant.class, InstantSource.class, Clock.class, Bases.class)
+        .orShould()
+        .accessTargetWhere(target(nameMatching("currentTimeMillis|nanoTime")))
+        .check(CODE);
+    noClasses()
+        .that()
+        .resideInAnyPackage(own("merge.merger"))
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(LongSupplier.class)
         .check(CODE);
   }
 

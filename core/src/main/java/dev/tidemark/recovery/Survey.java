@@ -13,6 +13,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,21 +81,20 @@ public record Survey(Config config, Remains remains, Session session) {
         .collect(toMap(Listing::name, table -> table, (first, _) -> first, TreeMap::new));
   }
 
+  /** One that the source refuses to describe counts too, as it may be let in later. */
   private List<TableName> reshaped(List<Listing> tables) {
-    List<Long> stopping =
-        tables.stream()
-            .filter(table -> config.table(table.name()).stopOnSchemaChange())
-            .map(Listing::relation)
-            .toList();
+    List<Listing> stopping =
+        tables.stream().filter(table -> config.table(table.name()).stopOnSchemaChange()).toList();
     if (stopping.isEmpty()) {
       return List.of();
     }
-    Map<TableName, Shape> told = remains.lastShapes();
-    return session.shapes(stopping).stream()
-        .filter(shape -> !outline(told.getOrDefault(shape.name(), shape)).equals(outline(shape)))
-        .map(Shape::name)
-        .sorted()
-        .toList();
+    Map<TableName, Shape> told = new HashMap<>(remains.lastShapes());
+    session
+        .shapes(stopping.stream().map(Listing::relation).toList())
+        .forEach(now ->
+            told.computeIfPresent(
+                now.name(), (_, last) -> outline(last).equals(outline(now)) ? null : last));
+    return stopping.stream().map(Listing::name).filter(told::containsKey).toList();
   }
 
   /** As much of a shape as consumers are told. */

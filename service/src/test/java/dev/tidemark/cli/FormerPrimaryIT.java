@@ -50,7 +50,7 @@ class FormerPrimaryIT {
     operator.run("up", "--nodes=1");
     Programs.await(
         "the node has made up its mind",
-        () -> hasTruncate() || operator.run("status").out().contains("is a former primary"));
+        () -> operator.run("status").out().matches("(?s).*(is a former primary|has stopped).*"));
     second.resume();
     operator.ok("status", "--wait-live=120");
 

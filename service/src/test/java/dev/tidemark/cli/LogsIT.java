@@ -80,12 +80,9 @@ class LogsIT {
         GuardedKafka.get(admin.deleteTopics(List.of("orders._journal")).all());
       }
       operator.ok("up", "--nodes=1", "--heap-mb=256");
+      await(1, "shard 0 has stopped, as the topic orders._journal was deleted");
+      operator.ok("new-epoch", "--yes");
       await(1, "public.t is live after its copy, with 4 rows");
-      assertThat(lines("the tables of shard 0 (1) are truncated and copied again"))
-          .singleElement()
-          .asString()
-          .contains("Kafka has lost part of the journal");
-
       postgres.execute("DROP TABLE t");
       await(1, "public.t is no longer captured");
       assertThat(lines("public.t was dropped, and its output is truncated")).hasSize(1);

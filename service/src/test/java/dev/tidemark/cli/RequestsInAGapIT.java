@@ -6,6 +6,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
@@ -51,7 +52,7 @@ class RequestsInAGapIT {
     assertThat(lane().paused()).isTrue();
   }
 
-  /** A restarted server with no slot counts as restored. */
+  /** A restarted server with no slot may have been restored. */
   @Test
   void andTheStartOfANewEpoch() {
     int epoch = rig.watch().shards().getFirst().epoch();
@@ -60,6 +61,7 @@ class RequestsInAGapIT {
     assertThat(rig.run("pause").code()).isOne();
 
     rig.startNodes();
+    Recovery.beginNewEpoch(rig, "has restarted");
     rig.watch().await("a new epoch", () -> rig.watch().shards().getFirst().epoch() > epoch);
     rig.watch().awaitCaughtUp();
 

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -99,15 +101,19 @@ class SourceFailoverIT {
     assertThat(gapsAndGenerations()).isEqualTo(before);
   }
 
-  @Test
-  void commitsThatTheNewPrimaryLacksAreAnnouncedAndTakenBack() throws Exception {
+  @ParameterizedTest(name = "its log is {0} segments shorter")
+  @ValueSource(ints = {0, 6})
+  void commitsThatTheNewPrimaryLacksAreAnnouncedAndTakenBack(int segments) throws Exception {
     start(new ServerPair("sync_replication_slots = on"), "");
     awaitStatus("without waiting for");
     ServerPair.set(pair.standby(), "primary_conninfo", "");
     Programs.await(
         "the standby is detached",
         () -> pair.standby().query("SELECT 1 FROM pg_stat_wal_receiver") == null);
-    pair.primary().execute("INSERT INTO ledger VALUES (-1)");
+    pair.primary()
+        .execute(
+            "SELECT pg_logical_emit_message(false, 'other', ''), pg_switch_wal();".repeat(segments)
+                + "INSERT INTO ledger VALUES (-1)");
     long lostPos = Long.parseLong(pair.primary().query("SELECT pg_current_wal_lsn() - '0/0'"));
     operator.ok("status", "--wait-live=120");
     assertThat(insertEvents()).contains(-1L);

@@ -3,6 +3,7 @@ package dev.tidemark.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
@@ -94,8 +95,7 @@ class FreshCopyIT {
     new TopicAccess(rig).delete("rig._checkpoints");
     server.execute(meanwhile);
     rig.startNodes();
-    assertThat(rig.run("status", "--wait-live=120").toString()).contains("--fresh");
-    rig.run("resnapshot", "--fresh", "public.cards").succeeded();
+    Recovery.beginNewEpoch(rig, "checkpoints");
   }
 
   private void awaitLive() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TopicAccess;
 import java.util.List;
@@ -44,7 +45,7 @@ class StrayRecordsIT {
 
     rig.startNodes();
 
-    rig.run("resnapshot", "--restore-catalog").succeeded();
+    Recovery.beginNewEpoch(rig, "catalog");
     rig.run("status", "--wait-live=120").succeeded();
     rig.run("purge", "--yes").succeeded();
     assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");

@@ -110,7 +110,7 @@ class LostHistoryIT {
         topics.refuseWrites(Rig.NAME + ".progress", false);
         Instant began = Instant.now();
         rig.startNodes();
-        Recovery.beginNewEpoch(rig, "Kafka");
+        Recovery.beginNewEpoch(rig, "rig._journal");
         int before = recopies;
         recopies = rig.assertExact().recopies();
         Stopwatch.print("journal lost, until 20,000 rows are copied and judged", kind, began);

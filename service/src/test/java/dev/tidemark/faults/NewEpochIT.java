@@ -40,7 +40,7 @@ class NewEpochIT {
                   "public.kept_keyed", Map.of("on_drop", "keep", "format", "debezium"),
                   "public.keyed", Map.of("format", "debezium", "compact", true),
                   "public.day*", Map.of("format", "debezium"),
-                  "public.strict", Map.of("on_schema_change", "stop")))
+                  "public.st*", Map.of("on_schema_change", "stop")))
           .build();
 
   private final PostgresServer source = ((TestPostgres) rig.source()).server();
@@ -49,7 +49,7 @@ class NewEpochIT {
 
   @Test
   void afterTheSourceIsReplacedAbsentTablesKeepTheirRecordsAndTheOthersAreCopied() {
-    create("kept", "kept_keyed", "left_out", "keyed", "strict");
+    create("kept", "kept_keyed", "left_out", "keyed", "steady", "strict");
     start();
     List<List<JsonNode>> before = ABSENT.stream().map(this::records).toList();
     rig.killNodes();
@@ -57,7 +57,7 @@ class NewEpochIT {
     rig.source().reinitialize();
     source.resume();
     // These two get the ids of the tables that are gone.
-    create("other", "another", "left_out", "keyed", "strict");
+    create("other", "another", "left_out", "keyed", "steady", "strict");
     source.execute(
         "DELETE FROM keyed WHERE id = 1", "ALTER TABLE strict ADD note text DEFAULT 'x'");
     rig.set("source.exclude", List.of("public.left_out"));
@@ -70,7 +70,7 @@ class NewEpochIT {
     assertThat(Recovery.beginNewEpoch(rig, "has been replaced"))
         .containsSubsequence(
             "copied again:", "public.keyed", "left as they are:", "public.kept", "public.left_out")
-        .containsSubsequence("other columns:", "public.strict");
+        .containsPattern("other columns:\\s+public.strict\\s+Done");
     awaitLive();
 
     assertThat(ABSENT.stream().map(this::records)).isEqualTo(before);

@@ -3,6 +3,7 @@ package dev.tidemark.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
@@ -40,6 +41,7 @@ class VerifyAfterChangesIT {
       source.resume();
       server.execute(TABLE.formatted("t (id int PRIMARY KEY)", "t"));
       rig.startNodes();
+      Recovery.beginNewEpoch(rig, "replaced");
       rig.watch().await("it is noticed", () -> rig.watch().shards().getFirst().epoch() > epoch);
       awaitLive(rig);
 

@@ -223,6 +223,13 @@ public interface Catalog {
           address, identity, later, revision, timeline, server, boot, provedPos, history);
     }
 
+    /** As this, for the database that is at its address now. */
+    public Binding with(String found) {
+      return found.equals(identity)
+          ? this
+          : new Binding(address, found, epoch, revision, 0, "", 0, 0, history);
+    }
+
     /** The next revision. */
     public Binding with(History next) {
       return with(next, boot, provedPos);

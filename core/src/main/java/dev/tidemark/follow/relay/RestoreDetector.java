@@ -105,7 +105,8 @@ final class RestoreDetector {
     }
     Optional<Halt> loss = loss(binding, tail);
     if (loss.isPresent()) {
-      throw halt(binding, loss.get());
+      // A command may reach the database by another address, and then knows it by its identity.
+      throw halt(binding.with(tail.identity()), loss.get());
     }
     undone = heads.stream().filter(head -> head.forkPos(tail) != 0).toList();
     heads.stream()
