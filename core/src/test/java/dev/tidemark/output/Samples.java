@@ -103,7 +103,6 @@ public final class Samples {
         0,
         0,
         0,
-        false,
         0);
   }
 }

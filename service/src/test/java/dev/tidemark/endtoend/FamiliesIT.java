@@ -3,11 +3,18 @@ package dev.tidemark.endtoend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.kafka.Observe; import dev.tidemark.kafka.Pipeline; import dev.tidemark.testing.PostgresServer; import dev.tidemark.testing.Rig; import dev.tidemark.testing.TestPostgres; import dev.tidemark.testing.TestSource.Kind; import dev.tidemark.testing.TopicAccess;  import java.util.stream.Stream;
+import dev.tidemark.kafka.Observe;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -167,7 +174,9 @@ class FamiliesIT {
           assertThat(partitions.computeIfAbsent(key(record), _ -> record.partition()))
               .isEqualTo(record.partition());
           JsonNode after =
-              JsonMapper.shared().readTree(record.value() == null ? new byte[0] : record.value()).path("after");
+              JsonMapper.shared()
+                  .readTree(record.value() == null ? new byte[0] : record.value())
+                  .path("after");
           sink.compute(
               key(record),
               (_, _) -> after.isObject() ? after.get("id") + after.get("note").asString() : null);
@@ -190,7 +199,8 @@ class FamiliesIT {
               .distinct()
               .toList();
       return partitions.stream()
-          .flatMap(partition -> Observe.committed(pipeline, "rig.public." + topic, partition).stream())
+          .flatMap(
+              partition -> Observe.committed(pipeline, "rig.public." + topic, partition).stream())
           .toList()
           .stream();
     }

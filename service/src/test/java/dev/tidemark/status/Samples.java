@@ -50,7 +50,6 @@ final class Samples {
         0,
         0,
         0,
-        false,
         0);
   }
 

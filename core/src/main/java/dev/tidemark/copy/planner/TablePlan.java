@@ -55,7 +55,6 @@ final class TablePlan {
   private final Map<Long, Long> orphanedMillis = new HashMap<>();
   private CopyView table;
   private long mergedPos;
-  private long shardPos;
   private int unmerged;
   private int unstored;
 
@@ -107,7 +106,6 @@ final class TablePlan {
 
   /** Ends what is no longer of use. */
   void review(long pos, long storedPos, long unwatchedMillis) {
-    shardPos = pos;
     List<Integer> shards = table.capture().placement().shards();
     // The planner itself follows a small table's bytes. Other lanes are seen only in their reports.
     mergedPos = small() || table.retracting() ? pos : storedPos;
@@ -232,7 +230,7 @@ final class TablePlan {
     int allowed =
         issuedTasks.backingOff() ? 0 : Math.min(room, limit - issuedTasks.inFlight(mergedPos));
     if (table.uncovered().isEmpty()) {
-      return allowed > 0 ? checkKeys() : 0;
+      return 0;
     }
     boolean byScan = needsScan();
     if (byScan && !table.scans().isEmpty()) {
@@ -256,15 +254,6 @@ final class TablePlan {
     scans.reset();
     Urgency kind = fitsBatch(repair) ? Urgency.BATCH : urgency;
     return ranges.issue(table, table.uncovered(), repair.orElse(null), kind, allowed);
-  }
-
-  /** A generation that has all its chunks and still goes on waits for this. */
-  private int checkKeys() {
-    if (issuedTasks.standing(Kind.CHECK_KEYS).findAny().isPresent()) {
-      return 0;
-    }
-    issuedTasks.issue(table, Urgency.EARLY, new Work.CheckKeys(table.uncheckedSeq(), shardPos));
-    return 1;
   }
 
   private boolean fitsBatch(Optional<Repair> repair) {
@@ -294,7 +283,7 @@ final class TablePlan {
     return switch (issued.status().kind()) {
       case SURVEY -> table.regions().isPresent();
       case GIVE_UP -> !table.windows().containsKey(issued.status().read());
-      case SCAN, CHECK_KEYS -> false;
+      case SCAN -> false;
       case READ, FOLD -> {
         ValueAxis axis = new ValueAxis(table.capture().shape(), table.capture().chunkColumns());
         yield table.uncovered().stream()

@@ -36,7 +36,6 @@ interface Job extends AutoCloseable {
       case Work.Scan _ -> new ScanJob(context);
       case Work.Fold fold -> new FoldJob(context, fold);
       case Work.Survey(int parts) -> _ -> survey(context, parts);
-      case Work.CheckKeys work -> new KeyCheckJob(context, work);
       case Work.GiveUp(long read) ->
           _ -> context.finish(new Mark.GiveUp(context.placement(), read));
     };

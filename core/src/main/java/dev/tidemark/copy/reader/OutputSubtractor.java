@@ -6,7 +6,7 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputRow;
-import dev.tidemark.output.debezium.KeyedView;
+import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.output.encoding.CompactedReplay;
 import dev.tidemark.output.encoding.LatestByKey;
 import java.util.ArrayDeque;
@@ -98,7 +98,7 @@ final class OutputSubtractor {
               wanted.firstSeq(),
               (record, key, row) ->
                   rows.put(
-                      abandoned != null ? KeyedView.bareKey(key) : key,
+                      abandoned != null ? DebeziumCodec.bareKey(key) : key,
                       record.offset(),
                       row == null ? null : row.after()));
       context

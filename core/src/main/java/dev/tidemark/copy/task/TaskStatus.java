@@ -35,8 +35,7 @@ public record TaskStatus(
     READ,
     SCAN,
     FOLD,
-    GIVE_UP,
-    CHECK_KEYS
+    GIVE_UP
   }
 
   /** A task passes through these in order, and ends in one of the last two. */
@@ -59,7 +58,6 @@ public record TaskStatus(
       case Work.Scan _ -> queued(task, Kind.SCAN, 0, all);
       case Work.Fold(Mark.Scanned scan, int stretch, _) ->
           queued(task, Kind.FOLD, 0, ScanLayout.stretch(stretch, scan.stretches()));
-      case Work.CheckKeys _ -> queued(task, Kind.CHECK_KEYS, 0, all);
       case Work.GiveUp(long read) -> queued(task, Kind.GIVE_UP, read, all);
     };
   }

@@ -43,12 +43,6 @@ public sealed interface Work {
   /** Sums one stretch of a finished scan's runs, and offers these chunks of it. */
   record Fold(Mark.Scanned scan, int stretch, List<Chunk> chunks) implements Work {}
 
-  /**
-   * Looks for rows that this shard's lane and its siblings have deleted from each other by their
-   * keys, up to the lane's seq and the shard's position.
-   */
-  record CheckKeys(long seq, long pos) implements Work {}
-
   /** Closes a window that no read will finish. */
   record GiveUp(long read) implements Work {}
 }

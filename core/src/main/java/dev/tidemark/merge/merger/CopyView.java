@@ -52,11 +52,6 @@ public interface CopyView {
   /** The chunks that are left, in order, cut at the regions' bounds. */
   List<Chunk> uncovered();
 
-  /** The lane's deletes up to this seq await a key check; zero if none does. */
-  default long uncheckedSeq() {
-    return 0;
-  }
-
   /** Present if a retraction is of the keys that the topic still shows, holes or not. */
   default Optional<Repair.Abandoned> abandoned() {
     return Optional.empty();

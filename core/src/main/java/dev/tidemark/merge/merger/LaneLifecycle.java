@@ -47,7 +47,7 @@ final class LaneLifecycle {
       }
       case Mark.FreshCopy fresh -> freshCopy(lane, fresh);
       case Mark.Pause pause -> lane.setPaused(pause.paused());
-      case Mark.Restate _, Mark.KeysChecked _ -> {}
+      case Mark.Obsolete _ -> {}
     }
   }
 

@@ -45,7 +45,6 @@ final class LaneReporter {
         copy == null ? 0 : copy.scanPercent(),
         failure == null ? 0 : failure.relation(),
         lane.alteredBy(),
-        false,
         lane.output.freshSeq(),
         lane.owesDeletes(),
         null);

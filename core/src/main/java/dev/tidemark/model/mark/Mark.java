@@ -3,6 +3,7 @@ package dev.tidemark.model.mark;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Envelope;
@@ -272,11 +273,12 @@ public sealed interface Mark {
   /** A reader found that the retained output is not what was emitted, so it cannot be repaired. */
   record OutputLost(Placement placement, long generation) implements ForTable {}
 
-  /** A reader found that a sibling's delete is the last record of a key that this table holds. */
-  record Restate(Placement placement) implements ForTable {}
-
-  /** A reader has written a {@link Restate} for each sibling that this lane's deletes have hit. */
-  record KeysChecked(Placement placement, long generation) implements ForTable {}
+  /** Stands for the marks of 0.5.0 that ask for nothing any more. A backlog may hold them. */
+  @JsonSubTypes(
+      @JsonSubTypes.Type(
+          value = Obsolete.class,
+          names = {"Restate", "KeysChecked"}))
+  record Obsolete(Placement placement) implements ForTable {}
 
   /** Bounds that cut the table into regions, which can be read side by side. */
   record Regions(Placement placement, long generation, List<List<String>> bounds)

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param refusedRelation the one for which it has failed, started or not; else zero
  * @param alteredBy the latest transaction that made or altered its table, or zero. A commit is in
  *     the log before the source's catalog shows it.
- * @param checksKeys whether its repair has covered every row, and only awaits a key check
  * @param freshSeq as in its records
  * @param disowned whether its table was truncated or renamed, and its rows await their deletes
  * @param parked null unless it is shown as failed because a topic has yet to take some records
@@ -59,7 +58,6 @@ public record LaneProgress(
     int scanPercent,
     long refusedRelation,
     long alteredBy,
-    boolean checksKeys,
     long freshSeq,
     boolean disowned,
     @Nullable Parked parked) {
@@ -90,7 +88,6 @@ public record LaneProgress(
       int scanPercent,
       long refusedRelation,
       long alteredBy,
-      boolean checksKeys,
       long freshSeq) {
     this(
         placement,
@@ -118,7 +115,6 @@ public record LaneProgress(
         scanPercent,
         refusedRelation,
         alteredBy,
-        checksKeys,
         freshSeq,
         false,
         null);
@@ -152,7 +148,6 @@ public record LaneProgress(
         scanPercent,
         refusedRelation,
         alteredBy,
-        checksKeys,
         freshSeq,
         false,
         null);
@@ -191,7 +186,6 @@ public record LaneProgress(
         0,
         refusedRelation,
         alteredBy,
-        false,
         before == null ? 0 : before.freshSeq,
         disowned,
         new Parked(bytes, state));

@@ -161,7 +161,6 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int scanPercent,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long refusedRelation,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksKeys,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
       @Nullable ParkedReport parked,
@@ -220,7 +219,6 @@ public final class ProgressJson {
           lane.scanPercent(),
           lane.refusedRelation(),
           lane.alteredBy(),
-          lane.checksKeys(),
           lane.freshSeq(),
           lane.disowned(),
           parked == null ? null : new ParkedReport(parked.bytes(), parked.state()),
@@ -300,7 +298,6 @@ public final class ProgressJson {
           scanPercent,
           refusedRelation,
           alteredBy,
-          checksKeys,
           freshSeq,
           disowned,
           parked == null ? null : new LaneProgress.Parked(parked.bytes(), parked.state()));

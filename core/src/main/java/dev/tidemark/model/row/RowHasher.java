@@ -122,7 +122,7 @@ public final class RowHasher {
   }
 
   /** Text that is not digits around a point stays as it is. */
-  public static Slice withoutTrailingZeros(Slice text) {
+  private static Slice withoutTrailingZeros(Slice text) {
     byte[] bytes = text.array();
     if (text.length() == 0 || bytes[text.end() - 1] != '0') {
       return text;

@@ -109,22 +109,6 @@ public record Capture(
     return placement.family() && (attachment == null || attachment.catchAll());
   }
 
-  /** Whether a consumer that goes by key may take a sibling's records for this table's. */
-  public boolean mayShareKeys() {
-    return settings.format() == Format.DEBEZIUM
-        && !shape.key().isEmpty()
-        && placement.mayHaveSiblings();
-  }
-
-  /**
-   * Whether a row can move to this table in the same topic. Placements do not learn of an attach or
-   * of a root's new name, so equal columns count too.
-   */
-  public boolean mayPassKeysTo(Capture other) {
-    return placement.isSiblingOf(other.placement)
-        || (!name().equals(other.name()) && shape.resembles(other.shape));
-  }
-
   /**
    * Whether Kafka may remove a record once its key has a later one. That takes a key that no other
    * row of the topic shares: tables can have equal keys, and some types lose detail in one.

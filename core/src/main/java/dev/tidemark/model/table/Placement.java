@@ -80,46 +80,6 @@ public record Placement(
         table, topic, shared, common, parents, version, baseSeq, true, List.of(), key);
   }
 
-  /**
-   * Whether a row can pass between it and this other table, within their topic. A table that was
-   * filled first and attached later has no parents, and is in the topic because the config says so.
-   */
-  public boolean isSiblingOf(Placement other) {
-    if (table.equals(other.table) || !topic.equals(other.topic)) {
-      return false;
-    }
-    return (parents.isEmpty() || other.parents.isEmpty())
-        ? parents.isEmpty() != other.parents.isEmpty() && !isInTopicForAll()
-        : hasRootOf(other);
-  }
-
-  /**
-   * Whether an attach could make them {@linkplain #isSiblingOf siblings} of one table. Nothing says
-   * which root a table with no parents will get.
-   */
-  public boolean mayShareASiblingWith(Placement other) {
-    return topic.equals(other.topic)
-        && (hasRootOf(other)
-            || !(isInTopicForAll() || (parents.isEmpty() && other.parents.isEmpty())));
-  }
-
-  /** Whether both were placed as partitions of one table. */
-  public boolean hasRootOf(Placement other) {
-    return !parents.isEmpty()
-        && !other.parents.isEmpty()
-        && parents.getLast().equals(other.parents.getLast());
-  }
-
-  /** Whether some table could be its {@linkplain #isSiblingOf sibling}. */
-  public boolean mayHaveSiblings() {
-    return shared && !(parents.isEmpty() && isInTopicForAll());
-  }
-
-  /** A pipeline's name has no dot. */
-  public boolean isInTopicForAll() {
-    return topic.endsWith(".tables") && topic.indexOf('.') == topic.lastIndexOf('.');
-  }
-
   public int lanes() {
     return shards.size();
   }

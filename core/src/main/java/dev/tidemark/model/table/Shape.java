@@ -94,16 +94,6 @@ public record Shape(
         || (inherited > older.columns.size() && omitted.size() < older.omitted.size());
   }
 
-  /**
-   * Whether both could be partitions of one table, or have been. One that has left it misses the
-   * columns that were added or dropped since.
-   */
-  public boolean resembles(Shape other) {
-    List<String> own = columns.stream().map(Column::name).toList();
-    List<String> others = other.columns.stream().map(Column::name).toList();
-    return own.containsAll(others) || others.containsAll(own);
-  }
-
   /** Whether its enums can have come of those of {@code older} by new labels alone. */
   public boolean hasLabelsOf(Shape older) {
     return columns.size() == older.columns.size()

@@ -19,6 +19,7 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.Rows;
 import dev.tidemark.output.json.JsonObjects;
+import dev.tidemark.output.json.JsonScanner;
 import dev.tidemark.output.json.JsonText;
 import dev.tidemark.output.json.JsonValue;
 import java.util.List;
@@ -40,6 +41,10 @@ public final class DebeziumCodec implements Codec {
   private static final Slice LAST = Slice.utf8(",\"last\":true");
   private static final Slice EXACT = Slice.utf8(",\"exact\":true");
   private static final Slice EMPTY = Slice.utf8("");
+
+  /** A bare key can begin with a column that is named schema, too. */
+  private static final Slice WRAPPED =
+      Slice.utf8(EnvelopeFields.SCHEMA.text() + "{\"type\":\"struct\"");
 
   private final Shape shape;
   private final List<JsonValue> values;
@@ -122,6 +127,18 @@ public final class DebeziumCodec implements Codec {
   public UnaryOperator<Slice> keys() {
     Cells cells = new Cells(values.size());
     return image -> keyOf(image, cells);
+  }
+
+  /** A Kafka key without its schema. */
+  public static Slice bareKey(Slice key) {
+    if (!new JsonScanner(key).take(WRAPPED)) {
+      return key;
+    }
+    JsonScanner in = new JsonScanner(key);
+    in.expect(EnvelopeFields.SCHEMA);
+    in.any();
+    in.expect(EnvelopeFields.PAYLOAD);
+    return in.any();
   }
 
   /** Whether a row has the same Kafka key under both captures, given the same key columns. */

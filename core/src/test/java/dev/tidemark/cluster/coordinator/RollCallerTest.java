@@ -86,7 +86,6 @@ class RollCallerTest {
         0,
         refusedRelation,
         0,
-        false,
         0);
   }
 }

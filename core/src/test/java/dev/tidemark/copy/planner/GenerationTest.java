@@ -95,7 +95,6 @@ class GenerationTest {
             0,
             0,
             0,
-            false,
             0);
     progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(reported)));
   }

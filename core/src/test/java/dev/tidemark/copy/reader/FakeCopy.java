@@ -162,7 +162,6 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
             0,
             0,
             0,
-            false,
             0));
   }
 

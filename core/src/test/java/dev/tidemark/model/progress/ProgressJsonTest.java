@@ -58,7 +58,6 @@ class ProgressJsonTest {
             0,
             0,
             0,
-            false,
             0);
     ShardProgress progress = new ShardProgress(5, 1, 900, 77, 12, true, List.of(lane));
     assertThat(new String(ProgressJson.encode(progress), UTF_8)).isEqualTo(SAVED);

@@ -55,10 +55,7 @@ enum RequiredAction {
             return START;
           }
           // The first lane plans the copy, so none can finish once that one has.
-          boolean stranded =
-              first.state() == TableState.LIVE
-                  && lane.state() != TableState.LIVE
-                  && !lane.checksKeys();
+          boolean stranded = first.state() == TableState.LIVE && lane.state() != TableState.LIVE;
           need = lane.generation() == first.generation() && !stranded ? need : REALIGN;
         }
       }

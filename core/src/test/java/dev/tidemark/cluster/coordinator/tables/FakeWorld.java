@@ -112,8 +112,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   }
 
   /** The lane in this state, with these facts of its merger's. */
-  static LaneProgress with(
-      LaneProgress lane, TableState state, long rows, long alteredBy, boolean checksKeys) {
+  static LaneProgress with(LaneProgress lane, TableState state, long rows, long alteredBy) {
     return new LaneProgress(
         lane.placement(),
         lane.lane(),
@@ -140,7 +139,6 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
         0,
         0,
         alteredBy,
-        checksKeys,
         0);
   }
 
@@ -178,7 +176,6 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
         0,
         refusedRelation,
         0,
-        false,
         0);
   }
 

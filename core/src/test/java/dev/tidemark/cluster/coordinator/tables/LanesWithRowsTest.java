@@ -67,6 +67,6 @@ class LanesWithRowsTest {
   }
 
   private static LaneProgress frozen(LaneProgress lane, long rows) {
-    return FakeWorld.with(lane, TableState.PENDING, rows, 0, false);
+    return FakeWorld.with(lane, TableState.PENDING, rows, 0);
   }
 }

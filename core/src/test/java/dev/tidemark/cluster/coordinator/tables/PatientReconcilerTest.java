@@ -37,18 +37,15 @@ class PatientReconcilerTest {
   }
 
   @Test
-  void aLaneThatOnlyChecksItsKeysIsLetFinish() {
-    setSecondLane(TableState.REPAIRING, 0, true);
-    assertThat(settle()).isEmpty();
-
-    setSecondLane(TableState.REPAIRING, 0, false);
+  void aLaneThatTheFirstHasLeftBehindIsStartedAgain() {
+    setSecondLane(TableState.REPAIRING, 0);
     assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
   }
 
   @Test
   void aStartWaitsUntilTheCatalogShowsWhatTheLogHasTold() {
     world.openTransactions.add(2L);
-    setSecondLane(TableState.PENDING, 2, false);
+    setSecondLane(TableState.PENDING, 2);
     assertThat(settle()).isEmpty();
 
     world.openTransactions.clear();
@@ -57,26 +54,24 @@ class PatientReconcilerTest {
 
   @Test
   void butNotForATransactionOfAFormerHistory() {
-    setSecondLane(TableState.PENDING, 1_000_000, false);
+    setSecondLane(TableState.PENDING, 1_000_000);
 
     assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
   }
 
   @Test
   void norOnASessionToADatabaseThatTheRelayHasLeft() {
-    setSecondLane(TableState.PENDING, 0, false);
+    setSecondLane(TableState.PENDING, 0);
     world.boundIdentity = "restored";
 
     assertThatThrownBy(this::settle).isInstanceOf(SourceException.class);
     assertThat(world.merge()).isEmpty();
   }
 
-  private void setSecondLane(TableState state, long alteredBy, boolean checksKeys) {
+  private void setSecondLane(TableState state, long alteredBy) {
     List<LaneProgress> lanes = world.lanes.get(table);
     world.lanes.put(
-        table,
-        List.of(
-            lanes.getFirst(), FakeWorld.with(lanes.getLast(), state, 0, alteredBy, checksKeys)));
+        table, List.of(lanes.getFirst(), FakeWorld.with(lanes.getLast(), state, 0, alteredBy)));
   }
 
   private List<Mark.ForTable> settle() {
