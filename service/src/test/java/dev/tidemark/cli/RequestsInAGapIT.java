@@ -34,6 +34,7 @@ class RequestsInAGapIT {
   void aCommandSucceedsOnlyWithItsEffect() throws Exception {
     long seq = lane().seq();
     runInAGap("resnapshot", "--fresh", "t").succeeded();
+    rig.run("status", "--wait-live=120").succeeded();
     assertThat(lane().firstSeq()).isGreaterThan(seq);
 
     runInAGap("pause").succeeded();
