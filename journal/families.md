@@ -1,0 +1,43 @@
+# Families: a key passes between partitions only in their table's own topic
+
+## The problem, and how we knew
+
+Exactness was kept for each physical table, but a stock sink sees only a topic and a key. 0.5.0 read the topic back after every late
+delete to see what it had broken (`KeyCheckJob`, `SharedKeys`, `Handovers`), guessed which tables were siblings from their columns, and guessed swaps from
+tombstones. Known issues 3 to 12, 21 and 72 were its counter-examples, each found by hand.
+
+## The design
+
+A root's key includes its partition columns, so only DDL hands a key over. A *family* is the `debezium` leaves in a topic that `{root}` or a section gives.
+
+1. **Attachment.** Each description and each listing has the root, a stamp, whether the leaf is a catch-all, and whether the root has a key.
+   The stamp is the `xmin` of each `pg_inherits` row above the leaf.
+2. **The merger** freezes a leaf at the entry that shows another attachment or its drop, and the family's catch-alls with it. Events go to `early`.
+3. **A move** (`Moves`) is a new placement version in the record, then `Retire(old)` and `Created(new)` in one transaction.
+4. **The barrier** (`FamilyBarrier`) holds a start while a departed leaf has rows, and a new leaf's while a catch-all is behind.
+5. **`Departures`** has a catch-all leave and join again if the log did not freeze it.
+
+## What was tried or weighed
+
+| option | outcome |
+|---|---|
+| Compare bounds, as the review proposed | Misses a leaf that is detached, written to and attached with the same bounds between two lists. The stamp sees that, and needs no parser of bounds. |
+| Poll only, with no word in the log | My first design. A detached table has no constraint, so until the next list it can write and delete a sibling's key in the family's topic. With the nodes down that is hours. Hence 2. |
+| The relay moves the table at the DDL | It must then decide alike when it reads the log again, and a gap needs the coordinator's path anyway. |
+| A new mark `Move` | Two existing marks in one transaction do the same. The new lanes follow a tombstone, as after a namesake with kept rows. |
+| One version at a time: retire, then place anew | No two lanes of a table at once, but the events in between are a gap, for as long as the deletes take. |
+| The catch-all always leaves and joins | Correct, but a daily drop would take its rows from the sink for the length of the deletes. It is now only the fallback. |
+| Several shards write one Kafka partition, so that nothing moves | Saved offsets and takeover assume one writer. |
+| All formats on the root's shards | Puts a partitioned giant on one merger. Only `debezium` needs it. A switch of format is a move within the topic. |
+| Seqs that begin at 1 again | A consumer that skips seqs it has passed would drop a table that comes back to a topic. So a placement has a base, 10^10 to 2·10^10 above. |
+
+A move waits until both placements' shards have passed a mark that followed the list. Otherwise a relay that reads the table's creation again names the new lanes while the old have had it,
+and the events between are repeated. `DETACH CONCURRENTLY` counts as done from its first commit, or `"keep"` would see a leaf that was attached anew, and delete its rows.
+
+## What remains
+
+- **3.** If only the leaves have a key and a sink strips `__dbz__physicalTableIdentifier`, it can lose a row: two rows hold one id, the source's last word on that id is a delete, and the sink has one slot, so no order of true events leaves the other row there.
+- **7.** In a topic of unrelated tables, nothing is promised across tables: two of them may hold one key at once, and no source enforces otherwise. The remedy is `{root}`.
+- **6 and 8** stop if an earlier release left the leaves in different Kafka partitions, as Kafka has no order across those. A new `topic` moves them.
+- Bounds are not compared, so a departed leaf whose deletes have failed holds up every new leaf of its family until the remedy. Their events are in `early`.
+- Without event triggers, a detached table that is given a sibling's key before the next list can still delete it.
