@@ -27,9 +27,11 @@ That also keeps a pipeline on an empty Kafka from obeying its former life.
 My first plan had the set-up script take that position. But the old relay reads on until the script's end, so the journal's last transaction could be a heartbeat that the new relay ignores,
 and that looks like a restore. So the first new relay takes it. A new slot sets it to zero, as a dump carries it into another log.
 
-**The remainder.** A role that can read the secret can still announce DDL that never happened, or log a message that stops the relay until the slot is dropped,
-because the triggers must sign while no node runs and PostgreSQL has no place that is closed to that role. An announcement only freezes a table, and rows come only from the log and from reads under real marks.
-I dropped a plan to turn malformed messages into gaps. Nobody forges one by accident, and one who means to has many fields to spoil.
+**Forged announcements.** I expected them only to freeze a table. `ForgedDdlIT` tells six lies under load, and a forged drop stopped the relay for good: it had forgotten the table, and `pgoutput` does not describe one twice.
+By reading, a false alarm about the triggers and a message that cannot be parsed did the same. These now count as errors that lie in the log, so the third try at one place replaces the slot. The output then ended exact.
+
+**The remainder.** A role that can read the secret can still announce DDL that never happened, which costs a gap or a copy, or stops the relay if its fields are spoiled,
+because the triggers must sign while no node runs and PostgreSQL has no place that is closed to that role.
 So `check` fails for such a role unless `secret_readers` is accepted. Nodes do not, or a grant to an analyst would stop the pipeline at its next restart.
 
 ## A synced slot

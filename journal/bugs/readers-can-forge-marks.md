@@ -1,4 +1,4 @@
-# A member of `pg_read_all_data` can forge marks (open)
+# A member of `pg_read_all_data` can forge marks
 
 **Found by** a review of the manual. Reproduced: such a role read the secret, signed a mark, and the relay delivered it.
 
@@ -7,7 +7,7 @@
 **Tried, and undone.** Signatures also depended on a pepper, a hash of the random bytes in `pg_control`, which only a superuser's function can read.
 That [hid DDL](superuser-for-a-moment-hid-ddl.md) whenever the administrator's rights changed for a moment. It never helped on managed services.
 
-**Changed.** `check` names each such role.
+**Fix.** Marks have a key that only the catalog holds; see [trust.md](../trust.md). The options below came before that.
 
 **Considered.**
 - No relation, catalog or large object is closed to that role, except by row-level security. That needs a table. An unlogged one loses the secret at a crash. A logged one is in others'
@@ -18,4 +18,4 @@ That [hid DDL](superuser-for-a-moment-hid-ddl.md) whenever the administrator's r
 - Revoking `pg_logical_emit_message` from `PUBLIC` needs a superuser too, and stops applications that use that function.
 - A part of the secret as the position of a replication origin was tried on 17. A standby with no free place for it stopped with a `FATAL` at that record.
 
-**Test.** `SourceHazardsIT.aRoleThatMayOnlyReadCannotForgeAMark`, expected to fail.
+**Test.** `ForgeryIT.aRoleThatMayOnlyReadCannotForgeAMark`.

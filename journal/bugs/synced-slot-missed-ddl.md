@@ -1,4 +1,4 @@
-# A newly synced slot missed DDL after the promotion (open, in part)
+# A newly synced slot missed DDL after the promotion
 
 **Found by** an outside tester of the [slot's floor](new-slot-missed-ddl.md).
 
@@ -10,6 +10,6 @@
 
 **Cost.** A new copy becomes usable later, and a long transaction prolongs that. Until then a failover gives a gap, even if no DDL ran. The trials' `StandbyPair` therefore waits for the snapshot too.
 
-**Open.** If the administrator who ran the set-up script may not list the saved snapshots, `synced` is still trusted, since each failover would otherwise be a gap. `check` then says that a failover may lose events, and asks for `pg_monitor`. A way without that right might be to read the decoder's log messages. It was not tried, as they depend on the server's language.
+**Later.** A slot is also [replaced](../trust.md#a-synced-slot) if the administrator may not list the saved snapshots. A way without that right might be to read the decoder's log messages. It was not tried, as they depend on the server's language.
 
-**Tests.** `CopiedSlotIT.aSyncedSlotThatWouldMissDdlIsReplaced` and `checkDoesNotVouchForSuchASlot` failed without the fix on PostgreSQL 18. `soItIsIfTheAdministratorMayNotListSnapshots` is marked as a known issue.
+**Tests.** `CopiedSlotIT.aSyncedSlotThatWouldMissDdlIsReplaced` and `checkDoesNotVouchForSuchASlot` failed without the fix on PostgreSQL 18. `soItIsIfTheAdministratorMayNotListSnapshots` shows the later case.

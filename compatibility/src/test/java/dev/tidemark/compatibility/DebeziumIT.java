@@ -52,6 +52,7 @@ class DebeziumIT {
             .nodes(1)
             .set("output.format", "debezium")
             .set("output.debezium_schemas", true)
+            .set("source.accept_risks", List.of("debezium"))
             .set("output.tombstones", true)
             .set("output.decimal_strings", decimals.equals("string"))
             .build()) {
@@ -68,6 +69,9 @@ class DebeziumIT {
             "Debezium's last change",
             () -> debezium.read(topic("keyless")).toString().contains("the end"));
         rig.run("status", "--wait-live", "150").succeeded();
+
+        assertThat(rig.run("check").toString()).contains("Debezium reads the slot", "message.prefix.exclude.list");
+        assertThat(debezium.read(Rig.NAME + ".message")).as("the marks that it has forwarded").isEmpty();
 
         Set<String> differences = new TreeSet<>();
         long leaves = 0;

@@ -31,6 +31,7 @@ final class EmbeddedDebezium implements AutoCloseable {
     settings.put("publication.autocreate.mode", "filtered");
     settings.put("table.include.list", "public\\..*");
     settings.put("topic.prefix", Rig.NAME);
+    settings.put("message.prefix.exclude.list", "tidemark_.*");
     settings.put("decimal.handling.mode", decimals);
     engine =
         DebeziumEngine.create(Json.class, Json.class, Json.class)

@@ -1,5 +1,12 @@
 package dev.tidemark.source.postgres;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.replication.LogSequenceNumber;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.LogRecorder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.source.MarkKey;
@@ -42,6 +49,24 @@ class ForgeryIT {
       reader.execute(names.sql(FORGERY).formatted("M", "decode('" + payload + "', 'hex')"));
     }
 
+    assertThat(database.events()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"G, @name@.accepted_guard()::bytea", "D, bytea 'no JSON'", "?, bytea ''"})
+  void aMessageThatNoTailCanPassCostsAGap(String kind, String payload) {
+    database.events();
+    database.disconnect();
+    long forged = LogSequenceNumber.valueOf(database.query(names.sql(FORGERY.formatted(kind, payload)))).asLong();
+    Source source = database.source();
+
+    for (int tries = 0; tries < 3; tries++) {
+      try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
+        assertThatThrownBy(() -> log.through(new byte[1])).isInstanceOf(SourceException.class);
+      }
+    }
+
+    assertThat(database.log().tail().start()).isGreaterThan(forged);
     assertThat(database.events()).isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.log;
 
+import tools.jackson.core.JacksonException;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.SourceException;
@@ -77,9 +78,16 @@ public final class Messages {
       secretWatch.missigned(pos);
       return;
     }
-    ByteReader body = new ByteReader(signed);
+    try {
+      obey(new ByteReader(signed), pos, transaction);
+    } catch (JacksonException e) {
+      throw new ImpasseException("a signed message cannot be parsed");
+    }
+  }
+
+  private void obey(ByteReader body, long pos, TransactionBuffer transaction) {
     if (body.readByte() != VERSION) {
-      throw new IllegalStateException(
+      throw new ImpasseException(
           "a newer release set the source up; upgrade Tidemark on this node");
     }
     int kind = body.readByte();
@@ -90,15 +98,15 @@ public final class Messages {
       case 'U' -> transaction.addLostGrants(LostGrants.parse(payload));
       case 'S' -> {
         if (!readsSpares) {
-          throw new SourceException("the spare publications are now in use, so the relay restarts");
+          throw new ImpasseException("the spare publications are now in use, so the relay restarts");
         }
       }
       case 'G' -> {
         if (payload.text().equals(guard)) {
-          throw new SourceException("Tidemark's event triggers or publication were tampered with");
+          throw new ImpasseException("Tidemark's event triggers or publication were tampered with");
         }
       }
-      default -> throw new IllegalStateException("a signed message has the unknown kind " + kind);
+      default -> throw new ImpasseException("a signed message has the unknown kind " + kind);
     }
   }
 

@@ -221,7 +221,7 @@ public final class PostgresTail implements LogTail {
       bytes += wire.bodyBytesLeft();
       switch (type) {
         case 'd' -> delivered |= receive(listener);
-        case 'E' -> throw passOverIfLasting(wire.readError());
+        case 'E' -> throw passOverIfLasting(wire.readError(), wire::awaitReady);
         case 'c', 'C' -> throw new SourceException("PostgreSQL is shutting down");
         default -> {}
       }
@@ -321,7 +321,11 @@ public final class PostgresTail implements LogTail {
       long sentMicros = wire.readLong() + LogDecoder.EPOCH_MICROS;
       pause.sent(sentMicros, decoder.commitMicros());
       shutdownWatch.sent(sentMicros, decoder.commitMicros());
-      return decoder.decode(listener);
+      try {
+        return decoder.decode(listener);
+      } catch (ImpasseException e) {
+        throw passOverIfLasting(e.asErrorInTheLog(), wire::interrupt);
+      }
     }
     received = wire.readLong();
     wire.skip(Long.BYTES);
@@ -335,17 +339,17 @@ public final class PostgresTail implements LogTail {
   /**
    * The server would fail at the same change after every restart, and no table would move again.
    */
-  private SourceException passOverIfLasting(SourceException error) {
+  private SourceException passOverIfLasting(SourceException error, Runnable endStream) {
     Optional<String> cause =
         lastingErrors.judge(error, Math.max(start, decoder.commitPos()), System.nanoTime());
     if (cause.isEmpty()) {
       return error;
     }
-    wire.awaitReady();
+    endStream.run();
     wire.execute(slot.keepPositionSql());
     wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
     return new SourceException(
-        "PostgreSQL cannot send a change (%s), so the log is passed over and every table repaired"
+        "a part of the log cannot be read (%s), so the log is passed over and every table repaired"
             .formatted(cause.get()),
         error);
   }

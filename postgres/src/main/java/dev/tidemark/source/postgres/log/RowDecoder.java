@@ -62,7 +62,7 @@ final class RowDecoder {
     int id = wire.readInt();
     Relation relation = relations.get(id);
     if (relation == null) {
-      throw new SourceException("pgoutput sent a row of a table that it has not described");
+      throw new ImpasseException("pgoutput sent a row of a table that it has not described");
     }
     if (relation.obstacle().isPresent()) {
       transaction.addRefusal(
