@@ -28,7 +28,9 @@ My first plan had the set-up script take that position. But the old relay reads 
 and that looks like a restore. So the first new relay takes it. A new slot sets it to zero, as a dump carries it into another log.
 
 **Forged announcements.** I expected them only to freeze a table. `ForgedDdlIT` tells six lies under load, and a forged drop stopped the relay for good: it had forgotten the table, and `pgoutput` does not describe one twice.
-By reading, a false alarm about the triggers and a message that cannot be parsed did the same. These now count as errors that lie in the log, so the third try at one place replaces the slot. The output then ended exact.
+By reading, a false alarm about the triggers and a message that cannot be parsed did the same. These now count as errors that lie in the log, so the third try at one place replaces the slot.
+That gap hid a second fault, until the drop became the last lie: a made-up new table under a captured name drew the lane away from the real one, whose changes had neither events nor a gap.
+A lane that hears of a new table while it still follows the last now believes neither. If the last one's departure is forged too, only the start mark shows the lie, and announces a gap over the lane's whole past.
 
 **The remainder.** A role that can read the secret can still announce DDL that never happened, which costs a gap or a copy, or stops the relay if its fields are spoiled,
 because the triggers must sign while no node runs and PostgreSQL has no place that is closed to that role.

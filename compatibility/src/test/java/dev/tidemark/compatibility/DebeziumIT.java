@@ -70,8 +70,11 @@ class DebeziumIT {
             () -> debezium.read(topic("keyless")).toString().contains("the end"));
         rig.run("status", "--wait-live", "150").succeeded();
 
-        assertThat(rig.run("check").toString()).contains("Debezium reads the slot", "message.prefix.exclude.list");
-        assertThat(debezium.read(Rig.NAME + ".message")).as("the marks that it has forwarded").isEmpty();
+        assertThat(rig.run("check").toString())
+            .contains("Debezium reads the slot", "message.prefix.exclude.list");
+        assertThat(debezium.read(Rig.NAME + ".message"))
+            .as("the marks that it has forwarded")
+            .isEmpty();
 
         Set<String> differences = new TreeSet<>();
         long leaves = 0;

@@ -107,6 +107,10 @@ final class LaneLifecycle {
     if (lane.output.count() instanceof Count.Lost(String reason, long _)) {
       lane.note(new Events.Block(relation));
       lane.stop(reason);
+    } else if (lane.events().following() && !lane.isOf(relation)) {
+      // No table takes a name before the last has left it, so the log is wrong about one of them.
+      lane.unfollow();
+      lane.freeze();
     } else if (!lane.follows(relation)) {
       if (!lane.work().awaitsOperator() && !(lane.work() instanceof Work.Pending)) {
         lane.move(Work.Step.REOPEN);

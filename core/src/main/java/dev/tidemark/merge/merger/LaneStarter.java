@@ -48,6 +48,10 @@ final class LaneStarter {
       output.giveUp(start.seqBase(), false);
     }
     lane.setFingerprint(fingerprint(lane, start).orElse(null));
+    if (lane.events().following() && !lane.isOf(start.relation())) {
+      // The log has misled the lane about which table has its name, and it cannot tell since when.
+      lane.note(new Events.Break(0));
+    }
     lane.follow(next, new Events.Start(!start.late() && !rebased && lane.generation() == 0));
     if (isDroppedUnseen(lane, start)) {
       output.note(Rows.Fact.DROP);

@@ -244,6 +244,24 @@ class MergerTest {
   }
 
   @Test
+  void aStartThatBeliesAnAnnouncedSwapGivesAGapOverTheChangesSince() {
+    Capture real = merger.copies().getFirst().capture();
+    Shape madeUp =
+        new Shape(
+            PLACEMENT.table(), RELATION + 1, LAYOUT, real.shape().columns(), List.of(), List.of());
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), true));
+    mark(new Mark.Created(real.with(madeUp, List.of()), false, null));
+    long misled = txid;
+    txid += 100;
+
+    mark(new Mark.Start(real, 0, txid, true, 0, 0));
+
+    LaneProgress.Gap gap = merger.report(txid, false).lanes().getFirst().gap();
+    assertThat(gap.from()).isLessThanOrEqualTo(misled);
+    assertThat(gap.to()).isEqualTo(txid);
+  }
+
+  @Test
   void aTruncateIsAnEventWhileTheTableWaitsForItsStart() {
     mark(new Mark.Resnapshot(PLACEMENT));
     commit(new Entry.Truncate(1, RELATION));

@@ -12,7 +12,9 @@ import dev.tidemark.testing.TestSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A role that can read the secret announces DDL that never happened, while the tables are written. */
+/**
+ * A role that can read the secret announces DDL that never happened, while the tables are written.
+ */
 class ForgedDdlIT {
   /** Each makes an announcement out of the table's id, and its true definition {@code d}. */
   private static final List<String> LIES =
@@ -40,11 +42,14 @@ class ForgedDdlIT {
         String lie =
             server.query(
                 names
-                    .sql("SELECT json_build_object(%s) FROM (SELECT '%s'::regclass::oid::bigint) t (id), to_jsonb(@name@.describe(id::oid)) d")
+                    .sql(
+                        "SELECT json_build_object(%s) FROM (SELECT '%s'::regclass::oid::bigint) t (id), to_jsonb(@name@.describe(id::oid)) d")
                     .formatted(LIES.get(index), tables.get(index).name()));
         server.execute(
             "SET ROLE analyst",
-            names.sql(ForgeryIT.FORGERY).formatted("D", "convert_to(" + Names.literal(lie) + ", 'UTF8')"));
+            names
+                .sql(ForgeryIT.FORGERY)
+                .formatted("D", "convert_to(" + Names.literal(lie) + ", 'UTF8')"));
         rig.awaitWrites(500);
       }
 

@@ -1,16 +1,13 @@
 package dev.tidemark.source.postgres;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.postgresql.replication.LogSequenceNumber;
-import dev.tidemark.source.Source;
-import dev.tidemark.source.SourceException;
-import dev.tidemark.source.LogRecorder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.MarkKey;
+import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin.Problem;
+import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.log.MarkCipher;
 import dev.tidemark.testing.PostgresServer;
@@ -18,6 +15,9 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.replication.LogSequenceNumber;
 
 /** What a role can do that may read everything, the secret of Tidemark's messages included. */
 class ForgeryIT {
@@ -57,7 +57,9 @@ class ForgeryIT {
   void aMessageThatNoTailCanPassCostsAGap(String kind, String payload) {
     database.events();
     database.disconnect();
-    long forged = LogSequenceNumber.valueOf(database.query(names.sql(FORGERY.formatted(kind, payload)))).asLong();
+    long forged =
+        LogSequenceNumber.valueOf(database.query(names.sql(FORGERY.formatted(kind, payload))))
+            .asLong();
     Source source = database.source();
 
     for (int tries = 0; tries < 3; tries++) {

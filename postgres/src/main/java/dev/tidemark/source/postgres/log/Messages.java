@@ -1,14 +1,13 @@
 package dev.tidemark.source.postgres.log;
 
-import tools.jackson.core.JacksonException;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.Wire;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import tools.jackson.core.JacksonException;
 
 /**
  * Reads the logical messages that {@code emit} in state.sql signs, and passes over all others.
@@ -98,7 +97,8 @@ public final class Messages {
       case 'U' -> transaction.addLostGrants(LostGrants.parse(payload));
       case 'S' -> {
         if (!readsSpares) {
-          throw new ImpasseException("the spare publications are now in use, so the relay restarts");
+          throw new ImpasseException(
+              "the spare publications are now in use, so the relay restarts");
         }
       }
       case 'G' -> {
