@@ -3,7 +3,7 @@ package dev.tidemark.bytes;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
-/** Opens the LZ4 blocks in which releases up to 0.3.0 staged rows. */
+/** Opens the LZ4 blocks of chunks and runs of version 1. */
 public final class Lz4 {
   private static final LZ4Factory FACTORY = LZ4Factory.fastestInstance();
 

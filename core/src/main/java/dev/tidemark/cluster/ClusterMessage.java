@@ -42,7 +42,7 @@ public sealed interface ClusterMessage {
    * @param prober the one node that may open a connection just to see whether it can
    * @param prepared whether the source has been set up, and has room for a new relay
    */
-  @JsonTypeName("Decree") // Its name in the topic, which earlier releases wrote.
+  @JsonTypeName("Decree") // Its name in the topic.
   record ClusterState(
       long term,
       long number,

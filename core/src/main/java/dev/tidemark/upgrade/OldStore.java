@@ -2,6 +2,7 @@ package dev.tidemark.upgrade;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.shard.ShardLog;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -16,6 +17,9 @@ public interface OldStore extends OutputKeys {
 
   /** Best effort. */
   void trimCatalog(long offset);
+
+  /** Gives these topics of tables, and early, the settings that have changed since. Best effort. */
+  void tune(Collection<String> topics);
 
   int shards();
 

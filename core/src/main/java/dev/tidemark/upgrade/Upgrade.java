@@ -91,6 +91,7 @@ public final class Upgrade {
   public void write() {
     long begun = store.appendToCatalog(BEGUN);
     due().forEach(shard -> replay(shard, true));
+    store.tune(old.catalog().path("claims").propertyNames());
     long offset = store.appendToCatalog(seal(old.catalog().put("basis", begun)));
     if (offset != begun + 1) {
       throw new IllegalStateException(

@@ -101,7 +101,10 @@ final class SavedRelease {
         .forEach(at -> widths.merge(at.topic(), at.partition() + 1, Math::max));
     widths.putIfAbsent(PIPELINE + ".public.late", 1);
     List<NewTopic> tables = new ArrayList<>();
-    widths.forEach((topic, width) -> tables.add(new NewTopic(topic, width, (short) 1)));
+    widths.forEach((topic, width) ->
+        tables.add(
+            new NewTopic(topic, width, (short) 1)
+                .configs(Map.of("segment.index.bytes", "131072"))));
     admin.createTopics(tables).all().get();
     admin
         .describeTopics(admin.listTopics().names().get())

@@ -88,22 +88,20 @@ class SizeLimitsIT {
   }
 
   @Test
-  void indexesLastForAWholeSegmentAlsoInTopicsOfEarlierReleases() {
+  void indexesLastForAWholeSegment() {
     try (Pipeline pipeline = Observe.create(broker.bootstrap(), "index", Map.of())) {
       List<Placement> tables =
-          Stream.of("fresh", "old", "chosen").map(table -> placement("index", table, 0)).toList();
+          Stream.of("fresh", "chosen").map(table -> placement("index", table, 0)).toList();
       for (Placement table : tables) {
         pipeline.catalog().add(List.of(new Catalog.Route(1 + tables.indexOf(table), table)));
       }
       pipeline.createTopics(tables);
-      set(tables.get(1).topic(), INDEX_BYTES, 128 << 10);
-      set(tables.get(2).topic(), INDEX_BYTES, 256 << 10);
+      set(tables.get(1).topic(), INDEX_BYTES, 256 << 10);
 
       pipeline.reviewTopics();
 
-      await(() -> indexedBytes(tables.get(1).topic()) >= 1 << 30);
       assertThat(indexedBytes(tables.get(0).topic())).isGreaterThanOrEqualTo(1 << 30);
-      assertThat(get(tables.get(2).topic(), INDEX_BYTES)).isEqualTo(256 << 10);
+      assertThat(get(tables.get(1).topic(), INDEX_BYTES)).isEqualTo(256 << 10);
     }
   }
 

@@ -39,6 +39,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,7 +91,17 @@ class UpgradeIT {
     assertThat(upgrade(0, "--yes")).contains("Upgraded.");
 
     assertThat(upgrade(0)).contains("needs no upgrade");
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, PIPELINE + ".public.twins");
     assertGoesOnLike(release);
+    assertThat(
+            admin
+                .describeConfigs(List.of(topic))
+                .all()
+                .get()
+                .get(topic)
+                .get("segment.index.bytes")
+                .value())
+        .isEqualTo("3145728");
     assertThat(lane("bits").settings().plainKeys()).isEqualTo(!release.equals("0.5.0"));
     assertThat(lane("times").settings().plainKeys()).isFalse();
     assertThat(lane("keyed").settings().pipeline()).isEqualTo(PIPELINE);

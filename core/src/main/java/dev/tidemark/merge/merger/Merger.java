@@ -172,7 +172,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return new ShardProgress(
         shard.index,
         shard.epoch,
-        1,
         pos,
         shard.transaction.commitMicros(),
         changes,

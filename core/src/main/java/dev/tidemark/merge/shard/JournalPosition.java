@@ -28,7 +28,7 @@ record JournalPosition(
     this(offset, epoch, boot, cursor, null, null);
   }
 
-  /** Leaves out what earlier releases did not save, as a replay may lack that. */
+  /** Leaves out what a replay can lack, as a batch of an earlier version does not say it. */
   boolean isSameAs(JournalPosition other) {
     return offset == other.offset
         && epoch == other.epoch

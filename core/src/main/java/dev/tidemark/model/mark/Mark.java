@@ -102,7 +102,7 @@ public sealed interface Mark {
    * @param written whether the writer saw rows in any lane. After a gap, lanes may not agree.
    * @param estimatedBytes for planning only, as is {@code estimatedRows}
    * @param describedAfter the relation had this name, and was being logged, at some time after this
-   *     position. Zero if the mark holds without a {@link Watch}, as those of 0.3.0 did.
+   *     position. Zero if the mark holds without a {@link Watch}.
    * @param late whether the pipeline was running without this table
    * @param replacesDropped whether the relation that the lanes last had is gone
    * @param seqBase a lane that knows no table yet jumps there, and is copied afresh

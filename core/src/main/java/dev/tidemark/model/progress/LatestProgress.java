@@ -47,7 +47,6 @@ public final class LatestProgress implements ProgressView {
         new ShardProgress(
             shard,
             latest.epoch(),
-            latest.unnamedEpoch(),
             latest.pos(),
             latest.commitMicros(),
             latest.changes(),

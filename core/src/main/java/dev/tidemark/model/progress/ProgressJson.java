@@ -54,7 +54,6 @@ public final class ProgressJson {
             progress.shard(),
             shardCount,
             progress.epoch(),
-            progress.unnamedEpoch() > 1 ? progress.unnamedEpoch() : 0,
             progress.pos(),
             progress.commitMicros(),
             progress.changes(),
@@ -77,7 +76,6 @@ public final class ProgressJson {
       return new ShardProgress(
           report.shard(),
           report.epoch(),
-          Math.max(1, report.unnamedEpoch()),
           report.pos(),
           report.ts(),
           report.changes(),
@@ -103,7 +101,6 @@ public final class ProgressJson {
       int shard,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shardCount,
       int epoch,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int unnamedEpoch,
       long pos,
       long ts,
       long changes,

@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
  * Every lane of a shard has emitted all its records up to {@code pos}.
  *
  * @param epoch rises when the source is restored or replaced, and positions start anew
- * @param unnamedEpoch the latest one that has records which do not name it: the first, or that in
- *     which the pipeline was upgraded to 0.5.0
  * @param commitMicros the source's time at {@code pos}
  * @param changes a running count of the source changes that the shard has merged
  * @param full whether {@code lanes} has every lane, or only those that differ from the last report
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 public record ShardProgress(
     int shard,
     int epoch,
-    int unnamedEpoch,
     long pos,
     long commitMicros,
     long changes,
@@ -37,22 +34,12 @@ public record ShardProgress(
       long changes,
       boolean full,
       List<LaneProgress> lanes) {
-    this(shard, epoch, 1, pos, commitMicros, changes, full, lanes, false, null, null);
+    this(shard, epoch, pos, commitMicros, changes, full, lanes, false, null, null);
   }
 
   public ShardProgress withLanes(List<LaneProgress> others) {
     return new ShardProgress(
-        shard,
-        epoch,
-        unnamedEpoch,
-        pos,
-        commitMicros,
-        changes,
-        full,
-        others,
-        paused,
-        rollCall,
-        gap);
+        shard, epoch, pos, commitMicros, changes, full, others, paused, rollCall, gap);
   }
 
   /** Says nothing of any lane. */
@@ -63,6 +50,6 @@ public record ShardProgress(
   /** The first of a shard that starts blank, and the last with the lanes that it had. */
   public static ShardProgress blank(
       int shard, int epoch, long pos, boolean paused, List<LaneProgress> ended) {
-    return new ShardProgress(shard, epoch, 1, pos, 0, 0, true, ended, paused, null, null);
+    return new ShardProgress(shard, epoch, pos, 0, 0, true, ended, paused, null, null);
   }
 }

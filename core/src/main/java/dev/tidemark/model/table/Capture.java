@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chunkColumns the columns whose values bound chunks. Each has an order; if there are
  *     several, none is nullable. If there are none, the table is read in one scan.
- * @param hashes null in what 0.5.0 and earlier wrote, and where no row is hashed
+ * @param hashes null if the table's start has recorded none, and where no row is hashed
  */
 public record Capture(
     Shape shape,

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * One captured column.
  *
  * @param id the source's own number for it. It survives a rename, is never used again in its
- *     relation, and means nothing in another relation or epoch. Zero in what 0.5.0 and earlier
- *     stored, and in a shape that was read back from {@code schemas}.
+ *     relation, and means nothing in another relation or epoch. Zero if it is not known, as in a
+ *     shape that was read back from {@code schemas}.
  * @param type the source's name for the type, such as {@code numeric(12,2)}
  * @param labels an enum's labels in the source's order; empty for other types
  * @param delimiter what separates the items of an array, unless that is a comma

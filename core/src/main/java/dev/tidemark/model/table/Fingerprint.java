@@ -20,7 +20,7 @@ import java.util.Set;
  * @param facts hashes of other things that rows depend on. New ones do no harm.
  * @param labels those of every enum that the columns use
  * @param logging changes whenever the table's changes may have stayed out of the log; zero if that
- *     does not matter. Up to 0.4.0 this was one of the facts.
+ *     does not matter.
  */
 public record Fingerprint(
     long relation,
@@ -44,8 +44,7 @@ public record Fingerprint(
    * One label of an enum.
    *
    * @param identity a hash of its id and text
-   * @param version changes when it is renamed, even back again, or given another place. Up to 0.4.0
-   *     this was one of the facts.
+   * @param version changes when it is renamed, even back again, or given another place.
    * @param place a hash of its place in the order, which may change to make room for a new label
    */
   public record Label(long identity, long version, long place) {}
@@ -80,8 +79,8 @@ public record Fingerprint(
   }
 
   /**
-   * After the log has announced a shape that continues the old one. Up to 0.3.0 a field had no
-   * {@code unlimited}, so only the log can tell that no more than its limit has changed.
+   * After the log has announced a shape that continues the old one. For a field that has no {@code
+   * unlimited}, only the log can tell that no more than its limit has changed.
    */
   public Fingerprint retyped(Shape old, Shape next) {
     List<Field> kept = new ArrayList<>(fields);

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param relations those that had the name, none of which exists any more
  * @param seqs by lane, the last that was used, as are {@code earlySeqs}
  * @param leavesRows whether consumers may still hold rows of it
- * @param kept how the lanes that leave rows have counted them; empty if 0.4.0 wrote it
+ * @param kept how the lanes that leave rows have counted them
  */
 public record Tombstone(
     Placement placement,

@@ -123,20 +123,6 @@ class KeptRowsTest {
   }
 
   @Test
-  @KnownIssue("a tombstone of 0.4.0 does not say what the kept rows add up to")
-  void alsoIfAnEarlierReleaseForgotTheirTable() {
-    goLiveKeepingRows();
-    shard.drop();
-    retireKeepingRows();
-    Tombstone dead = new Tombstone(PLACEMENT, List.of(1L), List.of(1L), List.of(0L), true);
-    shard.mark(new Mark.Forget(dead));
-    shard.mark(new Mark.Revive(dead));
-    shard.settle();
-
-    assertThat(shard.lane().firstSeq()).isOne();
-  }
-
-  @Test
   void aNamesakeWithNoTruncateCountsFromItsStart() {
     goLiveKeepingRows();
     shard.drop();

@@ -36,9 +36,9 @@ import org.apache.kafka.common.Uuid;
  * The topics of a pipeline's tables. Safe to share between threads.
  *
  * <p>A topic is the pipeline's once the catalog has its id, which is recorded while it is empty and
- * before any table starts in it. Where the catalog cannot know the id (an earlier release made the
- * topic, the catalog was restored, or the topic was copied), its oldest records decide. One with
- * another id and any record may be another pipeline's, so only an operator can {@link #readopt} it.
+ * before any table starts in it. Where the catalog cannot know the id (it was upgraded or restored,
+ * or the topic was copied), its oldest records decide. One with another id and any record may be
+ * another pipeline's, so only an operator can {@link #readopt} it.
  */
 public final class TableTopicSet {
   static final String REMEDY = "give the pipeline another name, or delete that topic";
@@ -51,7 +51,6 @@ public final class TableTopicSet {
   private final OtherPipelines otherPipelines;
   private final TopicAdopter adopter;
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
-  private volatile boolean indexesEnlarged;
 
   public TableTopicSet(Clients clients, Topics topics, KafkaCatalog catalog) {
     this.clients = clients;
@@ -147,14 +146,7 @@ public final class TableTopicSet {
 
   /** Looks for topics that were replaced, or lack replicas, and mends them if they are its own. */
   public void review() {
-    List<Placement> placements = placements();
-    review(placements);
-    if (!indexesEnlarged) {
-      List<NewTopic> own = new ArrayList<>(topics.wantedFor(placements));
-      own.removeIf(topic -> refusals.containsKey(topic.name()));
-      SegmentIndexes.enlarge(clients, topics, own);
-      indexesEnlarged = !own.isEmpty();
-    }
+    review(placements());
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.upgrade.OldStore;
 import dev.tidemark.upgrade.RefusedException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,14 +72,13 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
   @Override
   public void trimCatalog(long offset) {
     var below = Map.of(catalog, RecordsToDelete.beforeOffset(offset));
-    clients
-        .admin()
-        .deleteRecords(below)
-        .all()
-        .toCompletionStage()
-        .toCompletableFuture()
-        .exceptionally(_ -> null)
-        .join();
+    SegmentIndexes.holds(clients.admin().deleteRecords(below).all().thenApply(_ -> true));
+  }
+
+  @Override
+  public void tune(Collection<String> tableTopics) {
+    SegmentIndexes.enlarge(clients.admin(), tableTopics);
+    SegmentIndexes.enlarge(clients.admin(), List.of(topics.names().of(Topic.EARLY)));
   }
 
   @Override

@@ -18,7 +18,7 @@ public final class Cursors {
   private static final int MAX_CURSORS = 1_000;
   private static final int MAX_NAME_LENGTH = 200;
 
-  /** {@code confirmed} is null in a file from before 0.5.0. */
+  /** {@code confirmed} is null if the file does not have it. */
   private record Saved(Map<String, Long> positions, @Nullable Map<String, Long> confirmed) {}
 
   private final Path file;
