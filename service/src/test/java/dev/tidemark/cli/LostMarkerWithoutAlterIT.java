@@ -22,7 +22,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -38,10 +39,12 @@ class LostMarkerWithoutAlterIT {
         Pipeline pipeline = asNode(kafka)) {
       pipeline.create();
       pipeline.catalog().add(List.of(new Catalog.Route(1, TABLE)));
-      var onLastBroker = Map.of(0, List.of(2), 1, List.of(2));
-      get(kafka.admin.createTopics(List.of(new NewTopic(TABLE.topic(), onLastBroker))).all());
+      pipeline.createTopics(List.of(TABLE));
       try (ShardLog committing = begin(pipeline, 0);
-          ShardLog _ = begin(pipeline, 1)) {
+          ShardLog aborting = begin(pipeline, 1)) {
+        moveToTheLastBroker(kafka);
+        leaveOpen(committing, 0);
+        leaveOpen(aborting, 1);
         Programs.await("both have written", () -> isOpen(kafka, 0) && isOpen(kafka, 1));
         kafka.brokers.getLast().close();
         Programs.await(
@@ -80,16 +83,39 @@ class LostMarkerWithoutAlterIT {
         new KafkaOptions("p", kafka.brokers.getFirst().bootstrap(), properties, 2, false));
   }
 
-  /** Commits one record, and leaves a second in an open transaction. */
+  /** Commits one record. */
   private static ShardLog begin(Pipeline pipeline, int shard) {
     ShardLog log = pipeline.openShard(shard, "first");
     Lane lane = new Lane(Samples.capture(TABLE, Format.JSON), shard);
     log.output().change(lane, insert(1, 9, image("1")), RecordFlags.LAST);
     log.commit(new byte[1], new byte[1], null);
     Observe.await(() -> !Observe.committed(pipeline, TABLE.topic(), shard).isEmpty());
+    return log;
+  }
+
+  /** Only once it has been written to, as an owner would first give it its replicas back. */
+  private static void moveToTheLastBroker(GuardedKafka kafka) {
+    kafka.set(TABLE.topic(), "min.insync.replicas", "1");
+    var last = Optional.of(new NewPartitionReassignment(List.of(2)));
+    get(
+        kafka
+            .admin
+            .alterPartitionReassignments(
+                Map.of(
+                    new TopicPartition(TABLE.topic(), 0),
+                    last,
+                    new TopicPartition(TABLE.topic(), 1),
+                    last))
+            .all());
+    Programs.await(
+        "it has moved",
+        () -> get(kafka.admin.listPartitionReassignments().reassignments()).isEmpty());
+  }
+
+  private static void leaveOpen(ShardLog log, int shard) {
+    Lane lane = new Lane(Samples.capture(TABLE, Format.JSON), shard);
     log.output().change(lane, insert(2, 10, image("2")), RecordFlags.LAST);
     ((KafkaShardLog) log).flush();
-    return log;
   }
 
   private static boolean isOpen(GuardedKafka kafka, int shard) {

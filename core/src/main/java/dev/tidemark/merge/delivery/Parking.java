@@ -33,12 +33,19 @@ final class Parking<R> {
   /** A refused record may be very large, so trying it takes about a tenth of the time at most. */
   private static final int REST_PER_TRY = 10;
 
+  /** A trim may fail in silence, so it is repeated. */
+  private static final long TRIM_MILLIS = 10_000;
+
   private final Outlet<R> outlet;
   private final Ledger ledger;
   private final SortedMap<Track, Backlog> backlogs = new TreeMap<>();
   private final Map<Track, Long> dueMillis = new HashMap<>();
+
+  /** Where the partition of parked records ends once the open transaction has its marker. */
   private long end;
+
   private long trimmed;
+  private long trimMillis;
   private long parkedBytes;
 
   /** What {@link #send} has not stored, and why for each of those tracks. */
@@ -70,17 +77,18 @@ final class Parking<R> {
     }
     Written parked = outlet.park(waiting);
     ledger.note(outlet.parked(), parked);
-    end = parked.end();
+    end = parked.end() + 1;
     refused
         .reasons()
         .forEach((track, reason) -> {
           LOG.warn("The records of {} are parked: {}", track.table(), reason);
-          backlogs.put(track, new Backlog(parked.offset(), end, 0, reason));
+          backlogs.put(track, new Backlog(parked.offset(), parked.end(), 0, reason));
         });
     for (Item<R> item : waiting) {
       Backlog last = requireNonNull(backlogs.get(item.track()));
       backlogs.put(
-          item.track(), new Backlog(last.from(), end, last.bytes() + item.bytes(), last.reason()));
+          item.track(),
+          new Backlog(last.from(), parked.end(), last.bytes() + item.bytes(), last.reason()));
       parkedBytes += item.bytes();
     }
   }
@@ -143,7 +151,8 @@ final class Parking<R> {
   /** Call after a commit. Until then a successor needs what has been drained. */
   void trim() {
     long needed = backlogs.values().stream().mapToLong(Backlog::from).min().orElse(end);
-    if (needed > trimmed) {
+    if (needed > trimmed || (needed > 0 && outlet.nowMillis() >= trimMillis + TRIM_MILLIS)) {
+      trimMillis = outlet.nowMillis();
       trimmed = needed;
       outlet.trim(needed);
     }

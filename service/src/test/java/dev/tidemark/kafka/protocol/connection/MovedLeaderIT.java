@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -154,7 +155,13 @@ class MovedLeaderIT {
           retry(() -> commit(busy, "new"));
           recovered =
               CompletableFuture.supplyAsync(
-                  () -> retry(() -> place(log)), Thread::startVirtualThread);
+                  () ->
+                      retry(() -> {
+                        try (ShardLog next = late.openShard(0, "a")) {
+                          return place(next);
+                        }
+                      }),
+                  Thread::startVirtualThread);
           Thread.sleep(200);
         } finally {
           Programs.signal(pid, "CONT");
@@ -260,8 +267,13 @@ class MovedLeaderIT {
   }
 
   private static void commit(ShardLog log, String place) {
+    AtomicBoolean committed = new AtomicBoolean();
+    log.afterNextCommit(() -> committed.set(true));
     log.commit(place.getBytes(UTF_8), new byte[1], null);
-    Observe.await(() -> place(log).equals(place));
+    Observe.await(() -> {
+      log.poll(0);
+      return committed.get();
+    });
   }
 
   private static String place(ShardLog log) {

@@ -10,7 +10,8 @@ import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.TopicNames;
-import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.batch.BatchBuilder;
+import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
@@ -150,7 +152,10 @@ class LostMarkersIT {
         new Transactions(
             brokerClient, id, TIMEOUT_MILLIS, new ProducerFencer.Past(Set::of, Assertions::fail));
     owner.join(List.of(partition), () -> {});
-    MemoryRecords batch = owner.number(partition, EncodedBatch.of(Slice.utf8("hung")));
+    BatchBuilder hung = new BatchBuilder(Compression.NONE, 0);
+    hung.header(Headers.POS, 1);
+    hung.add(null, Slice.utf8("hung"));
+    MemoryRecords batch = owner.number(partition, hung.build());
     new Appends(brokerClient, id, () -> {}).append(Map.of(partition, batch));
     return owner;
   }
