@@ -14,7 +14,14 @@ import org.junit.jupiter.api.io.TempDir;
 /** Tables whose topics have a retention can be checked, verified and started again. */
 class RetentionIT extends OnGuardedKafka {
   private static final String RETENTION = "\"topic.retention.ms\" = '86400000'";
-  private static final String DEBEZIUM = "[tables.'public.dbz*']\nformat = 'debezium'";
+  private static final String DEBEZIUM =
+      """
+      [tables.'public.dbz']
+      format = 'debezium'
+      [tables.'public.dbz_unwanted']
+      format = 'debezium'
+      partitions = 2
+      """;
 
   @BeforeAll
   static void startKafka(@TempDir Path directory) {
@@ -22,7 +29,7 @@ class RetentionIT extends OnGuardedKafka {
   }
 
   @Test
-  void aFreshCopyGetsAnyTableGoingAgain() throws Exception {
+  void aTableWhoseRecordsHaveExpiredIsCopiedAgainOrCanBeLeftOut() throws Exception {
     for (String table : List.of("dbz", "dbz_unwanted", "plain")) {
       table(table, 10);
     }
@@ -40,11 +47,10 @@ class RetentionIT extends OnGuardedKafka {
         .contains("public.dbz was compared by its digest", "3 tables, 29 rows");
 
     operator.ok("resnapshot", "dbz", "dbz_unwanted");
-    assertThat(await("dbz", "failed")).contains("resnapshot --fresh");
-    await("dbz_unwanted", "failed");
-    assertThat(operator.fails(1, "resnapshot", "dbz")).contains("add --fresh");
+    assertThat(await("dbz_unwanted", "failed")).contains("resnapshot --fresh --emptied");
+    assertThat(operator.fails(1, "resnapshot", "dbz_unwanted")).contains("add --fresh --emptied");
 
-    operator.ok("resnapshot", "--fresh", "dbz", "plain");
+    operator.ok("resnapshot", "--fresh", "plain");
     operator.ok("down");
     operator.configure(
         "source.exclude = ['public.dbz_unwanted']\n"
@@ -60,13 +66,10 @@ class RetentionIT extends OnGuardedKafka {
     assertThat(operator.ok("verify")).contains("2 tables, 20 rows").doesNotContain("digest");
 
     var records = kafka.read(topic("dbz"));
-    assertThat(records.getFirst().headers().lastHeader("fresh_seq")).isNull();
-    assertThat(records.subList(1, records.size()))
-        .hasSize(10)
-        .allSatisfy(record -> {
-          assertThat(record.headers().lastHeader("fresh_seq").value()).asString().isEqualTo("12");
-          assertThat(record.value()).doesNotContain("\"exact\"");
-        });
+    assertThat(records)
+        .map(record -> record.value().replaceFirst(".*\"op\":\"(.)\".*", "$1"))
+        .containsExactly("d", "t", "r", "r", "r", "r", "r", "r", "r", "r", "r", "c");
+    assertThat(records.get(1).key()).isNull();
     assertThat(operator.tail("plain"))
         .map(record -> record.get("op").asString())
         .hasSize(21)

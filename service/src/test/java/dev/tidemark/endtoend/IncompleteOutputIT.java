@@ -90,12 +90,12 @@ class IncompleteOutputIT {
   }
 
   @Test
-  void waitLiveNamesAFailedTableThatIsDroppedAndCountsNoRows() {
+  void waitLiveNamesAFailedTableThatHasLeftItsName() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("shards", 2).build()) {
       rig.set("tables.\"public.scans\".partitions", 2);
       rig.set("tables.\"public.scans\".on_schema_change", "stop");
       PostgresServer server = copyATable(rig);
-      server.execute("ALTER TABLE scans ALTER id TYPE text", "DROP TABLE scans");
+      server.execute("ALTER TABLE scans ALTER id TYPE text", "ALTER TABLE scans RENAME TO aside");
 
       CommandResult failed = rig.run("status", "--wait-live=120");
       assertThat(failed.code()).isOne();
