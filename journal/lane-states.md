@@ -51,8 +51,14 @@ lanes are silent, that a missed change has a gap, that the state survives its ch
 - I had a kept `json` table repaired against its namesake when the drop lay in a gap. The rows end right, but a warehouse that skips truncates would lose its history.
 - Making the truncate wait for the start would have turned every rewrite into a repair, at twice the records. `Rows.OUTDATED` remembers that a truncate is cheaper.
 
+## Speed
+
+One live lane with muted output, five inserts to a transaction, the best of 8 rounds of 10 million rows, on an idle machine, old and new in turn:
+78.0, 81.1 and 83.4 ns a row before, and 61.3, 62.6 and 67.2 after. The likely cause is that a row now looks its lanes up once and not twice; that was not measured by itself.
+
 ## What remains
 
+- The coordinator goes by the parents that it last listed. A table that is attached and dropped between two lists, as while no node runs, takes its own `on_drop` and not that parent's.
 - 17 and 19: a drop destroys unread rows, and a gap hides a truncate. Both end with an `error`.
 - A kept table whose scan is lost from Kafka after its drop, or whose rows are too large for a scan and whose reader dies after the drop, ends as 17 does.
 - After a loss in Kafka, a sink may hold keys of the lost records, and a keyless table's rows are not deleted at all. Only `fresh_seq` tells a sink of those.

@@ -138,7 +138,17 @@ class IncompleteOutputIT {
                       .containsAll(List.of(TableState.FAILED, TableState.RETIRED)));
       assertThat(rig.run("status", "--wait-live=120").err()).contains("public.scans", "has failed");
       assertThat(rig.run("verify").out()).contains("public.scans is not verified: it has failed");
-      rig.run("resnapshot", "scans").succeeded();
+      var raised =
+          new AlterConfigOp(
+              new ConfigEntry("max.message.bytes", "900000"), AlterConfigOp.OpType.SET);
+      admin.incrementalAlterConfigs(Map.of(topic, List.of(raised))).all().get();
+      rig.watch()
+          .await(
+              "no lane has failed",
+              () ->
+                  rig.watch().shards().stream()
+                      .flatMap(shard -> shard.lanes().stream())
+                      .noneMatch(lane -> lane.state() == TableState.FAILED));
       rig.run("status", "--wait-live=120").succeeded();
     }
   }
