@@ -6,11 +6,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The topics of a pipeline whose nodes are stopped. */
 public interface OldStore extends OutputKeys {
   /** Every record that the catalog holds, by offset. */
   SortedMap<Long, Slice> catalog();
+
+  /** The receipts for records of the catalog's present topic. */
+  List<ObjectNode> receipts();
 
   /** Returns the record's offset. */
   long appendToCatalog(Slice record);

@@ -25,7 +25,8 @@ public final class Upgrade {
   /** Reads all and takes the steps, but writes nothing. No node may run. */
   public Upgrade(Config config, OldStore store) {
     this.store = store;
-    ObjectNode catalog = OldCatalog.fold(store.catalog());
+    Map<Long, Slice> records = store.catalog();
+    ObjectNode catalog = OldCatalog.fold(records);
     for (int index = 0; index < store.shards(); index++) {
       int shard = index;
       store.open(shard).ifPresent(found -> stored.put(shard, found));
@@ -41,6 +42,7 @@ public final class Upgrade {
             .map(value -> (ObjectNode) JsonMapper.shared().readTree(value.toArray()))
             .toList();
     old = new OldData(config, catalog, shards, schemas, store);
+    NoPendingLoss.require(old, records, store.receipts());
     Steps.all().forEach(step -> step.apply(old));
   }
 

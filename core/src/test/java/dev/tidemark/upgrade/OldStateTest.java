@@ -60,6 +60,23 @@ class OldStateTest {
   }
 
   @Test
+  void soIsOneThatLacksItsEndOrThatAShardHasYetToFollow() {
+    Map<Long, Slice> records = log(0, record(4, "{" + binding(2) + "}"));
+    OldShard shard = shard(Trees.object());
+    OldData old =
+        new OldData(CONFIG, OldCatalog.fold(records), List.of(shard), List.of(), (_, _, _) -> {});
+    shard.merger().put("epoch", 2);
+
+    NoPendingLoss.require(old, records, List.of(tree("{'offset':1,'epoch':1}")));
+    assertThatThrownBy(
+            () -> NoPendingLoss.require(old, records, List.of(tree("{'offset':1,'epoch':2}"))))
+        .hasMessageContaining("lost records of the catalog");
+    shard.merger().put("epoch", 1);
+    assertThatThrownBy(() -> NoPendingLoss.require(old, records, List.of()))
+        .hasMessageContaining("has yet to follow a restore");
+  }
+
+  @Test
   void keptRowsAreCountedInTheirTombstoneAndInANamesakeThatHasYetToStart() {
     ObjectNode catalog =
         tree(

@@ -164,6 +164,7 @@ public final class ShardMirror implements ShardLog {
   }
 
   private PipelineException notOwned() {
-    return new PipelineException("only its owner can go on with shard " + checkpoints.partition());
+    return new PipelineException(
+        "the replay of shard " + checkpoints.partition() + " does not lead to its last commit");
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.kafka.upgrade;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -25,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The topics of a pipeline whose nodes are stopped. */
 public final class KafkaOldStore implements OldStore, AutoCloseable {
@@ -58,6 +60,24 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
           return true;
         });
     return records;
+  }
+
+  @Override
+  public List<ObjectNode> receipts() {
+    List<ObjectNode> receipts = new ArrayList<>();
+    if (topics.exists(topics.names().of(Topic.RECEIPTS))) {
+      topics.readAll(
+          Topic.RECEIPTS,
+          0,
+          value -> {
+            if (Envelope.isIntact(value)) {
+              receipts.add(Envelope.openJson("a receipt", 1, value, ObjectNode.class));
+            }
+          });
+    }
+    String id = topics.id(catalog.topic()).toString();
+    receipts.removeIf(receipt -> !receipt.path("topicId").asString().equals(id));
+    return receipts;
   }
 
   @Override
