@@ -21,7 +21,7 @@ public final class CoordinatorState {
   private final Map<String, Long> brakes = new ConcurrentHashMap<>();
   private volatile long brakeOnAll;
   private volatile boolean writersBehind;
-  private volatile boolean exclusionsAgreed;
+
   private volatile Map<String, Long> readBytesPerSecond = Map.of();
   private volatile long tablesStepMillis = Long.MAX_VALUE;
   private volatile @Nullable Long headroomBytes;
@@ -107,15 +107,6 @@ public final class CoordinatorState {
 
   public void setWritersBehind(boolean behind) {
     writersBehind = behind;
-  }
-
-  /** Whether every live node is known to have the same {@code exclude_columns}. */
-  public boolean exclusionsAgreed() {
-    return exclusionsAgreed;
-  }
-
-  void setExclusionsAgreed(boolean agreed) {
-    exclusionsAgreed = agreed;
   }
 
   /** When the present pass over the tables began, or {@code Long.MAX_VALUE} between passes. */

@@ -177,8 +177,6 @@ final class Leader {
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     pendingDisconnects.review(nodes, self, sourceIsUp, nowMillis);
     coordinatorState.setReadBytesPerSecond(ReadShares.byServer(nodes));
-    coordinatorState.setExclusionsAgreed(
-        nodes.stream().allMatch(node -> node.excludesLike(nodes.getFirst())));
     List<LiveNode> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
     int room = Math.max(0, quotas.readerConnections() - coordinatorState.borrowedConnections());

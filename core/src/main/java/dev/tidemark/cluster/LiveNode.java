@@ -27,12 +27,6 @@ record LiveNode(String id, @Nullable Beat beat, long silentMillis, boolean overd
     return beat != null && staying() && !overdue;
   }
 
-  boolean excludesLike(LiveNode other) {
-    return beat != null
-        && other.beat != null
-        && beat.who().exclusions() == other.beat.who().exclusions();
-  }
-
   int readerSessions() {
     return beat == null ? 0 : beat.vitals().readerSessions();
   }

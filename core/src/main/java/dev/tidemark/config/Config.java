@@ -2,17 +2,15 @@ package dev.tidemark.config;
 
 import static java.util.Objects.requireNonNull;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.ExclusionMemory;
-import dev.tidemark.source.ExclusionRules;
-import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.ColumnLists;
+import dev.tidemark.source.gate.GateHistories;
+import dev.tidemark.source.gate.Gates;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.CharacterCodingException;
@@ -25,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * A pipeline's configuration, with every default filled in.
@@ -155,16 +154,6 @@ public record Config(
     return tables.values().stream().anyMatch(table -> !table.excludeColumns().isEmpty());
   }
 
-  /** Differs between configs whose {@code exclude_columns} do. Zero if none is set. */
-  public int exclusionsHash() {
-    HashStream64 hash = Hashing.xxh3_64().hashStream();
-    for (String section : new TreeSet<>(excludingSections.patterns())) {
-      Set<String> columns = new TreeSet<>(requireNonNull(tables.get(section)).excludeColumns());
-      hash.putString(section).putOrderedIterable(columns, (name, sink) -> sink.putString(name));
-    }
-    return excludingSections.patterns().isEmpty() ? 0 : hash.getAsInt();
-  }
-
   public boolean includes(TableName table) {
     return source.include().matches(table) && !source.exclude().matches(table);
   }
@@ -239,10 +228,21 @@ public record Config(
         .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop));
   }
 
-  public ExclusionRules exclusionRules() {
-    return new ExclusionRules(
-        table -> table(table).excludeColumns(),
-        table -> excludingSection(table).equals(Optional.of(table.toString())));
+  /** With no gate stored. */
+  public Gates gates() {
+    Set<String> all = new TreeSet<>();
+    tables.values().forEach(table -> all.addAll(table.excludeColumns()));
+    ColumnLists lists =
+        new ColumnLists(
+            table -> excludingSection(table).map(tables::get).map(Table::excludeColumns), all);
+    return new Gates(lists, this::includes, new GateHistories());
+  }
+
+  /** Why an included table, one of {@code all}, may be meant to be left out. */
+  public Optional<String> doubt(TableName table, Supplier<List<TableName>> all) {
+    return new MissedExclusions(source.include(), source.exclude())
+        .about(table, List.of(), all)
+        .map(doubt -> doubt.cause() + "; " + doubt.remedy());
   }
 
   public SourceOptions sourceOptions() {
@@ -251,11 +251,10 @@ public record Config(
         source.replicas(),
         name,
         this::includes,
-        table -> table(table).excludeColumns(),
         source.acceptRisks(),
         node.spillDirectory(),
         source.maxConnections(),
-        new Exclusions(exclusionRules(), ExclusionMemory.NONE),
+        gates(),
         new MissedExclusions(source.include(), source.exclude()),
         new SourceOptions.Patterns(source.include().patterns(), source.exclude().patterns()),
         () -> MarkKey.OF_THIS_PROCESS);

@@ -134,7 +134,7 @@ final class ConfigParser {
         replicas.stream().map(replica -> Passwords.insert(password, replica)).toList(),
         patterns(section, "include", List.of("*")),
         patterns(section, "exclude", List.of()),
-        section.integer("max_connections", 16, 6, 10_000),
+        section.integer("max_connections", 16, 7, 10_000),
         section.mebibytes("max_read_mb_s", "0", "0", "1000000"),
         section.integer("max_slowdown_percent", 10, 0, 10_000),
         sorted(section.texts("accept_risks", List.of())),

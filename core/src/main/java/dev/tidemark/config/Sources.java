@@ -1,7 +1,6 @@
 package dev.tidemark.config;
 
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.SourceProvider;
@@ -17,13 +16,11 @@ public final class Sources {
   }
 
   /**
-   * For reading rows and writing marks. A column stays out wherever the catalog says that it is
+   * For reading rows and writing marks. A column stays out wherever its gate says that it is
    * withheld.
    */
   public static Source open(Config config, Catalog catalog) {
-    Exclusions exclusions =
-        new Exclusions(config.exclusionRules(), new CatalogMemory(config, catalog));
-    return open(config.sourceOptions().with(exclusions, catalog::markKey));
+    return open(config.sourceOptions().with(config.gates().in(catalog), catalog::markKey));
   }
 
   private static Source open(SourceOptions options) {

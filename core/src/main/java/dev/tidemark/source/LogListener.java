@@ -1,7 +1,6 @@
 package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.table.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +13,6 @@ public interface LogListener {
 
   /** One row changed. An insert has no {@code before} and a delete has no {@code after}. */
   void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after);
-
-  /** As above, from a source that says which columns it has left out. */
-  default void change(
-      long relation,
-      int layout,
-      @Nullable Slice before,
-      @Nullable Slice after,
-      Selection selection) {
-    change(relation, layout, before, after);
-  }
 
   void truncate(long relation);
 

@@ -1,11 +1,15 @@
 package dev.tidemark.source;
 
+import dev.tidemark.source.gate.LogGates;
 import java.util.function.LongSupplier;
 
 /** The source's log from some position on, for one thread. */
 public interface LogTail extends AutoCloseable {
   /** As {@link Session#identity}. */
   String identity();
+
+  /** All that it delivers has passed these. */
+  LogGates gates();
 
   /** Every commit with a position above this one will be delivered. */
   long start();

@@ -7,6 +7,8 @@ import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.TableColumns;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -43,9 +45,13 @@ public interface Session extends AutoCloseable {
   }
 
   /** The columns that those of these relations which exist have now. It changes nothing. */
-  default List<TableColumns> columns(List<Long> relations) {
-    return List.of();
-  }
+  List<TableColumns> columns(List<Long> relations);
+
+  /**
+   * Logs each edit with its table's definition, for the relay to carry out. A table that is locked
+   * is left out.
+   */
+  void editGates(List<Occasion.Edit> edits);
 
   /**
    * Stops logging these tables' changes for Tidemark, where the source can. Returns false if one

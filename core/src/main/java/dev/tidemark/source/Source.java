@@ -15,8 +15,10 @@ public interface Source {
   /** Names the primary, where a standby has its address. */
   String PRIMARY = "primary";
 
-  /** The relay's, the coordinator's two, the watchdog's, and a spare that nobody keeps for long. */
-  int RESERVED_CONNECTIONS = 5;
+  /**
+   * The relay's two, the coordinator's two, the watchdog's, and a spare that nobody keeps for long.
+   */
+  int RESERVED_CONNECTIONS = 6;
 
   /** How many of the cluster's connections are for readers, and for commands that borrow one. */
   static int readerConnections(int maxConnections) {

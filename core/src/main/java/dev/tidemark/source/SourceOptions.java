@@ -1,10 +1,12 @@
 package dev.tidemark.source;
 
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.gate.ColumnLists;
+import dev.tidemark.source.gate.GateHistories;
+import dev.tidemark.source.gate.Gates;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -14,9 +16,8 @@ import java.util.function.Supplier;
  * @param replicas the URLs of standbys that are to serve the reads
  * @param pipeline the pipeline's name; several may capture one database
  * @param included whether a table is captured
- * @param excludedColumns what the config lists for a name
  * @param maxConnections for the whole cluster
- * @param exclusions the columns to keep out of a table's shape and images
+ * @param gates the columns to keep out of a table's shape and images
  * @param acceptedRisks names of the unsafe server settings that the user accepts
  */
 public record SourceOptions(
@@ -24,11 +25,10 @@ public record SourceOptions(
     List<String> replicas,
     String pipeline,
     Predicate<TableName> included,
-    Function<TableName, Set<String>> excludedColumns,
     Set<String> acceptedRisks,
     Path spillDirectory,
     int maxConnections,
-    Exclusions exclusions,
+    Gates gates,
     ExclusionCheck exclusionCheck,
     Patterns patterns,
     Supplier<MarkKey> markKey) {
@@ -44,7 +44,7 @@ public record SourceOptions(
       String url,
       String pipeline,
       Predicate<TableName> included,
-      Function<TableName, Set<String>> excludedColumns,
+      ColumnLists lists,
       Set<String> acceptedRisks,
       Path spillDirectory,
       int maxConnections) {
@@ -53,27 +53,25 @@ public record SourceOptions(
         List.of(),
         pipeline,
         included,
-        excludedColumns,
         acceptedRisks,
         spillDirectory,
         maxConnections,
-        Exclusions.of(excludedColumns),
+        new Gates(lists, included, new GateHistories()),
         ExclusionCheck.NONE,
         new Patterns(List.of("*"), List.of()),
         () -> MarkKey.OF_THIS_PROCESS);
   }
 
-  public SourceOptions with(Exclusions others) {
+  public SourceOptions with(Gates others) {
     return with(others, markKey);
   }
 
-  public SourceOptions with(Exclusions others, Supplier<MarkKey> key) {
+  public SourceOptions with(Gates others, Supplier<MarkKey> key) {
     return new SourceOptions(
         url,
         replicas,
         pipeline,
         included,
-        excludedColumns,
         acceptedRisks,
         spillDirectory,
         maxConnections,
@@ -81,11 +79,6 @@ public record SourceOptions(
         exclusionCheck,
         patterns,
         key);
-  }
-
-  /** Whether the table is included, and has excluded columns. */
-  public boolean hidesColumns(long relation, TableName name) {
-    return included.test(name) && !exclusions.names(relation, name).isEmpty();
   }
 
   /** Leaves out the URL, which may hold a password. */

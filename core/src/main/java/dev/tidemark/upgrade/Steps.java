@@ -8,6 +8,7 @@ final class Steps {
 
   static List<Step> all() {
     return List.of(
+        new GatesFromExclusions(),
         new CountedKeptRows(),
         new DistinctKeys(),
         new OneRecordEach(),

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** All times are simulated. Each repetition is a seed. */
 class MembershipTest {
-  private static final Quotas QUOTAS = new Quotas(16, 16, 0);
+  private static final Quotas QUOTAS = new Quotas(16, 17, 0);
 
   private static SimulatedCluster settled(long seed, int nodes) {
     SimulatedCluster cluster = new SimulatedCluster(seed, nodes, QUOTAS);
@@ -228,7 +228,7 @@ class MembershipTest {
 
   @Test
   void theReadCapGoesToTheNodesThatUseItAndFollowsTheBrake() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 15, 1000));
+    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 16, 1000));
     cluster.run(6000);
     assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(100);
     Map<String, Integer> readers = cluster.assignment().readers();
@@ -249,7 +249,7 @@ class MembershipTest {
 
   @Test
   void aServersBrakeIsSharedAmongTheNodesThatReadItAndLeavesOtherServersAlone() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 15, 0));
+    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 16, 0));
     cluster.run(6000);
     Map<String, Integer> readers = cluster.assignment().readers();
     List<String> nodes = List.copyOf(readers.keySet());

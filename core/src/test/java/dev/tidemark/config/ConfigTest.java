@@ -73,33 +73,6 @@ class ConfigTest {
   }
 
   @Test
-  void otherExclusionsHaveAnotherHash() {
-    assertThat(
-            List.of(
-                Config.parse(SMALLEST).exclusionsHash(),
-                exclusionsHash("a", "'pan'", "b", "'ssn'"),
-                exclusionsHash("a", "'ssn'", "b", "'pan'"),
-                exclusionsHash("a", "'tel1'", "b", "'tel2'"),
-                exclusionsHash("a", "'tel0'", "b", "'tel3'"),
-                exclusionsHash("a", "'pan', 'ssn'", "b", ""),
-                exclusionsHash("a", "'pan, ssn'", "b", "")))
-        .startsWith(0)
-        .doesNotHaveDuplicates();
-  }
-
-  @Test
-  void theOrderOfExclusionsLeavesTheirHashAlone() {
-    assertThat(exclusionsHash("a", "'pan', 'ssn'", "b", "'tel'"))
-        .isEqualTo(exclusionsHash("b", "'tel'", "a", "'ssn', 'pan'"));
-  }
-
-  private static int exclusionsHash(String one, String columns, String other, String others) {
-    String section = "[tables.'public.%s']\nexclude_columns = [%s]\n";
-    return Config.parse(SMALLEST + (section + section).formatted(one, columns, other, others))
-        .exclusionsHash();
-  }
-
-  @Test
   void aTableOverridesTheDefaults() {
     Config config =
         Config.parse(
@@ -120,7 +93,7 @@ class ConfigTest {
             new Settings(Format.DEBEZIUM, true, false, true, false).withPipeline(config.name()));
     assertThat(config.table(SCANS).partitions()).isEqualTo(4);
     assertThat(config.table(SCANS).chunkColumn()).contains("depot_id");
-    assertThat(config.sourceOptions().excludedColumns().apply(SCANS)).containsExactly("phone");
+    assertThat(config.gates().lists().of(SCANS, List.of())).containsExactly("phone");
     assertThat(config.settings(new TableName("public", "other")))
         .isEqualTo(new Settings(Format.ARROW, false, false, false, false));
   }
@@ -241,7 +214,7 @@ class ConfigTest {
           [kafka]   | include = 'public.*';[kafka]     | source.include must be a list
           [kafka]   | exclude = ['secrets'];[kafka]    | source.exclude needs a schema
           [kafka]   | replicas = ['u:hunter2@db'];[kafka] | source.replicas must be URLs that start with postgresql://
-          [kafka]   | max_connections = 2;[kafka]      | source.max_connections must be a whole number from 6
+          [kafka]   | max_connections = 2;[kafka]      | source.max_connections must be a whole number from 7
           [kafka]   | [output];format = 'jsno';[kafka] | output.format must be one of json, debezium, arrow; did you mean json?
           [kafka]   | [tables.public.a];[kafka]        | tables.public must name a table or a pattern with its schema
           [kafka]   | [tables.'a.b'];partitions = 9;[kafka]        | tables."a.b".partitions must be a whole number from 1 to 8

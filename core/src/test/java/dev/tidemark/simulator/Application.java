@@ -5,6 +5,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
+import dev.tidemark.source.gate.Occasion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +58,10 @@ final class Application {
     }
     relation.visible.putAll(relation.logged);
     database.relations.add(relation);
-    commit(List.of(), name);
+    if (database.hasSecrets) {
+      relation.secrets.add(Secrets.first());
+    }
+    commit(List.of(Columns.of(relation).definedQuietly(Occasion.Logged.ARRIVAL)), name);
     database.alteredMicros.computeIfPresent(name, (_, _) -> database.micros());
   }
 
@@ -75,10 +79,7 @@ final class Application {
     switch (world.random.nextInt(11)) {
       // As VACUUM FULL does, this moves every row and logs nothing.
       case 9, 10 -> relation.file = database.newId();
-      case 0 -> {
-        relation.columns++;
-        commitDdl(List.of(altered(relation, false)), name);
-      }
+      case 0 -> addColumn(relation);
       case 1 -> {
         relation.renames++;
         commitDdl(List.of(altered(relation, false)), name);
@@ -129,6 +130,23 @@ final class Application {
     if (world.chance(0.7)) {
       world.after(world.pick(List.of(0, 300, 2000)), () -> createInTheStorm(name));
     }
+  }
+
+  void addColumn(Relation relation) {
+    relation.columns++;
+    if (relation.secrets.stream().anyMatch(secret -> secret.name().startsWith("c"))) {
+      // A secret may have the name that it would get.
+      relation.renames++;
+    }
+    commitDdl(List.of(altered(relation, false)), relation.name);
+  }
+
+  /** The caller logs it. */
+  void dropLastColumn(Relation relation) {
+    int left = --relation.columns;
+    relation.logged.replaceAll(
+        (_, image) -> Image.of(Image.values(image, left + 1).subList(0, left)));
+    relation.visible.putAll(relation.logged);
   }
 
   private void createInTheStorm(TableName name) {
@@ -186,7 +204,7 @@ final class Application {
   }
 
   /** Readers that hold the table are ended, as the coordinator's guard would end them. */
-  private boolean lock(Relation relation) {
+  boolean lock(Relation relation) {
     if (relation.writers == 0) {
       List.copyOf(database.connections).stream()
           .filter(connection -> connection.reading == relation.id)
@@ -196,11 +214,10 @@ final class Application {
   }
 
   private static Consumer<LogListener> altered(Relation relation, boolean imagesChanged) {
-    Description now = relation.describe();
-    return log -> log.altered(relation.id, now, imagesChanged);
+    return Columns.of(relation).defined(Occasion.Logged.ALTERATION, imagesChanged);
   }
 
-  private void commitDdl(List<Consumer<LogListener>> entries, TableName... changed) {
+  void commitDdl(List<Consumer<LogListener>> entries, TableName... changed) {
     commit(entries, changed);
     Arrays.stream(changed).forEach(name -> database.alteredMicros.put(name, database.micros()));
   }
@@ -257,11 +274,11 @@ final class Application {
     long id = insert ? database.newId() : world.pick(free);
     Slice before = relation.visible.get(id);
     Slice after = insert || world.chance(0.6) ? randomRow(relation, id) : null;
-    int layout = relation.layout();
+
     relation.lockedRows.add(id);
     writes.put(id, after);
     if (relation.published) {
-      entries.add(log -> log.change(relation.id, layout, before, after));
+      entries.add(Columns.of(relation).change(before, after));
     }
     return Database.Half.of(before, after);
   }

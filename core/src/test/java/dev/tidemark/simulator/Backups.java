@@ -4,6 +4,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.source.gate.GateHistories;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,12 +20,15 @@ final class Backups {
     boolean catalogLost = broker.catalogLost;
     long describedSeq = broker.describedSeq;
     Map<TableName, TableRecord> tables = broker.tables.all();
+    GateHistories gates = new GateHistories();
+    broker.gates.gates().forEach(gates::restore);
     List<Runnable> steps = new ArrayList<>();
     steps.add(broker.oracle.backUp());
     steps.add(of(broker.expiredRecords, count -> count));
     broker.shards.forEach(shard -> steps.add(of(shard)));
     return () -> {
       broker.binding = binding;
+      broker.gates = gates;
       broker.catalogLost = catalogLost;
       broker.describedSeq = describedSeq;
       broker.tables.restore(tables.values());

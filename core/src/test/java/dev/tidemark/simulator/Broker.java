@@ -11,6 +11,7 @@ import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.source.gate.GateHistories;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,7 @@ final class Broker {
   final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
   final TableRecords tables = new TableRecords();
+  GateHistories gates = new GateHistories();
   Catalog.Binding binding;
   boolean catalogLost;
   long describedSeq;
@@ -112,6 +114,7 @@ final class Broker {
       oracle.excuses.bound(next);
       if (binding != null && binding.epoch() != next.epoch()) {
         tables.forgetRelations();
+        gates.forgetRelations();
       }
       binding = next;
     }

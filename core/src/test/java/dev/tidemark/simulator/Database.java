@@ -5,6 +5,7 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.Timeline;
+import dev.tidemark.source.gate.Occasion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -101,6 +102,8 @@ final class Database {
   final Map<TableName, Long> takenAt = new HashMap<>();
 
   boolean anyStarted;
+  boolean hasSecrets;
+  boolean secretsMoved;
   String identity = "first";
   long pos = 100;
   long confirmed = -1;
@@ -162,6 +165,22 @@ final class Database {
   /** The history that made what this one has at that position. */
   int makerOf(int history, long at) {
     return ancestries.get(history).lowerEntry(at).getValue();
+  }
+
+  void edit(List<Occasion.Edit> edits) {
+    List<Consumer<LogListener>> entries = new ArrayList<>();
+    for (Occasion.Edit edit : edits) {
+      for (Relation table : relations) {
+        if (table.id == edit.relation()) {
+          Columns columns = Columns.of(table);
+          entries.add(
+              table.published ? columns.defined(edit, false) : columns.definedQuietly(edit));
+        }
+      }
+    }
+    long txid = begin();
+    log(txid, entries);
+    running.remove(txid);
   }
 
   Token token() {

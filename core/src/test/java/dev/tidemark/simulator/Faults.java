@@ -85,7 +85,22 @@ final class Faults {
       }
     }
     simulation.mayRestoreKafka = kinds.contains(Kind.RESTORE_KAFKA);
+    // Once Kafka has lost the gates, only the config's names are left.
+    if (database.hasSecrets && !kinds.contains(Kind.LOSE_BINDING) && !simulation.mayRestoreKafka) {
+      moveSecrets();
+    }
     backup = database.backUp();
+  }
+
+  private void moveSecrets() {
+    world.after(
+        1 + world.random.nextInt(2000),
+        () -> {
+          if (world.stormy) {
+            simulation.secrets.migrate();
+            moveSecrets();
+          }
+        });
   }
 
   void schedule() {
@@ -211,6 +226,7 @@ final class Faults {
       return;
     }
     database.restore(backup);
+    simulation.secrets.dropForgotten();
     if (world.chance(0.3)) {
       database.identity += " replaced";
       database.partings++;

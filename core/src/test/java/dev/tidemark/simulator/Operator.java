@@ -73,6 +73,7 @@ final class Operator {
         epoch.acceptGap(prospect);
         world.count("gap accepted");
       } else if (prospect.halt().isPresent()) {
+        simulation.secrets.dropDisguised();
         epoch.begin(prospect);
         world.count(prospect.shards().isEmpty() ? "new epoch" : "shard started blank");
       }

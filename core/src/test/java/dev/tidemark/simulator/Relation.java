@@ -5,6 +5,7 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ final class Relation {
   final Set<Long> lockedRows = new HashSet<>();
   int writers;
 
+  /** They follow the other columns, and are in no image here. */
+  final List<Column> secrets = new ArrayList<>();
+
   Relation(long id, TableName name, boolean keyed, boolean indexed) {
     this.id = id;
     file = id;
@@ -42,6 +46,7 @@ final class Relation {
   Relation copy() {
     Relation copy = new Relation(id, name, keyed, indexed);
     copy.columns = columns;
+    copy.secrets.addAll(secrets);
     copy.renames = renames;
     copy.file = file;
     copy.published = published;

@@ -18,7 +18,7 @@ record Setup(
     boolean canTruncate,
     boolean keepsOnDrop) {
 
-  static Setup draw(World world, boolean keepsOnDrop) {
+  static Setup draw(World world, boolean keepsOnDrop, boolean secrets) {
     int shards = 1 + world.random.nextInt(3);
     boolean debezium = world.chance(0.2);
     StringBuilder toml =
@@ -45,8 +45,12 @@ record Setup(
         toml.append("[tables.\"%s\"]\npartitions = %d\n".formatted(names.getLast(), shards));
       }
     }
+    toml.append("[tables.\"public.*\"]\n");
     if (keepsOnDrop) {
-      toml.append("[tables.\"public.*\"]\non_drop = \"keep\"\n");
+      toml.append("on_drop = \"keep\"\n");
+    }
+    if (secrets) {
+      toml.append("exclude_columns = [\"%s\"]\n".formatted(Secrets.LISTED));
     }
     world.failureRate = world.pick(List.of(0.0, 0.0, 0.001, 0.005));
     world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));

@@ -50,6 +50,7 @@ final class SimulatedJournalWriter implements JournalWriter {
             if (World.TRACE) {
               world.trace(List.of("batch", shard, landed.from(), landed.to(), landed.lineage()));
             }
+            Secrets.checkJournaled(landed);
             journal.append(batch);
             broker.journaled.fire();
             inFlight.remove(number);

@@ -27,6 +27,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.gate.GatesChangedException;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.HashSet;
@@ -70,8 +71,8 @@ final class SimulatedNode implements Mailbox, TableTopics {
     this.spills = spills;
     world = broker.world;
     host = new Host(id);
-    source = new SimulatedSource(database, host);
     pipeline = new SimulatedPipeline(broker, host);
+    source = new SimulatedSource(database, host, setup.config().gates().in(pipeline));
     membership =
         new Membership(
             new NodeIdentity(id, id, 1, null),
@@ -266,7 +267,11 @@ final class SimulatedNode implements Mailbox, TableTopics {
       } finally {
         run.close().run();
       }
-    } catch (SourceException | Broker.Unreachable | JournalLostException | HaltedException e) {
+    } catch (SourceException
+        | GatesChangedException
+        | Broker.Unreachable
+        | JournalLostException
+        | HaltedException e) {
       world.sleep(50);
     }
   }

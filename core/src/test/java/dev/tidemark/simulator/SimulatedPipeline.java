@@ -9,6 +9,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -48,6 +49,22 @@ record SimulatedPipeline(Broker broker, Host host)
         () -> {
           records.forEach(broker.tables::write);
           return broker.tables.all();
+        });
+  }
+
+  @Override
+  public List<GateHistory> gates() {
+    return broker.call(host, broker.gates::gates);
+  }
+
+  @Override
+  public boolean reviseGates(List<GateHistory> records) {
+    return broker.call(
+        host,
+        () -> {
+          boolean stand = broker.gates.reviseGates(records);
+          broker.world.trace(List.of("gates", stand, records));
+          return stand;
         });
   }
 

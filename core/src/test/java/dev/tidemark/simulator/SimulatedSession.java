@@ -12,12 +12,17 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.TableException;
+import dev.tidemark.source.gate.Gates;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A session with the simulated source. */
 final class SimulatedSession implements Session, Protection {
@@ -29,9 +34,11 @@ final class SimulatedSession implements Session, Protection {
   }
 
   private final Database database;
+  private final Gates gates;
   private final Connection connection;
 
-  SimulatedSession(Database database, Connection connection) {
+  SimulatedSession(Database database, Gates gates, Connection connection) {
+    this.gates = gates;
     this.database = database;
     this.connection = connection;
   }
@@ -66,6 +73,8 @@ final class SimulatedSession implements Session, Protection {
 
   @Override
   public List<Description> capture(List<TableName> tables) {
+    Function<TableColumns, Set<String>> denied =
+        database.hasSecrets ? gates.denied() : _ -> Set.of();
     return connection.call(() -> {
       List<Description> descriptions = new ArrayList<>();
       for (TableName name : tables) {
@@ -76,10 +85,28 @@ final class SimulatedSession implements Session, Protection {
                 logUnpublished(relation);
               }
               relation.published = relation.usable;
-              descriptions.add(relation.describe());
+              Columns columns = Columns.of(relation);
+              descriptions.add(columns.describe(denied.apply(columns.all())));
             });
       }
       return descriptions;
+    });
+  }
+
+  @Override
+  public List<TableColumns> columns(List<Long> relations) {
+    return connection.call(() ->
+        database.relations.stream()
+            .filter(relation -> relations.contains(relation.id))
+            .map(relation -> Columns.of(relation).all())
+            .toList());
+  }
+
+  @Override
+  public void editGates(List<Occasion.Edit> edits) {
+    connection.call(() -> {
+      database.edit(edits);
+      return null;
     });
   }
 
@@ -115,12 +142,22 @@ final class SimulatedSession implements Session, Protection {
     marks.forEach(mark -> entries.add(listener -> listener.mark(Slice.of(mark))));
     return connection.call(() -> {
       long pos = commit(entries);
+      marks.forEach(mark -> noteStop(Mark.decode(Slice.of(mark))));
       if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan && scan.byKey()) {
         database.world.count("scan by key");
       }
       database.world.trace(new Logged(pos, marks));
       return pos;
     });
+  }
+
+  /** A secret's new name stops its table only once the coordinator has seen it. */
+  private void noteStop(Mark mark) {
+    if (database.secretsMoved
+        && mark instanceof Mark.Refuse refuse
+        && refuse.reason().contains("holds what was excluded")) {
+      database.alteredMicros.put(refuse.placement().table(), database.micros());
+    }
   }
 
   private long commit(List<Consumer<LogListener>> entries) {
@@ -163,11 +200,14 @@ final class SimulatedSession implements Session, Protection {
   }
 
   private Relation lock(Shape shape) {
+    Secrets.checkRead(shape);
     Relation relation =
         database
             .find(shape.name())
             .filter(found -> found.id == shape.relation() && found.layout() == shape.layout())
             .filter(found -> found.shape().key().equals(shape.key()))
+            .filter(found ->
+                found.secrets.stream().allMatch(one -> shape.omitted().contains(one.name())))
             .orElseThrow(() -> new ShapeChangedException(shape.name()));
     if (!relation.usable || !relation.published) {
       throw new TableException("its changes are not logged");

@@ -6,10 +6,17 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.Timeline;
+import dev.tidemark.source.gate.Gates;
+import dev.tidemark.source.gate.LogGates;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The simulated source, as one host reaches it. */
-record SimulatedSource(Database database, Host host) implements Source {
+record SimulatedSource(Database database, Host host, Gates gates) implements Source {
+  SimulatedSource(Database database, Host host) {
+    this(database, host, Gates.none());
+  }
+
   @Override
   public String address() {
     return "simulated";
@@ -17,12 +24,12 @@ record SimulatedSource(Database database, Host host) implements Source {
 
   @Override
   public Session connect(String owner) {
-    return new SimulatedSession(database, new Connection(database, host, owner));
+    return new SimulatedSession(database, gates, new Connection(database, host, owner));
   }
 
   @Override
   public LogTail tail(String owner) {
-    return new Tail(database, new Connection(database, host, owner));
+    return new Tail(database, gates, new Connection(database, host, owner));
   }
 
   @Override
@@ -39,9 +46,10 @@ record SimulatedSource(Database database, Host host) implements Source {
     private final long end;
     private final long boot;
     private final Timeline timeline;
+    private final LogGates gates;
     private long delivered;
 
-    Tail(Database database, Connection connection) {
+    Tail(Database database, Gates all, Connection connection) {
       this.database = database;
       this.connection = connection;
       List.copyOf(database.connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
@@ -57,7 +65,13 @@ record SimulatedSource(Database database, Host host) implements Source {
       end = database.pos;
       boot = 1L + database.crashes;
       timeline = database.timeline;
+      gates = all.inLog(boot);
       delivered = start;
+    }
+
+    @Override
+    public LogGates gates() {
+      return gates;
     }
 
     @Override
@@ -100,8 +114,15 @@ record SimulatedSource(Database database, Host host) implements Source {
           database.log.tailMap(delivered, false).values().stream().limit(20).toList();
       database.world.sleep(database.world.latency());
       for (Database.Commit commit : arrived) {
+        gates.begin(commit.pos());
+        List<Consumer<LogListener>> entries =
+            commit.entries().stream()
+                .map(entry ->
+                    entry instanceof Columns.Gated gated ? gated.through().apply(gates) : entry)
+                .toList();
+        var _ = gates.commit();
         listener.begin(commit.pos(), commit.txid(), commit.micros());
-        commit.entries().forEach(entry -> entry.accept(listener));
+        entries.forEach(entry -> entry.accept(listener));
         listener.commit();
         delivered = commit.pos();
       }

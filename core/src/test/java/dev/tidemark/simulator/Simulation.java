@@ -26,6 +26,7 @@ public final class Simulation {
   final Database database;
   final Broker broker;
   final Application application;
+  final Secrets secrets;
   final Path spills;
   final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -36,13 +37,15 @@ public final class Simulation {
   private Simulation(long seed, Path spills) {
     this.spills = spills;
     world = new World(seed);
-    setup = Setup.draw(world, seed % 4 == 3);
+    setup = Setup.draw(world, seed % 4 == 3, seed % 3 == 1);
     database = new Database(world);
+    database.hasSecrets = setup.config().excludesColumns();
     broker =
         new Broker(
             world, new Oracle(world, database, setup.canTruncate()), setup.config().shards());
     network = new Network(broker);
     application = new Application(world, database, setup.rows(), setup.keyedRate());
+    secrets = new Secrets(this);
   }
 
   /** Returns how often each thing of note happened. Throws if a promise was broken. */
@@ -108,6 +111,9 @@ public final class Simulation {
     }
     Faults faults = new Faults(this);
     faults.schedule();
+    if (database.hasSecrets) {
+      secrets.attend();
+    }
     for (int operator = world.pick(List.of(1, 1, 2)); operator > 0; operator--) {
       new Operator(this, operator).start();
     }

@@ -344,11 +344,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   public Purge purge() {
-    return new Purge(clients, topics, tables);
-  }
-
-  public ExposedColumns exposedColumns() {
-    return new ExposedColumns(topics, reads);
+    return new Purge(clients, topics, tables, new OldRecords(topics, reads));
   }
 
   /** A fresh copy of what any client needs to connect. */

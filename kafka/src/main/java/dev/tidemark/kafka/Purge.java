@@ -12,7 +12,6 @@ import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,50 +36,44 @@ public final class Purge {
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
 
-  private final List<String> doubts = new ArrayList<>();
+  private final OldRecords old;
   private boolean leavesStaged;
 
-  Purge(Clients clients, Topics topics, TableTopicSet tables) {
+  Purge(Clients clients, Topics topics, TableTopicSet tables, OldRecords old) {
+    this.old = old;
     this.tables = tables;
     this.clients = clients;
     this.topics = topics;
   }
 
-  /** Adds the lane's old records to what will be deleted. */
-  public void include(ExposedColumns.Exposure exposure) {
-    SoughtLane lane = exposure.lane();
-    Placement table = lane.table();
-    if (exposure.ownCut() > 0) {
+  /** Adds the lane's records below this seq to what will be deleted. False if it has none. */
+  public boolean includeBefore(Placement table, int lane, long firstSeq) {
+    long cut = old.cut(table, lane, firstSeq);
+    if (cut > 0) {
       for (Problem problem : tables.check(List.of(table.topic()))) {
         throw new IllegalStateException(problem.sentence());
       }
-      cuts.put(new TopicPartition(table.topic(), table.partition(lane.index())), exposure.ownCut());
+      cuts.put(new TopicPartition(table.topic(), table.partition(lane)), cut);
     }
-    if (exposure.earlyCut() > 0) {
-      cuts.merge(
-          topics.names().partition(Topic.EARLY, lane.shard()), exposure.earlyCut(), Math::max);
-    }
-    ExposedColumns.Doubt doubt = exposure.doubt();
-    if (doubt != null) {
-      doubts.add(
-          "%s, below offset %d (%s of %s%s)"
-              .formatted(
-                  describe(new TopicPartition(table.topic(), table.partition(lane.index()))),
-                  doubt.offset(),
-                  String.join(" or ", doubt.columns()),
-                  lane.name(),
-                  table.shared()
-                      ? "; first run tidemark resnapshot --fresh for the other tables there"
-                      : ""));
+    return cut > 0;
+  }
+
+  /** Adds each of these tables' records in early, up to a position. Earlier epochs go whole. */
+  public void includeEarly(int shard, Map<String, Long> upToPos, long seqBase) {
+    long cut = old.earlyCut(shard, upToPos, seqBase);
+    if (cut > 0) {
+      cuts.put(topics.names().partition(Topic.EARLY, shard), cut);
     }
   }
 
-  /**
-   * Where an excluded column may remain under a former name. Those records are not deleted on a
-   * guess, as they may be all that is left of a dropped table.
-   */
-  public List<String> doubts() {
-    return List.copyOf(doubts);
+  /** Whether records of the shard wait for a topic that has refused them. */
+  public boolean hasParked(int shard) {
+    Topics.Extent extent = topics.extent(topics.names().partition(Topic.PARKED, shard));
+    return extent.start() < extent.end();
+  }
+
+  public boolean hasRecords(Placement table, int lane) {
+    return old.cut(table, lane, Long.MAX_VALUE) > 0;
   }
 
   /**

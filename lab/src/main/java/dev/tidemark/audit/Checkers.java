@@ -10,6 +10,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -43,7 +44,7 @@ public final class Checkers {
       TableName name = new TableName(schema, table);
       boolean tidemarksOwn = table.equals("tidemark_state") && schema.startsWith("tidemark_");
       return !tidemarksOwn && options.included().test(name)
-          ? new Scope.Captured(name.toString(), options.excludedColumns().apply(name))
+          ? new Scope.Captured(name.toString(), options.gates().lists().of(name, List.of()))
           : null;
     };
   }

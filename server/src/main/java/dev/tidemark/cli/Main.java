@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NewEpochCommand.class,
       PauseCommand.class,
       ResumeCommand.class,
+      AllowCommand.class,
       PurgeCommand.class,
       UpgradeCommand.class,
       DestroyCommand.class,

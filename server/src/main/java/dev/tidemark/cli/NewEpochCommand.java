@@ -2,12 +2,14 @@ package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
+import dev.tidemark.control.Allowance;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.gate.Gates;
 import dev.tidemark.status.Units;
 import java.io.PrintWriter;
 import java.util.List;
@@ -51,6 +53,7 @@ final class NewEpochCommand implements Runnable {
         pipeline.create();
       }
       try (Session session = source.connect(Source.COMMAND)) {
+        describeRestricted(config, session, pipeline);
         run(new NewEpoch(config, pipeline, session, source.address(), System::currentTimeMillis));
       }
     }
@@ -75,6 +78,14 @@ final class NewEpochCommand implements Runnable {
       epoch.begin(prospect);
     }
     out.println("Done. To see the tables go live, run tidemark status --wait-live.");
+  }
+
+  /** Only names cross an epoch, so the operator must see that they still mean what they did. */
+  private void describeRestricted(Config config, Session session, Pipeline pipeline) {
+    Gates gates =
+        pipeline.catalogLoss().isEmpty() ? config.gates().in(pipeline.catalog()) : config.gates();
+    PrintWriter out = spec.commandLine().getOut();
+    Allowance.restricted(gates, session).forEach(line -> out.println(Units.printable(line)));
   }
 
   private static void describe(Prospect prospect, PrintWriter out) {

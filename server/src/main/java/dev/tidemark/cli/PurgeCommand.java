@@ -1,7 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.control.ExcludedColumnCheck;
+import dev.tidemark.control.PurgePlan;
 import dev.tidemark.control.TableChoice;
 import dev.tidemark.kafka.Purge;
 import dev.tidemark.model.table.Placement;
@@ -31,31 +31,42 @@ final class PurgeCommand implements Runnable {
   @Option(names = "--yes", description = "Deletes them, with all before them in their partitions.")
   private boolean delete;
 
+  @Option(
+      names = "--keep",
+      paramLabel = "TOPIC",
+      description = "The topic of an ended table, which you know to hold no excluded column.")
+  private List<String> kept = new ArrayList<>();
+
   @Override
   public void run() {
     Config config = configOption.loadRunning();
     PrintWriter out = spec.commandLine().getOut();
     try (StatusReader reader = new StatusReader(config)) {
       List<Placement> tables = TableChoice.among(config, reader.placementsEver(), names);
-      Purge purge = new ExcludedColumnCheck(config, reader.pipeline(), tables).purge();
+      PurgePlan plan = new PurgePlan(config, reader.pipeline(), tables, kept);
+      Purge purge = plan.purge();
       if (delete && purge.plan().isEmpty()) {
         // A purge that was interrupted may have deleted records that a crash would bring back.
         purge.awaitEarlier(delay -> announceWait(delay, out));
-        purge = new ExcludedColumnCheck(config, reader.pipeline(), tables).purge();
+        plan = new PurgePlan(config, reader.pipeline(), tables, kept);
+        purge = plan.purge();
       }
       if (!purge.plan().isEmpty()) {
         carryOut(purge, out);
-      } else if (purge.doubts().isEmpty()) {
+      } else if (plan.endedTopics().isEmpty()) {
         out.println(
             purge.leavesStaged()
                 ? "Only staged chunks are left."
                 : "No record holds an excluded column.");
       }
-      if (!purge.doubts().isEmpty()) {
+      if (!plan.endedTopics().isEmpty()) {
         out.flush();
         throw new IllegalStateException(
-            "an excluded column may remain under a former name in %s; if so, delete those records yourself, and purge again"
-                .formatted(String.join(", and in ", purge.doubts())));
+            "the topics of ended tables may hold an excluded column under any name: %s; delete each topic, or name it with --keep"
+                .formatted(String.join(", ", plan.endedTopics())));
+      }
+      if (delete && !purge.leavesStaged()) {
+        plan.settle();
       }
       if (purge.leavesStaged() && delete) {
         throw new IllegalStateException(

@@ -16,7 +16,7 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
-import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.status.StatusReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -62,7 +62,7 @@ public final class Checks {
             .toList();
     List<SourceAdmin.Problem> problems = new ArrayList<>();
     for (TableColumns table : session.columns(configured)) {
-      List<String> captured = table.columns().stream().map(TableColumns.Member::name).toList();
+      List<String> captured = table.names();
       config
           .table(table.name())
           .chunkColumn()
@@ -218,13 +218,17 @@ public final class Checks {
 
   /** Notes, and no problems: until consumers have read those records, they are right to stay. */
   public static List<String> leftovers(Config config) {
-    if (!config.excludesColumns()) {
+    if (config.excludingSections().patterns().isEmpty()) {
       return List.of();
     }
     try (StatusReader reader = new StatusReader(config)) {
       Pipeline pipeline = reader.pipeline();
       return pipeline.exists() && !pipeline.isCatalogLost()
-          ? new ExcludedColumnCheck(config, pipeline, reader.placementsEver().values()).notes()
+          ? Stream.concat(
+                  new PurgePlan(config, pipeline, reader.placementsEver().values(), List.of())
+                      .notes().stream(),
+                  Allowance.notes(config, pipeline.catalog()).stream())
+              .toList()
           : List.of();
     }
   }

@@ -4,6 +4,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
+import dev.tidemark.source.Source;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,9 +27,6 @@ public record Forecast(Config config, List<Listing> tables, int topics, BrokerCa
   private static final double TOPICS_PER_SECOND = 250;
   private static final double START_SECONDS = 7;
   private static final double STORED_SHARE = 0.48;
-
-  /** The connections of {@code source.max_connections} that no reader gets. */
-  private static final int OTHER_CONNECTIONS = 5;
 
   /** A table that ends less than this after the others is not worth more partitions. */
   private static final double SLACK_SECONDS = 60;
@@ -95,7 +93,7 @@ public record Forecast(Config config, List<Listing> tables, int topics, BrokerCa
   /** The rates are of three replicas. Fewer brokers have fewer replicas to write. */
   private Limit limitBesidesShards() {
     long cap = config.source().maxReadBytesPerSecond();
-    int readers = Math.max(1, config.source().maxConnections() - OTHER_CONNECTIONS);
+    int readers = Math.max(1, config.source().maxConnections() - Source.RESERVED_CONNECTIONS);
     return Stream.of(
             new Limit("the brokers", Math.max(3, kafka.brokers()) * BROKER_RATE),
             new Limit("source.max_connections", readers * READER_RATE),

@@ -1,6 +1,5 @@
 package dev.tidemark.control;
 
-import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.kafka.common.PipelineException;
@@ -11,9 +10,6 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
-import dev.tidemark.model.table.Withholding;
-import dev.tidemark.source.ExclusionMemory.Known;
-import dev.tidemark.source.ExclusionRules;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.status.StatusReader;
@@ -125,35 +121,12 @@ public final class LiveWait implements AutoCloseable {
     }
   }
 
-  /**
-   * The layout that this config, with its excluded columns, gives each relation. It has none while
-   * the catalog still withholds a column that the config selects.
-   */
+  /** The layout that each relation has once its gate is in line with this config. */
   private Map<Long, Integer> layouts(List<Session.Listing> tables) {
-    // Read first, as an exclusion that ends in between would be in the shapes alone.
-    Known known = new CatalogMemory(config, control.pipeline().catalog()).read();
     try (Session session = control.connect()) {
       return session.shapes(tables.stream().map(Session.Listing::relation).toList()).stream()
-          .filter(shape -> !lacksSelectedColumn(known, shape))
           .collect(Collectors.toMap(Shape::relation, Shape::layout));
     }
-  }
-
-  private boolean lacksSelectedColumn(Known known, Shape shape) {
-    ExclusionRules rules = config.exclusionRules();
-    Withholding record = rules.recordOf(known, shape.relation(), shape.name());
-    List<String> section = rules.section(shape.name());
-    // An edited section ends the lists of the table's former names.
-    Set<String> listed =
-        section == null || section.equals(record.section())
-            ? rules.listed(record, shape.name())
-            : rules.lists().apply(shape.name());
-    return record.columns().stream()
-        .filter(column -> column.inForce() && shape.omitted().contains(column.name()))
-        .anyMatch(column ->
-            column.listedAs() != null
-                && !listed.contains(column.listedAs())
-                && !listed.contains(column.name()));
   }
 
   private Optional<Obstacle> obstacle(

@@ -119,7 +119,7 @@ final class CoordinatorRoles {
             coordinatorState.setTablesStepMillis(nowMillis);
             try {
               releases.step(nowMillis);
-              keeper.setExclusionsAgreed(coordinatorState.exclusionsAgreed());
+
               keeper.step(nowMillis, this::awaitWriters);
             } finally {
               coordinatorState.setTablesStepMillis(Long.MAX_VALUE);

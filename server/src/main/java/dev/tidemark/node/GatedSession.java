@@ -9,7 +9,8 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.TableColumns;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -44,6 +45,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   @Override
   public List<TableColumns> columns(List<Long> relations) {
     return session.columns(relations);
+  }
+
+  @Override
+  public void editGates(List<Occasion.Edit> edits) {
+    session.editGates(edits);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.node;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
+import dev.tidemark.source.gate.LogGates;
 import java.util.function.LongSupplier;
 
 /** A tail that holds a place at a {@link Gate}. */
@@ -10,6 +11,11 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   @Override
   public String identity() {
     return tail.identity();
+  }
+
+  @Override
+  public LogGates gates() {
+    return tail.gates();
   }
 
   @Override

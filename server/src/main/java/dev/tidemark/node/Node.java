@@ -88,9 +88,7 @@ public final class Node implements AutoCloseable {
     kafkaWait.run(() -> Preflight.checkFixedSettings(config, pipeline));
     SecureRandom random = new SecureRandom();
     String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
-    identity =
-        new NodeIdentity(
-            id, hostName(), ProcessHandle.current().pid(), http, config.exclusionsHash());
+    identity = new NodeIdentity(id, hostName(), ProcessHandle.current().pid(), http);
     control = kafkaWait.get(() -> new ControlTopics(pipeline, id));
     roleSupervisor =
         kafkaWait.get(() -> new RoleSupervisor(config, pipeline, source, inbox, this::fail));

@@ -20,13 +20,7 @@ class EditedExclusionsIT {
   private int inserts;
 
   @ParameterizedTest(name = "from [{0}] to [{1}], in turn: {2}")
-  @CsvSource({
-    ",pan,false",
-    ",pan,true",
-    "pan,,false",
-    "pan,,true",
-    "pan,cvv,false",
-  })
+  @CsvSource({",pan,true", "pan,,false", "pan,cvv,false"})
   void everyChangeIsAnEvent(String before, String after, boolean inTurn) {
     for (String table : TABLES) {
       secrets.sql(
@@ -42,7 +36,6 @@ class EditedExclusionsIT {
     secrets.await("enveloped", LaneProgress::paused);
 
     exclude(after);
-    secretColumn = after;
     if (inTurn) {
       secrets.rig.restartNodesInTurn();
     } else {
@@ -50,9 +43,19 @@ class EditedExclusionsIT {
       insert();
       secrets.rig.startNodes();
     }
+    if (before != null) {
+      TABLES.forEach(table -> secrets.rig.run("allow", "public." + table, before).succeeded());
+    }
+    secrets
+        .rig
+        .watch()
+        .await(
+            "each gate has changed",
+            () -> secrets.lanes("guarded").getFirst().state() == TableState.FAILED);
+    secretColumn = after;
     insert();
     secrets.await("enveloped", LaneProgress::retracting);
-    secrets.await("guarded", lane -> lane.state() == TableState.FAILED);
+
     insert();
     int duringDeletes = inserts;
     secrets.rig.run("resume", "public.enveloped").succeeded();

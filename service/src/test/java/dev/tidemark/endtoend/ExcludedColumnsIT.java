@@ -62,13 +62,15 @@ class ExcludedColumnsIT {
           "INSERT INTO visits_1 VALUES ('visible', 'withheld')",
           "INSERT INTO former VALUES ('visible', 'withheld')");
       awaitRows(rig, "former", 4);
-      rig.watch().awaitCaughtUp();
+      awaitRows(rig, "cards_0", 2);
+      rig.watch()
+          .await(
+              "the rename has stopped its table", () -> rig.run("status").out().contains("mobile"));
       assertThat(rig.run("status").out())
           .contains(
-              "public.cards_0 has the column number",
               "public.drafts has the column body",
               "public.backup has the column phone",
-              "public.visits_1 has no column phone");
+              "the column mobile of public.visits_1 holds what was excluded");
       assertThat(filesThatHold(rig, "visible")).anyMatch(file -> file.contains("_journal"));
       assertThat(filesThatHold(rig, "withheld")).isEmpty();
     }

@@ -90,7 +90,7 @@ class KafkaGoesBackIT {
         relayAllSoFar(relay);
       }
 
-      assertThat(catalog.withholdings().toString()).contains("pan_old");
+      assertThat(catalog.gates().toString()).contains("pan_old");
       assertThat(number(REACH)).isEqualTo(catalog.reach());
     }
   }

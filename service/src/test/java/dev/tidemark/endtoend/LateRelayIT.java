@@ -2,7 +2,6 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.Programs;
 import java.util.List;
@@ -35,7 +34,6 @@ class LateRelayIT {
   }
 
   @Test
-  @KnownIssue("a name that an excluded column had only within a gap holds no backup back")
   void soItIsIfThatLogIsLost() {
     secrets.createCards("cards");
     secrets.exclude(Map.of("cards", List.of("pan")));
@@ -59,6 +57,6 @@ class LateRelayIT {
         "backup", lane -> lane.state() == TableState.FAILED || lane.state() == TableState.LIVE);
 
     secrets.assertNoLeak();
-    assertThat(secrets.lanes("backup").getFirst().error()).contains("has the column pan_old");
+    assertThat(secrets.lanes("backup").getFirst().error()).contains("has the column", "pan_old");
   }
 }

@@ -81,7 +81,7 @@ class LongScanIT {
             .heapMegabytes(512)
             .set("shards", 1)
             .set("copy.chunk_mb", 1)
-            .set("source.max_connections", 7)
+            .set("source.max_connections", 8)
             .set("source.max_read_mb_s", megabytesPerSecond)
             .build();
     rig.checker()

@@ -4,7 +4,6 @@ import static dev.tidemark.endtoend.Secrets.filesThatHold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.testing.CommandResult;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -23,25 +22,25 @@ class MovingExclusionsIT {
   @BeforeEach
   void createCards() {
     secrets.sql("SELECT lo_create(0)");
+    secrets.rig.set("on_lost_history", "restart");
     secrets.createCards("cards");
     secrets.exclude(Map.of("cards", List.of("pan")));
   }
 
   @Test
-  void aColumnThatIsRenamedAsideStaysOutAndDoesNotFollowItsOldNameBackIn() {
+  void aColumnThatIsRenamedAsideStopsItsTableWithNoGapUntilItIsListed() {
     start();
     secrets.sql(ASIDE, "INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
-    secrets.awaitLive();
+    secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
     secrets.rig.killNodes();
     secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
+    secrets.exclude(Map.of("cards", List.of("pan_old")));
     start();
-    secrets.assertNoLeak();
+    secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
 
-    secrets.exclude(Map.of("cards", List.of()));
-    secrets.rig.restartNodesInTurn();
-    secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
-    secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'visible')");
     secrets.assertNoLeak();
+    assertThat(secrets.lanes("cards").getFirst().gap()).isNull();
+    secrets.rig.run("verify").succeeded();
   }
 
   @ParameterizedTest(name = "nodes run: {0}")
@@ -65,11 +64,17 @@ class MovingExclusionsIT {
         "ALTER TABLE scans ATTACH PARTITION scans_3 FOR VALUES IN ('c')",
         "CREATE TABLE scratch.cards AS TABLE cards; ALTER TABLE scratch.cards REPLICA IDENTITY FULL",
         running ? "ALTER TABLE cards RENAME TO retired" : "DROP TABLE cards");
-    if (running) {
-      secrets.awaitLive();
-    }
+
     secrets.sql("ALTER TABLE scratch.cards SET SCHEMA public");
-    start();
+    secrets.rig.startNodes();
+    for (String table : List.of("cards", "scans_2", "scans_3")) {
+      secrets.await(table, lane -> String.valueOf(lane.error()).contains("exclude_columns"));
+    }
+    secrets.assertNoLeak();
+    List<String> both = List.of("pan", "pan_old");
+    secrets.exclude(Map.of("cards", both, "retired", both, "scans", List.of("pan", "former")));
+    secrets.rig.restartNodesInTurn();
+    secrets.awaitLive();
     secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
 
     secrets.assertNoLeak();
@@ -77,7 +82,7 @@ class MovingExclusionsIT {
   }
 
   @Test
-  void aCopyThatTakesATablesNameHasTheListsOfItsFormerNames() {
+  void aCopyWaitsIfItsSectionLacksWhatItsOriginalDenies() {
     secrets.exclude(Map.of("cards", List.of("pan"), "wallet", List.of("memo")));
     secrets.sql("ALTER TABLE cards ADD memo text");
     start();
@@ -87,8 +92,7 @@ class MovingExclusionsIT {
     secrets.awaitLive();
 
     secrets.sql("CREATE TABLE wallet AS TABLE retired; ALTER TABLE wallet REPLICA IDENTITY FULL");
-
-    secrets.awaitLive();
+    secrets.await("wallet", lane -> String.valueOf(lane.error()).contains("called pan"));
     secrets.assertNoLeak();
   }
 
@@ -157,37 +161,21 @@ class MovingExclusionsIT {
   }
 
   @Test
-  void aColumnThatIsNoLongerExcludedIsCopiedAndNoEventIsLost() {
+  void aColumnThatIsNoLongerListedIsCopiedOnceItIsAllowed() {
     start();
     secrets.rig.killNodes();
     secrets.sql("ALTER TABLE cards ADD reference text", "INSERT INTO cards VALUES ('visible')");
-    secrets.exclude(Map.of());
+    secrets.exclude(Map.of("cards", List.of()));
     start();
+    secrets.assertNoLeak();
+    assertThat(secrets.rig.run("check").out()).contains("public.cards is captured without pan");
+    assertThat(secrets.rig.run("allow", "public.cards", "pam").err()).contains("has no column pam");
 
+    secrets.rig.run("allow", "public.cards", "pan").succeeded();
+    secrets.awaitLive();
     secrets.rig.run("verify").succeeded();
     assertThat(filesThatHold(secrets.rig, "withheld")).anyMatch(file -> file.contains("cards"));
     assertThat(secrets.lanes("cards").getFirst().gap()).isNull();
-  }
-
-  @Test
-  void waitLiveWaitsForAColumnThatIsNoLongerExcluded() {
-    start();
-    secrets.exclude(Map.of("cards", List.of()));
-
-    secrets
-        .rig
-        .watch()
-        .await(
-            "the command misses the column",
-            () -> {
-              CommandResult result = secrets.rig.run("status", "--wait-live", "1");
-              assertThat(result.code()).isOne();
-              return result.err().contains("other columns than the config selects");
-            });
-
-    secrets.rig.restartNodesInTurn();
-    secrets.awaitLive();
-    assertThat(secrets.rig.run("tail", "cards").out()).contains("withheld");
   }
 
   @Test
@@ -210,7 +198,7 @@ class MovingExclusionsIT {
     String id = "SELECT '%s'::regclass::oid";
     secrets.sql(orders);
     start();
-    secrets.sql(ASIDE, "ALTER TABLE cards RENAME TO old_cards");
+    secrets.sql("ALTER TABLE cards RENAME TO old_cards");
     secrets.awaitLive();
     String cardsId = secrets.server().query(id.formatted("old_cards"));
 
@@ -220,9 +208,9 @@ class MovingExclusionsIT {
     secrets.sql(
         orders,
         """
-        CREATE TABLE old_cards (holder text, pan text, pan_old text);
+        CREATE TABLE old_cards (holder text, pan text);
         ALTER TABLE old_cards REPLICA IDENTITY FULL;
-        INSERT INTO old_cards VALUES ('visible', 'withheld', 'withheld')
+        INSERT INTO old_cards VALUES ('visible', 'withheld')
         """,
         "INSERT INTO orders VALUES ('visible', 'a restored pan')");
     assertThat(secrets.server().query(id.formatted("orders"))).isEqualTo(cardsId);

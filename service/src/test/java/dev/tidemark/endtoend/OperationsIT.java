@@ -30,7 +30,7 @@ class OperationsIT {
     try (Rig rig =
         Rig.on(kind)
             .tables(LEDGER)
-            .set("source.max_connections", 6)
+            .set("source.max_connections", 7)
             .set("source.max_read_mb_s", 0.03)
             .set("copy.chunk_mb", 0.01)
             .build()) {

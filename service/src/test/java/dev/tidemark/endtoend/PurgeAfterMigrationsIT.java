@@ -69,7 +69,7 @@ class PurgeAfterMigrationsIT {
       purged.succeeded();
 
       assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
-      assertThat(notes).contains("of public.cards_old hold", "of public.stopped hold");
+      assertThat(notes).contains("of public.cards_old may hold", "of public.stopped may hold");
       assertThat(rig.run("tail", "kept").out().lines().findFirst().orElseThrow())
           .contains("\"truncate\"");
       assertThat(rig.run("purge").out()).contains("No record holds");
@@ -86,7 +86,7 @@ class PurgeAfterMigrationsIT {
       rig.startNodes();
       secrets.awaitLive();
       rig.killNodes();
-      // The relay refuses this row, so the lane hears nothing of the migration.
+
       secrets.sql("INSERT INTO busy VALUES ('visible', 'withheld')");
       for (String table : tables) {
         secrets.sql(
@@ -96,10 +96,8 @@ class PurgeAfterMigrationsIT {
       rig.startNodes();
       secrets.awaitLive();
 
-      assertThat(rig.run("check").out()).contains("of public.idle hold", "of public.busy hold");
-      assertThat(rig.run("purge", "--yes").err()).contains("public.busy", "resnapshot --fresh");
-      rig.run("resnapshot", "--fresh", "busy").succeeded();
-      secrets.awaitLive();
+      assertThat(rig.run("check").out())
+          .contains("of public.idle may hold", "of public.busy may hold");
       rig.run("purge", "--yes").succeeded();
 
       assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
@@ -165,14 +163,15 @@ class PurgeAfterMigrationsIT {
       rig.restartNodesInTurn();
       secrets.awaitLive();
 
-      assertThat(rig.run("purge", "plain").succeeded().out()).doesNotContain("plain_1");
       assertThat(rig.run("purge", "pay_1").code()).isOne();
       assertThat(rig.run("purge", "--yes").err()).contains("rig.public.pay_1");
       assertThat(topicsWithTheValue(rig)).contains("rig.public.pay_1");
       var kept = new TopicPartition("rig.public.pay_1", 0);
       admin.deleteRecords(Map.of(kept, RecordsToDelete.beforeOffset(-1))).all().get();
-
-      rig.run("purge", "--yes").succeeded();
+      assertThat(rig.run("purge", "--yes").err()).contains("rig.public.plain_1");
+      rig.run("purge", "--yes", "--keep", "rig.public.plain_1", "--keep", "rig.public.pay_2")
+          .succeeded();
+      rig.run("purge").succeeded();
     }
   }
 
@@ -213,7 +212,7 @@ class PurgeAfterMigrationsIT {
       rig.startNodes();
       secrets.awaitLive();
 
-      assertThat(rig.run("check").out()).contains("of public.cards hold");
+      assertThat(rig.run("check").out()).contains("of public.cards may hold");
       assertThat(rig.run("purge", "--yes").err()).contains("rig.public.cards");
     }
   }

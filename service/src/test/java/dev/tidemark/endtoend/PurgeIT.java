@@ -40,7 +40,7 @@ class PurgeIT {
       assertThat(rig.run("purge").out()).contains("No record holds");
 
       rig.set("tables.\"public.in_*\".exclude_columns", List.of("phone"));
-      assertThat(rig.run("check").out()).contains("earlier records of public.in_json hold");
+      assertThat(rig.run("check").out()).contains("earlier records of public.in_json may hold");
       assertThat(rig.run("purge", "--yes").err()).contains("not being copied without phone yet");
       rig.restartNodesInTurn();
       rig.run("status", "--wait-live=120").succeeded();
@@ -103,8 +103,8 @@ class PurgeIT {
       rig.restartNodesInTurn();
       rig.run("status", "--wait-live=120").succeeded();
 
-      assertThat(rig.run("check").out()).contains("earlier records of public.in_json hold");
-      assertThat(rig.run("purge", "renamed").err()).contains("delete the topic rig.public.in_json");
+      assertThat(rig.run("check").out()).contains("earlier records of public.in_json may hold");
+      assertThat(rig.run("purge", "renamed").err()).contains("rig.public.in_json; delete");
       admin.deleteTopics(List.of("rig.public.in_json")).all().get();
       Programs.await("it purges", () -> rig.run("purge", "--yes").code() == 0);
       assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));

@@ -55,7 +55,7 @@ final class Drill implements AutoCloseable {
             .tables(BIG, LANED)
             .storeOptions("--visibility-delay-millis", "5")
             .set("tables.\"public.laned\".partitions", 3)
-            .set("source.max_connections", 8)
+            .set("source.max_connections", 9)
             .set("source.max_read_mb_s", 0.3)
             .set("copy.chunk_mb", 0.03);
     changes.accept(plan);

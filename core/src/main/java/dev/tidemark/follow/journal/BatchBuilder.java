@@ -3,10 +3,7 @@ package dev.tidemark.follow.journal;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Description;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +44,6 @@ public final class BatchBuilder {
 
   private static final int KEPT_BUFFER_BYTES = 256 << 10;
 
-  private final Map<Long, Selection> selections = new HashMap<>();
   private ByteWriter entries = new ByteWriter(1024);
   private @Nullable LastTransaction previous;
   private Entry.@Nullable Begin latest;
@@ -66,24 +62,11 @@ public final class BatchBuilder {
 
   public void row(
       long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
-    row(number, relation, layout, before, after, Selection.NONE);
-  }
-
-  public void row(
-      long number,
-      long relation,
-      int layout,
-      @Nullable Slice before,
-      @Nullable Slice after,
-      Selection selection) {
-    start(selection.isEmpty() ? ROW : SELECTED_ROW, number);
+    start(ROW, number);
     entries.writeVarLong(relation);
     entries.writeInt(layout);
     entries.writeSized(before);
     entries.writeSized(after);
-    if (!selection.isEmpty()) {
-      write(selection.equals(selections.put(relation, selection)) ? Selection.NONE : selection);
-    }
   }
 
   public void truncate(long number, long relation) {
@@ -131,19 +114,8 @@ public final class BatchBuilder {
       entries = new ByteWriter(1024);
     }
     entries.setLength(0);
-    selections.clear();
-    return batch;
-  }
 
-  @SuppressWarnings("EnumOrdinal")
-  private void write(Selection selection) {
-    entries.writeVarLong(selection.fields().size());
-    for (Selection.Field field : selection.fields()) {
-      entries.writeSized(Slice.utf8(field.name()));
-      entries.writeInt(field.typeId());
-      entries.writeInt(field.modifier());
-      entries.writeByte(field.standing().ordinal());
-    }
+    return batch;
   }
 
   private void start(int tag, long number) {

@@ -5,12 +5,9 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Description;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Reads what {@link BatchBuilder} wrote. Images are views of the given bytes. */
@@ -50,21 +47,19 @@ public final class BatchParser {
     LastTransaction previous =
         version > 2 ? new LastTransaction(in.readVarLong(), in.readVarLong()) : null;
     List<Entry> entries = new ArrayList<>();
-    Map<Long, Selection> selections = new HashMap<>();
+
     while (in.hasMore()) {
-      entries.add(entry(in, selections));
+      entries.add(entry(in));
     }
     return new Batch(lineage, floor, from, to, stamp, previous, entries);
   }
 
-  private static Entry entry(ByteReader in, Map<Long, Selection> selections) {
+  private static Entry entry(ByteReader in) {
     return switch (in.readByte()) {
       case BatchBuilder.BEGIN ->
           new Entry.Begin(in.readVarLong(), in.readVarLong(), in.readVarLong());
-      case BatchBuilder.ROW ->
-          new Entry.Row(
-              in.readVarLong(), in.readVarLong(), in.readInt(), in.readSized(), in.readSized());
-      case BatchBuilder.SELECTED_ROW -> selectedRow(in, selections);
+      case BatchBuilder.ROW -> row(in);
+      case BatchBuilder.SELECTED_ROW -> selectedRow(in);
       case BatchBuilder.TRUNCATE -> new Entry.Truncate(in.readVarLong(), in.readVarLong());
       case BatchBuilder.ALTERED -> altered(in);
       case BatchBuilder.MARK -> new Entry.Marked(in.readVarLong(), Mark.decode(sized(in)));
@@ -73,27 +68,18 @@ public final class BatchParser {
     };
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  private static Entry selectedRow(ByteReader in, Map<Long, Selection> selections) {
-    long number = in.readVarLong();
-    long relation = in.readVarLong();
-    int layout = in.readInt();
-    Slice before = in.readSized();
-    Slice after = in.readSized();
-    List<Selection.Field> fields = new ArrayList<>();
-    for (long left = in.readVarLong(); left > 0; left--) {
-      fields.add(
-          new Selection.Field(
-              sized(in).text(),
-              in.readInt(),
-              in.readInt(),
-              Selection.Standing.values()[in.readByte()]));
-    }
-    if (!fields.isEmpty()) {
-      selections.put(relation, new Selection(fields));
-    }
+  private static Entry row(ByteReader in) {
     return new Entry.Row(
-        number, relation, layout, before, after, selections.getOrDefault(relation, Selection.NONE));
+        in.readVarLong(), in.readVarLong(), in.readInt(), in.readSized(), in.readSized());
+  }
+
+  private static Entry selectedRow(ByteReader in) {
+    Entry row = row(in);
+    for (long left = in.readVarLong(); left > 0; left--) {
+      var _ = in.readSized();
+      var _ = in.read(2 * Integer.BYTES + 1);
+    }
+    return row;
   }
 
   private static Entry altered(ByteReader in) {

@@ -3,7 +3,9 @@ package dev.tidemark.follow.journal;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -11,9 +13,9 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.Primary;
+import dev.tidemark.source.gate.GateStore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * table lives. A write stands only if it directly follows what it was based on, so writers need no
  * fencing. Every call sees all that was written before it began.
  */
-public interface Catalog {
+public interface Catalog extends GateStore {
   Optional<Binding> binding();
 
   /**
@@ -114,14 +116,9 @@ public interface Catalog {
     return List.of();
   }
 
-  /** In the order in which they were written. Those of an earlier history have no relation. */
-  default List<Withholding> withholdings() {
-    return List.of();
-  }
-
-  /** Each record stands if it directly follows its relation's last. Returns whether all do. */
-  default boolean revise(List<Withholding> records) {
-    throw new UnsupportedOperationException("this catalog keeps no exclusions");
+  @Override
+  default Map<Long, Set<TableName>> routedNames() {
+    return Route.names(routes());
   }
 
   /** Takes back the routes of these tables' relations. Their placements stay in force. */
@@ -164,7 +161,7 @@ public interface Catalog {
     return epochOf(reach) != 0 && epochOf(reach) < epoch;
   }
 
-  /** Its high half is the epoch, and its low half rises with each record of withheld columns. */
+  /** Its high half is the epoch, and its low half rises with each record of gates. */
   default long reach() {
     return 0;
   }
@@ -271,6 +268,13 @@ public interface Catalog {
    * as in all the routes of an earlier history of the source.
    */
   record Route(long relation, Placement placement) {
+    /** By relation. */
+    public static Map<Long, Set<TableName>> names(List<Route> routes) {
+      return routes.stream()
+          .filter(route -> route.relation != 0)
+          .collect(groupingBy(Route::relation, mapping(Route::table, toSet())));
+    }
+
     public TableName table() {
       return placement.table();
     }

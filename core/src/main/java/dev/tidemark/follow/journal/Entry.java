@@ -2,7 +2,6 @@ package dev.tidemark.follow.journal;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Description;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +16,8 @@ public sealed interface Entry {
   }
 
   /** A row changed. */
-  record Row(
-      long number,
-      long relation,
-      int layout,
-      @Nullable Slice before,
-      @Nullable Slice after,
-      Selection selection)
-      implements Entry {
-    public Row(
-        long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
-      this(number, relation, layout, before, after, Selection.NONE);
-    }
-  }
+  record Row(long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after)
+      implements Entry {}
 
   /** A table was emptied. */
   record Truncate(long number, long relation) implements Entry {}

@@ -2,7 +2,6 @@ package dev.tidemark.follow.relay;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
@@ -50,17 +49,8 @@ final class NewTables implements LogListener {
 
   @Override
   public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
-    change(relation, layout, before, after, Selection.NONE);
-  }
 
-  @Override
-  public void change(
-      long relation,
-      int layout,
-      @Nullable Slice before,
-      @Nullable Slice after,
-      Selection selection) {
-    caughtUp().change(relation, layout, before, after, selection);
+    caughtUp().change(relation, layout, before, after);
   }
 
   @Override

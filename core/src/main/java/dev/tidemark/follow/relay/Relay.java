@@ -3,10 +3,12 @@ package dev.tidemark.follow.relay;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.gate.LogStretch;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -69,6 +71,7 @@ public final class Relay implements AutoCloseable {
     try {
       RestoreDetector history = new RestoreDetector(catalog, journal);
       history.primary().ifPresent(source::expect);
+      List<GateHistory> gates = catalog.gates();
       opened = source.tail(owner);
       Catalog.Binding binding = history.open(source.address(), opened);
       if (history.compare(binding, opened)) {
@@ -85,6 +88,13 @@ public final class Relay implements AutoCloseable {
       Catalog.Binding accepted = history.accept(binding, tail);
       epoch = accepted.epoch();
       List<Batch.Lineage> lineages = history.lineages(binding, tail);
+      tail.gates()
+          .open(
+              gates,
+              new LogStretch(
+                  start,
+                  lineages.stream().mapToLong(Relay::sharedPos).max().orElseThrow(),
+                  lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow()));
       batcher =
           new Batcher(outbox, lineages, start, splitBytes, () -> history.introduced(accepted));
       // Read after the tail has opened, so it has the route of every start mark below the tail.
@@ -93,7 +103,7 @@ public final class Relay implements AutoCloseable {
       long maxChangeBytes = journal.maxBatchBytes() - splitBytes * 5L / 4;
       router =
           new NewTables(
-              new Router(batcher, journal.shards(), routes, maxChangeBytes),
+              new Router(batcher, tail.gates()::passes, journal.shards(), routes, maxChangeBytes),
               admission,
               lineages.stream().mapToLong(Relay::sharedPos).min().orElseThrow());
     } catch (RuntimeException e) {
@@ -149,6 +159,7 @@ public final class Relay implements AutoCloseable {
     while (!rounds.isEmpty() && rounds.getFirst().appends() <= durable) {
       if (tail.keepCatalogReach(catalog::reach)) {
         tail.confirm(durablePos);
+        tail.gates().confirmed(durablePos);
         batcher.confirmed(durablePos);
       }
       durablePos = rounds.removeFirst().pos();

@@ -237,6 +237,7 @@ final class RestoreDetector {
     if (expectedStamps.isEmpty() || boots.equals(Set.of(tail.boot()))) {
       return false;
     }
+    tail.gates().skim();
     LogListener comparer = new BeginListener(begin -> check(binding, begin));
     while (!expectedStamps.isEmpty()) {
       tail.poll(comparer, WAIT_MILLIS);
@@ -251,6 +252,7 @@ final class RestoreDetector {
       return tail.start();
     }
     long[] reached = {tail.start()};
+    tail.gates().skim();
     LogListener skipper = new BeginListener(begin -> reached[0] = begin.pos());
     while (reached[0] <= furthest.pos()) {
       tail.growTowards(furthest.pos());

@@ -4,16 +4,17 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.table.Selection;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each entry of the log to the shards that need it. */
 final class Router implements LogListener {
   private final Batcher batcher;
+  private final Predicate<Mark> gates;
 
   private final Routes routes = new Routes();
   private final int[] allShards;
@@ -21,9 +22,15 @@ final class Router implements LogListener {
   private long number;
   private boolean starts;
 
-  Router(Batcher batcher, int shards, List<Catalog.Route> known, long maxChangeBytes) {
+  Router(
+      Batcher batcher,
+      Predicate<Mark> gates,
+      int shards,
+      List<Catalog.Route> known,
+      long maxChangeBytes) {
     this.maxChangeBytes = maxChangeBytes;
     this.batcher = batcher;
+    this.gates = gates;
 
     this.allShards = IntStream.range(0, shards).toArray();
     known.forEach(route -> routes.add(route.relation(), route.placement()));
@@ -37,23 +44,14 @@ final class Router implements LogListener {
 
   @Override
   public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
-    change(relation, layout, before, after, Selection.NONE);
-  }
 
-  @Override
-  public void change(
-      long relation,
-      int layout,
-      @Nullable Slice before,
-      @Nullable Slice after,
-      Selection selection) {
     number++;
     boolean fits =
         (before == null ? 0L : before.length()) + (after == null ? 0 : after.length())
             <= maxChangeBytes;
     for (int shard : routes.of(relation)) {
       if (fits) {
-        batcher.builder(shard, number).row(number, relation, layout, before, after, selection);
+        batcher.builder(shard, number).row(number, relation, layout, before, after);
       } else {
         // A merger takes a change in a layout that it does not know for a gap, and repairs the
         // table.
@@ -86,6 +84,9 @@ final class Router implements LogListener {
   public void mark(Slice bytes) {
     number++;
     Mark mark = Mark.decode(bytes);
+    if (!gates.test(mark)) {
+      return;
+    }
     if (mark instanceof Mark.ForTable one
         && one.placement().shards().stream().anyMatch(shard -> shard >= allShards.length)) {
       // An earlier pipeline of this name has left it in the log.

@@ -20,11 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class LaneMerger {
   private LaneMerger() {}
 
-  static void row(LaneState lane, Entry.Row logged) {
-    Entry.Row row = EditedExclusions.fit(lane, logged);
+  static void row(LaneState lane, Entry.Row row) {
     Capture capture = lane.table().capture();
     if (row.layout() != capture.shape().layout()) {
-      // The table changed shape and no mark said so, or its lanes may disagree on its columns.
+      // The table changed shape and no mark said so.
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       if (lane.work().active()) {

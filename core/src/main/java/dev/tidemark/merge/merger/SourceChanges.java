@@ -80,7 +80,7 @@ final class SourceChanges {
       disown(lane);
     }
     if (lane.follows(relation)) {
-      followed(lane, EditedExclusions.fit(lane, altered));
+      followed(lane, altered);
     } else if (lane.isOf(relation)) {
       lane.note(Events.Simple.DDL);
       if (altered.now() instanceof Description.Refused) {
@@ -125,7 +125,7 @@ final class SourceChanges {
     switch (altered.now()) {
       // Only a start brings in a column that was withheld. The emitted rows lack its values, so it
       // must not pass for a new one, and it is not for a relay to decide that it may be emitted.
-      case Description.Usable(Shape shape) when hasName && !shape.reveals(known) ->
+      case Description.Usable(Shape shape) when hasName ->
           reshape(
               lane,
               shape.withPriorColumns(null),

@@ -70,6 +70,12 @@ public record Shape(
     return columns.stream().map(Column::name).toList();
   }
 
+  /** Whether its columns are the very ones of {@code other}, as far as that has ids. */
+  public boolean hasIdsOf(Shape other) {
+    List<Integer> ids = other.columns.stream().map(Column::id).toList();
+    return ids.contains(0) || ids.equals(columns.stream().map(Column::id).toList());
+  }
+
   /** The place of the column with this id, or -1. */
   public int placeOf(int id) {
     return columns.stream().map(Column::id).toList().indexOf(id);
@@ -84,14 +90,6 @@ public record Shape(
    */
   public boolean wasWiderThan(Shape older) {
     return priorColumns != null && priorColumns > older.columns.size();
-  }
-
-  /** Whether it may have a column that the table had, but withheld, under {@code older}. */
-  public boolean reveals(Shape older) {
-    // A column that this DDL has made is no withheld one under another name.
-    int inherited = priorColumns == null ? columns.size() : priorColumns;
-    return columns.stream().map(Column::name).anyMatch(older.omitted::contains)
-        || (inherited > older.columns.size() && omitted.size() < older.omitted.size());
   }
 
   /** Whether its enums can have come of those of {@code older} by new labels alone. */

@@ -126,6 +126,7 @@ class OutboxTest {
       Router router =
           new Router(
               new Batcher(outbox, List.of(lineage, lineage), 0, 1 << 20, () -> {}),
+              _ -> true,
               2,
               List.of(),
               Long.MAX_VALUE);

@@ -16,11 +16,14 @@ import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
+import dev.tidemark.source.gate.Gates;
+import dev.tidemark.source.gate.LogGates;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -50,6 +53,11 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
       Timeline timeline,
       long catalogReach)
       implements LogTail {
+    @Override
+    public LogGates gates() {
+      return Gates.none().inLog(boot());
+    }
+
     Tail(
         long start,
         long txid,
@@ -89,6 +97,11 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   private record Promoted(
       Deque<Long> commits, long start, String identity, long end, long boot, List<Long> repeated)
       implements LogTail {
+    @Override
+    public LogGates gates() {
+      return Gates.none().inLog(boot());
+    }
+
     Promoted(long start, Long... commits) {
       this(
           new ArrayDeque<>(List.of(commits).reversed()),
@@ -469,4 +482,14 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Override
   public void close() {}
+
+  @Override
+  public List<GateHistory> gates() {
+    return List.of();
+  }
+
+  @Override
+  public boolean reviseGates(List<GateHistory> records) {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -61,7 +61,7 @@ class RouterTest implements JournalWriter {
       Batcher batcher =
           new Batcher(outbox, List.of(lineage, lineage, lineage), 0, 1 << 20, () -> {});
       List<Route> routes = List.of(new Route(RELATION, FORMER), new Route(RELATION + 1, TAKEN));
-      Router router = new Router(batcher, shards(), routes, Long.MAX_VALUE);
+      Router router = new Router(batcher, _ -> true, shards(), routes, Long.MAX_VALUE);
       router.begin(10, 5, 0);
       router.altered(RELATION, now, false);
       router.commit();

@@ -2,12 +2,9 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
-import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.BatchParser;
-import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
@@ -23,8 +20,6 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Layout;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Selection;
-import dev.tidemark.model.table.Selection.Standing;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
@@ -43,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A relay leaves out other columns than the lane does. Each value is its column's name. */
+/** An edit of a gate reaches each lane as DDL. Each value is its column's name. */
 class EditedExclusionsTest implements Output {
   private static final long RELATION = 7;
   private static final List<String> COLUMNS = List.of("pan", "id", "cvv");
@@ -65,151 +60,55 @@ class EditedExclusionsTest implements Output {
     stops = stop;
     goLiveWithout("cvv");
 
-    commit(insertWithout("cvv"), insertWithout("pan"), insertWithout());
+    commit(insert(COLUMNS, "cvv"));
+    alter(shape(COLUMNS, List.of("pan")));
+    commit(insert(COLUMNS, "pan"));
 
-    assertThat(events)
-        .containsExactlyInAnyOrder(
-            "[pan, id] = [pan, id]", "early [id] = [id]", "early [id] = [id]");
+    assertThat(events).containsExactly("[pan, id] = [pan, id]", "early [id, cvv] = [id, cvv]");
     assertThat(lane.state()).isEqualTo(stop ? TableState.FAILED : TableState.PENDING);
     assertThat(lane.eventsTo()).isNull();
   }
 
-  @Test
-  void onlyAStartBringsAColumnIn() {
-    goLiveWithout("pan");
-
-    commit(insertWithout());
-    startWithout();
-    commit(insertWithout());
-
-    assertThat(events)
-        .containsExactly("early [id, cvv] = [id, cvv]", "early [pan, id, cvv] = [pan, id, cvv]");
-    assertThat(lane.gap()).isNull();
-  }
-
-  @Test
-  void eventsGoOnWhileTheOldRowsAreDeleted() {
-    format = Format.DEBEZIUM;
-    goLiveWithout("pan", "cvv");
-
-    startWithout("cvv");
-    commit(insertWithout("cvv"), insertWithout());
-
-    assertThat(events)
-        .containsExactly("early [pan, id] = [pan, id]", "early [pan, id] = [pan, id]");
-    assertThat(lane.retracting()).isTrue();
-    assertThat(lane.eventsTo()).isNull();
-  }
-
-  @Test
-  void aColumnThatWasAddedUnannouncedIsStillAGap() {
-    goLiveWithout();
-
-    commit(insert(List.of("pan", "id", "cvv", "added"), List.of("pan")));
-
-    assertThat(events).isEmpty();
-    assertThat(lane.eventsTo()).isEqualTo(pos - 1);
-  }
-
-  @Test
-  void severalLanesGoOnByTheirKey() {
-    assertThatSeveralLanesGoOn();
-  }
-
-  private void assertThatSeveralLanesGoOn() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void severalLanesGoOnWithOrWithoutAKey(boolean hasKey) {
+    keyed = hasKey;
     table = Samples.placement("p", "t", 0, 1);
     goLiveWithout();
 
-    commit(insertWithout("pan"));
+    alter(shape(COLUMNS, List.of("pan")));
+    commit(insert(COLUMNS, "pan"));
 
     assertThat(lane.eventsTo()).isNull();
   }
 
   @Test
-  @KnownIssue("lanes that got a change with different columns would not agree whose it is")
-  void soTheyDoWithNoKey() {
-    keyed = false;
-    assertThatSeveralLanesGoOn();
-  }
-
-  @Test
-  void ddlBeforeTheStartThatBringsAColumnInCostsNoEvent() {
-    goLiveWithout("pan");
-    List<String> wider = List.of("pan", "id", "cvv", "added");
-
-    commit(new Entry.Altered(1, RELATION, new Description.Usable(shape(wider, List.of())), false));
-    commit(insert(wider, List.of()));
-
-    assertThat(events).containsExactly("early [id, cvv, added] = [id, cvv, added]");
-    assertThat(lane.eventsTo()).isNull();
-  }
-
-  @Test
-  @KnownIssue("the lane knows a returned column only by its name")
-  void norDoesARenameOfThatColumn() {
+  void aColumnThatIsLetInAndThenRenamedCostsNoEvent() {
     goLiveWithout("pan");
     List<String> renamed = List.of("number", "id", "cvv");
 
-    commit(
-        new Entry.Altered(1, RELATION, new Description.Usable(shape(renamed, List.of())), false));
+    alter(shape(COLUMNS, List.of()));
+    alter(shape(renamed, List.of()));
+    commit(insert(renamed));
 
+    assertThat(events).containsExactly("early [number, id, cvv] = [number, id, cvv]");
     assertThat(lane.eventsTo()).isNull();
   }
 
-  @ParameterizedTest
-  @CsvSource({"JSON,false", "JSON,true", "DEBEZIUM,false", "DEBEZIUM,true"})
-  void aNewColumnIsNotTakenForAnExcludedOneThatItsCommandDrops(Format chosen, boolean stop) {
-    format = chosen;
-    stops = stop;
+  @Test
+  void norDoesANewColumnThatTakesTheNameOfADroppedExcludedOne() {
     goLiveWithout("pan");
-    List<String> replaced = List.of("id", "cvv", "token");
+    List<String> replaced = List.of("id", "cvv", "pan");
 
     alter(shape(replaced, List.of()).withPriorColumns(2));
-    commit(insert(replaced, List.of()));
+    commit(insert(replaced));
 
-    assertThat(events).containsExactly("early [id, cvv, token] = [id, cvv, token]");
+    assertThat(events).containsExactly("early [id, cvv, pan] = [id, cvv, pan]");
     assertThat(lane.eventsTo()).isNull();
   }
 
   @Test
-  @KnownIssue("a new column with the name of a dropped, excluded one is taken for it")
-  void norIsOneThatTakesItsName() {
-    goLiveWithout("pan");
-    Shape replaced = shape(List.of("id", "cvv", "pan"), List.of());
-
-    alter(replaced.withPriorColumns(2));
-    // No list has ever excluded one of these columns.
-    commit(
-        new Entry.Row(
-            1, RELATION, replaced.layout(), null, Image.of(names(replaced)), Selection.NONE));
-
-    assertThat(events).hasSize(1);
-    assertThat(lane.eventsTo()).isNull();
-  }
-
-  @Test
-  void aRenameDoesNotBringAColumnIn() {
-    goLiveWithout("cvv");
-    List<String> renamed = List.of("pan", "id", "token");
-
-    alter(shape(renamed, List.of()).withPriorColumns(3));
-    commit(insert(renamed, List.of()));
-
-    assertThat(events).noneMatch(event -> event.contains("token"));
-  }
-
-  @Test
-  void eachBatchHasItsSelectionsOnce() {
-    List<Entry.Row> rows =
-        List.of(insertWithout("pan"), insertWithout("pan"), insertWithout(), insertWithout("pan"));
-    BatchBuilder builder = new BatchBuilder();
-    for (int batch = 0; batch < 2; batch++) {
-      rows.forEach(
-          row -> builder.row(1, RELATION, row.layout(), null, row.after(), row.selection()));
-      byte[] bytes =
-          builder.finish(new Batch.Lineage(1, 1, 0, 0, 0), 0, Cursor.after(1), Cursor.after(2), 0);
-      assertThat(BatchParser.parse(Slice.of(bytes)).entries()).isEqualTo(rows);
-    }
+  void theRowsThatAnEarlierReleaseJournaledWithTheirColumnsAreRead() {
     String saved =
         """
         040101000000000000000001ffffffffffffffff7f02ffffffffffffffff7f00010007010732292dd1000803
@@ -219,8 +118,14 @@ class EditedExclusionsTest implements Output {
         6404637676030470616e00000019ffffffff0103696400000019ffffffff000463767600000019ffffffff02
         91693e36
         """;
-    byte[] bytes = HexFormat.of().parseHex(saved.replace("\n", ""));
-    assertThat(BatchParser.parse(Slice.of(bytes)).entries()).isEqualTo(rows);
+    Batch batch = BatchParser.parse(Slice.of(HexFormat.of().parseHex(saved.replaceAll("\\s", ""))));
+
+    assertThat(batch.entries())
+        .containsExactly(
+            insert(COLUMNS, "pan"),
+            insert(COLUMNS, "pan"),
+            insert(COLUMNS),
+            insert(COLUMNS, "pan"));
   }
 
   private Shape shape(List<String> all, List<String> omitted) {
@@ -237,21 +142,9 @@ class EditedExclusionsTest implements Output {
         omitted);
   }
 
-  private Entry.Row insertWithout(String... omitted) {
-    return insert(COLUMNS, List.of(omitted));
-  }
-
-  private Entry.Row insert(List<String> all, List<String> omitted) {
-    List<Selection.Field> fields = new ArrayList<>();
-    for (String name : all) {
-      Standing standing =
-          List.of("pan", "cvv").contains(name) ? Standing.RETURNED : Standing.CAPTURED;
-      fields.add(
-          new Selection.Field(name, 25, -1, omitted.contains(name) ? Standing.EXCLUDED : standing));
-    }
-    Shape shape = shape(all, omitted);
-    return new Entry.Row(
-        1, RELATION, shape.layout(), null, Image.of(names(shape)), new Selection(fields));
+  private Entry.Row insert(List<String> all, String... omitted) {
+    Shape shape = shape(all, List.of(omitted));
+    return new Entry.Row(1, RELATION, shape.layout(), null, Image.of(names(shape)));
   }
 
   private static List<String> names(Shape shape) {

@@ -7,9 +7,9 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.follow.journal.Catalog.Binding;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
-import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.MarkKey;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ record CatalogRecord(
     @JsonProperty("claims") @Nullable Map<String, String> ownedTopics,
     @Nullable Long basis,
     @Nullable Snapshot snapshot,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Withholding> withholdings,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<GateHistory> gates,
     @Nullable MarkKey markKey) {
   private static final int VERSION = StateVersion.PRESENT;
 
@@ -44,7 +44,7 @@ record CatalogRecord(
   }
 
   CatalogRecord with(MarkKey key) {
-    return new CatalogRecord(binding, tables, ownedTopics, basis, snapshot, withholdings, key);
+    return new CatalogRecord(binding, tables, ownedTopics, basis, snapshot, gates, key);
   }
 
   /**

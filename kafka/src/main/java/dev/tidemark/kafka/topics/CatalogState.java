@@ -10,6 +10,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.MarkKey;
+import dev.tidemark.source.gate.GateHistories;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +32,7 @@ final class CatalogState {
   private final Map<String, Uuid> ownedTopics = new HashMap<>();
   private final List<List<TableName>> formerNames = new ArrayList<>();
 
-  final Withholdings withholdings = new Withholdings();
+  final GateHistories gates = new GateHistories();
   private final NameFilter archived;
   private @Nullable Binding binding;
   private @Nullable MarkKey markKey;
@@ -91,9 +92,7 @@ final class CatalogState {
       }
       binding = offered;
     }
-    record
-        .withholdings()
-        .forEach(record.snapshot() == null ? withholdings::revise : withholdings::restore);
+    record.gates().forEach(record.snapshot() == null ? gates::revise : gates::restore);
     if (record.snapshot() != null) {
       formerNames.addAll(record.snapshot().formerNames());
       tables.restore(record.tables());
@@ -119,7 +118,6 @@ final class CatalogState {
     if (last != null && !now.relations().containsAll(last.relations())) {
       List<Long> gone = new ArrayList<>(last.relations());
       gone.removeAll(now.relations());
-      withholdings.bury(Tombstone.of(now.placement(), gone));
     }
   }
 
@@ -157,7 +155,7 @@ final class CatalogState {
             ids,
             basis,
             new CatalogRecord.Snapshot(names.save(), formerNames()),
-            withholdings.all(),
+            gates.gates(),
             markKey));
   }
 
@@ -175,7 +173,7 @@ final class CatalogState {
         .filter(own -> own.size() > 1)
         .map(List::copyOf)
         .forEach(formerNames::add);
-    withholdings.forgetRelations();
+    gates.forgetRelations();
   }
 
   /**

@@ -19,10 +19,10 @@ import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.kafka.topics.CatalogReceipts.Receipt;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.MarkKey;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaCatalog implements Catalog {
   private static final int FETCH_BYTES = 1 << 20;
   private static final int TABLES_PER_RECORD = 1_000;
-  private static final int WITHHOLDINGS_PER_RECORD = 200;
+  private static final int GATES_PER_RECORD = 200;
 
   private final BrokerClientPool brokerClients;
   private final TopicPartition partition;
@@ -177,18 +177,18 @@ public final class KafkaCatalog implements Catalog {
   }
 
   @Override
-  public synchronized List<Withholding> withholdings() {
-    return catchUp().withholdings.all();
+  public synchronized List<GateHistory> gates() {
+    return catchUp().gates.gates();
   }
 
   @Override
-  public synchronized boolean revise(List<Withholding> records) {
+  public synchronized boolean reviseGates(List<GateHistory> records) {
     catchUp();
-    for (List<Withholding> some :
-        records.stream().gather(Gatherers.windowFixed(WITHHOLDINGS_PER_RECORD)).toList()) {
+    for (List<GateHistory> some :
+        records.stream().gather(Gatherers.windowFixed(GATES_PER_RECORD)).toList()) {
       append(new CatalogRecord(null, List.of(), Map.of(), null, null, some, null));
     }
-    return records.stream().allMatch(state.withholdings::has);
+    return records.stream().allMatch(state.gates::has);
   }
 
   @Override
@@ -499,7 +499,7 @@ public final class KafkaCatalog implements Catalog {
     if (snapshot != null
         || epoch() != epochBefore
         || isNew() != wasNew
-        || !record.withholdings().isEmpty()) {
+        || !record.gates().isEmpty()) {
       reachOffset = offset;
     }
     lost &= record.ownedTopics() != null;

@@ -2,15 +2,12 @@ package dev.tidemark.source.store;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.tidemark.bytes.ByteReader;
-import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.Description;
-import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.gate.Passage;
+import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.store.protocol.ColumnSpec;
 import dev.tidemark.store.protocol.TableDefinition;
 import dev.tidemark.store.protocol.TableSpec;
@@ -23,37 +20,24 @@ import java.util.stream.Stream;
 /** One of the store's tables without its excluded columns. */
 final class Projection {
   private final long relation;
-  private final Description description;
+  private final Shape shape;
 
   /** The store's number for each captured column. */
   private final List<Integer> kept = new ArrayList<>();
 
-  private final boolean[] keeps;
+  private final List<String> names;
+  private final Passage passage;
 
-  Projection(TableDefinition table, SourceOptions options) {
-    TableSpec spec = table.spec();
-    TableName name = name(table);
+  Projection(TableDefinition table, Set<String> denied) {
     relation = table.relation();
-    Set<String> excluded = options.exclusions().among(columns(table));
-    keeps = new boolean[spec.columns().size()];
-    for (int column = 0; column < keeps.length; column++) {
-      keeps[column] = !excluded.contains(spec.columns().get(column).name());
-      if (keeps[column]) {
+    names = columns(table).names();
+    passage = new Passage(denied, null, false);
+    for (int column = 0; column < names.size(); column++) {
+      if (!denied.contains(names.get(column))) {
         kept.add(column);
       }
     }
-    List<String> missing =
-        options.exclusions().required(relation, name).stream()
-            .filter(column -> spec.columnIndex(column) < 0)
-            .sorted()
-            .toList();
-    description =
-        missing.isEmpty()
-            ? new Description.Usable(shape(name, table, excluded))
-            : new Description.Refused(
-                name,
-                "%s has no column %s, which may have been renamed; correct exclude_columns"
-                    .formatted(name, String.join(", ", missing)));
+    shape = shape(name(table), table, names.stream().filter(denied::contains).toList());
   }
 
   static TableName name(TableDefinition table) {
@@ -67,8 +51,7 @@ final class Projection {
         table.relation(),
         name(table),
         IntStream.range(0, ids.size())
-            .mapToObj(place ->
-                new TableColumns.Member(ids.get(place), columns.get(place).name(), Set.of(), false))
+            .mapToObj(place -> new TableColumns.Member(ids.get(place), columns.get(place).name()))
             .toList());
   }
 
@@ -76,33 +59,20 @@ final class Projection {
     return relation;
   }
 
-  Description description() {
-    return description;
+  Shape shape() {
+    return shape;
   }
 
   List<Integer> storeColumns(List<Integer> columns) {
     return columns.stream().map(kept::get).toList();
   }
 
-  /** The captured part of an image, which may lie in {@code buffer}. */
-  Slice apply(Slice image, ByteWriter buffer) {
-    if (kept.size() == keeps.length) {
-      return image;
-    }
-    buffer.setLength(0);
-    int length = 0;
-    ByteReader in = new ByteReader(image);
-    for (int column = 0; in.hasMore(); column++) {
-      Slice cell = in.readSized();
-      if (keeps[column]) {
-        buffer.writeSized(cell);
-        length = cell == null ? length : buffer.length();
-      }
-    }
-    return new Slice(buffer.array(), 0, length);
+  /** The captured part of an image. */
+  Slice apply(Slice image) {
+    return passage.cut(image, names);
   }
 
-  private Shape shape(TableName name, TableDefinition table, Set<String> withheld) {
+  private Shape shape(TableName name, TableDefinition table, List<String> withheld) {
     TableSpec spec = table.spec();
     List<Integer> ids = table.columnIds();
     List<Column> columns =
@@ -118,8 +88,7 @@ final class Projection {
             .filter(index -> !index.isEmpty())
             .distinct()
             .toList();
-    return new Shape(
-        name, table.relation(), hash.getAsInt() | 1, columns, key, indexes, List.copyOf(withheld));
+    return new Shape(name, table.relation(), hash.getAsInt() | 1, columns, key, indexes, withheld);
   }
 
   /** An index's columns up to the first excluded one, in the shape's numbers. */

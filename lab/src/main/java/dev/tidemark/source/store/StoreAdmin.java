@@ -1,11 +1,11 @@
 package dev.tidemark.source.store;
 
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.Objections;
+import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreUrl;
 import dev.tidemark.store.protocol.Reply;
@@ -19,11 +19,16 @@ record StoreAdmin(StoreSource source, StoreUrl url, SourceOptions options) imple
   public List<Problem> check() {
     List<Problem> problems = new ArrayList<>();
     try (Session session = source.connect("check")) {
-      List<TableName> tables =
-          session.list().stream().map(Session.Listing::name).filter(options.included()).toList();
-      for (Description description : session.capture(tables)) {
-        if (description instanceof Description.Refused refused) {
-          problems.add(new Problem(refused.reason(), "Correct the table's settings.", false));
+      List<Long> relations =
+          session.list().stream()
+              .filter(table -> options.included().test(table.name()))
+              .map(Session.Listing::relation)
+              .toList();
+      for (TableColumns table : session.columns(relations)) {
+        for (String column : options.gates().lists().missing(table)) {
+          problems.add(
+              new Problem(
+                  Objections.lacks(table.name(), column), "Correct exclude_columns.", false));
         }
       }
     } catch (SourceException e) {

@@ -1,6 +1,5 @@
 package dev.tidemark.source.store;
 
-import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Token;
@@ -72,7 +71,6 @@ final class StoreRead implements Snapshot {
   }
 
   private Consumer<Slice> projected(Consumer<Slice> images) {
-    ByteWriter buffer = new ByteWriter(256);
-    return image -> images.accept(projection.apply(image, buffer));
+    return image -> images.accept(projection.apply(image));
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.source.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Shape;
@@ -11,10 +13,12 @@ import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreSnapshot;
 import dev.tidemark.store.protocol.StoreException;
+import dev.tidemark.store.protocol.TableDefinition;
 import dev.tidemark.store.protocol.Transaction;
 import dev.tidemark.store.protocol.Visibility;
 import java.util.Comparator;
@@ -22,7 +26,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A connection to the primary, which takes the marks, and perhaps one to a replica, for reads. */
@@ -85,13 +91,13 @@ final class StoreSession implements Session {
   /** The store logs every table, so this only describes. */
   @Override
   public List<Description> capture(List<TableName> tables) {
-    options.exclusions().refresh();
+
     Map<TableName, Long> relations = new HashMap<>();
     list().forEach(table -> relations.put(table.name(), table.relation()));
     List<Long> wanted = tables.stream().map(name -> relations.getOrDefault(name, 0L)).toList();
-    return Calls.get(() -> client.describe(wanted)).stream()
-        .filter(table -> relations.containsKey(Projection.name(table)))
-        .map(table -> new Projection(table, options).description())
+    return shapes(wanted).stream()
+        .filter(shape -> relations.containsKey(shape.name()))
+        .<Description>map(Description.Usable::new)
         .toList();
   }
 
@@ -102,10 +108,24 @@ final class StoreSession implements Session {
 
   @Override
   public List<Shape> shapes(List<Long> relations) {
-    options.exclusions().refresh();
+    Function<TableColumns, Set<String>> denied = options.gates().denied();
     return Calls.get(() -> client.describe(relations)).stream()
-        .flatMap(table -> new Projection(table, options).description().usableShape().stream())
+        .map(table -> new Projection(table, denied.apply(Projection.columns(table))).shape())
         .toList();
+  }
+
+  /** If DDL comes between the description and the commit, rows no longer fit the gate. */
+  @Override
+  public void editGates(List<Occasion.Edit> edits) {
+    Map<Long, Occasion.Edit> byRelation = new HashMap<>();
+    edits.forEach(edit -> byRelation.put(edit.relation(), edit));
+    Transaction transaction = new Transaction();
+    for (TableDefinition table :
+        Calls.get(() -> client.describe(List.copyOf(byRelation.keySet())))) {
+      LoggedEdit logged = new LoggedEdit(requireNonNull(byRelation.get(table.relation())), table);
+      transaction.message(LoggedEdit.channel(options.pipeline()), logged.encode());
+    }
+    var _ = Calls.get(() -> client.commit(transaction));
   }
 
   @Override
@@ -159,7 +179,7 @@ final class StoreSession implements Session {
   }
 
   private Optional<Snapshot> begin(Shape shape, Supplier<Replicas.Placed> open) {
-    options.exclusions().refresh();
+
     Replicas.Placed placed;
     try {
       placed = open.get();
@@ -171,9 +191,10 @@ final class StoreSession implements Session {
       };
     }
     StoreSnapshot snapshot = placed.snapshot();
-    Projection projection = new Projection(snapshot.table(), options);
-    if (!(projection.description() instanceof Description.Usable(Shape now))
-        || !now.name().equals(shape.name())
+    Projection projection = new Projection(snapshot.table(), Set.copyOf(shape.omitted()));
+    Shape now = projection.shape();
+    if (!now.name().equals(shape.name())
+        || !now.hasIdsOf(shape)
         || now.layout() != shape.layout()) {
       Calls.run(snapshot::close);
       throw new ShapeChangedException(shape.name());

@@ -12,11 +12,11 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.source.postgres.catalog.ColumnLookup;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
-import dev.tidemark.source.postgres.catalog.GrantWatch;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.PartitionTrees;
 import dev.tidemark.source.postgres.connection.Database;
@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ final class PostgresSession implements Session {
   private final Watchdog watchdog;
   private final StandbyReads standbyReads;
   private final Protection protection;
-  private final GrantWatch grantWatch;
+
   private final MarkWriter markWriter;
   private final Set<Long> unlockable = new HashSet<>();
   private @Nullable Copier copier;
@@ -72,7 +73,7 @@ final class PostgresSession implements Session {
     protection =
         new PostgresProtection(
             database, names, watchdog, standbyReads, failover, options.maxConnections());
-    grantWatch = new GrantWatch(database, names);
+
     markWriter = new MarkWriter(database, names, options.markKey());
     identity = database.identity();
   }
@@ -145,7 +146,7 @@ final class PostgresSession implements Session {
 
   @Override
   public List<Description> capture(List<TableName> tables) {
-    options.exclusions().refresh();
+
     return new Publication(database, installation, options).capture(tables);
   }
 
@@ -155,19 +156,31 @@ final class PostgresSession implements Session {
   }
 
   @Override
+  public void editGates(List<Occasion.Edit> edits) {
+    var _ =
+        database.find(
+            names.sql("SELECT @name@.edit_gates(?::jsonb)"),
+            Definition.JSON.writeValueAsString(edits));
+  }
+
+  @Override
   public List<Shape> shapes(List<Long> relations) {
-    options.exclusions().refresh();
+    Function<TableColumns, Set<String>> denied = options.gates().denied();
+    return definitions(relations).stream()
+        .flatMap(
+            table -> table.describe(denied.apply(table.columns()), options).usableShape().stream())
+        .toList();
+  }
+
+  private List<Definition> definitions(List<Long> relations) {
+
     String sql =
         """
         SELECT definition FROM unnest(?::bigint[]) id, @name@.describe(id::oid) definition
         WHERE definition IS NOT NULL
         """;
     Object ids = relations.stream().mapToLong(Long::longValue).toArray();
-    return database
-        .query(names.sql(sql), row -> Definition.parse(row.getString(1)).describe(options), ids)
-        .stream()
-        .flatMap(description -> description.usableShape().stream())
-        .toList();
+    return database.query(names.sql(sql), row -> Definition.parse(row.getString(1)), ids);
   }
 
   @Override
@@ -177,12 +190,11 @@ final class PostgresSession implements Session {
 
   @Override
   public List<Fingerprint> fingerprints(List<Long> relations) {
-    options.exclusions().refresh();
+
     if (relations.isEmpty()) {
       return List.of();
     }
-    // Like fingerprints, this is for what the event triggers have not seen.
-    grantWatch.check(relations);
+
     return new Fingerprints(database, names, options).take(relations);
   }
 
@@ -214,7 +226,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Snapshot snapshot(Shape shape) {
-    options.exclusions().refresh();
+
     return standbyReads.snapshot(shape).orElseGet(() -> snapshots().begin(shape, ""));
   }
 
@@ -225,7 +237,7 @@ final class PostgresSession implements Session {
 
   @Override
   public void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
-    options.exclusions().refresh();
+
     if (!standbyReads.readWhole(shapes, images, ends)) {
       new WholeTables(database, copier(), names, options).read(shapes, images, ends);
     }
@@ -233,7 +245,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Optional<Snapshot> join(Shape shape, String shared) {
-    options.exclusions().refresh();
+
     standbyReads.passOver();
     String adopt = "SET TRANSACTION SNAPSHOT " + Names.literal(shared);
     try {

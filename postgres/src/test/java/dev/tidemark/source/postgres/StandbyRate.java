@@ -2,12 +2,12 @@ package dev.tidemark.source.postgres;
 
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.ExclusionCheck;
-import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.Gates;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,11 +41,10 @@ final class StandbyRate {
                 List.of(arguments).subList(4, arguments.length),
                 arguments[0],
                 _ -> true,
-                _ -> Set.of(),
                 Set.of(),
                 Path.of("."),
                 100,
-                Exclusions.of(_ -> Set.of()),
+                Gates.none(),
                 ExclusionCheck.NONE,
                 new SourceOptions.Patterns(List.of("*"), List.of()),
                 () -> MarkKey.OF_THIS_PROCESS));

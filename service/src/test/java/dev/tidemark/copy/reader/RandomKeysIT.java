@@ -41,7 +41,7 @@ class RandomKeysIT {
             .postgresSettings("shared_buffers = 8MB", "autovacuum = off")
             .set("copy.chunk_mb", 0.25)
             .set("source.max_read_mb_s", 3)
-            .set("source.max_connections", 8)
+            .set("source.max_connections", 9)
             .set("source.max_slowdown_percent", 0)
             .nodes(1)
             .build()) {

@@ -31,7 +31,7 @@ class ScanIT {
                 .tables(HEAP)
                 .set("copy.chunk_mb", 0.1)
                 .set("source.max_read_mb_s", 3)
-                .set("source.max_connections", 8)
+                .set("source.max_connections", 9)
                 .set("source.max_slowdown_percent", 0)
                 .set("shards", 3)
                 .nodes(3)

@@ -3,12 +3,11 @@ package dev.tidemark.kafka.topics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.follow.journal.Catalog.Binding;
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
-import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.model.table.Withholding;
-import dev.tidemark.model.table.Withholding.Withheld;
 import dev.tidemark.source.MarkKey;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +19,10 @@ class CatalogStateTest {
   private static final Placement PLACEMENT = new Placement(CARDS, "p.cards", false, List.of(0));
   private static final TableRecord CAPTURED =
       TableRecord.of(PLACEMENT, false).withRelation(7).withVersion(1);
-  private static final Withholding PAN =
-      new Withholding(
-          7,
-          1,
-          CARDS,
-          List.of("pan"),
-          List.of(new TableName("public", "cards_new")),
-          List.of(new Withheld(3, "pan", "pan", 900), new Withheld(3, "pan_old", "pan", 0)));
+  private static final Gate GATE =
+      new Gate(CARDS, List.of(), List.of(new Gate.Cell(3, "pan", Gate.State.DENIED)), false, 0);
+  private static final GateHistory PAN =
+      GateHistory.blank(7, CARDS).next(1, List.of(new GateHistory.Step(900, GATE)), 0);
 
   private final CatalogState state = new CatalogState(new byte[0]);
 
@@ -43,7 +38,7 @@ class CatalogStateTest {
 
     assertThat(state.tables().values())
         .containsExactly(TableRecord.of(PLACEMENT, false).withRelation(0).withVersion(2));
-    assertThat(state.withholdings.all()).containsExactly(PAN.withoutRelation());
+    assertThat(state.gates.gates()).containsExactly(PAN.withoutRelation());
   }
 
   @Test
@@ -63,27 +58,21 @@ class CatalogStateTest {
 
   @Test
   void ofTwoRevisionsOfOneVersionTheFirstStands() {
-    Withholding first = PAN.with(List.of(), PAN.columns()).next();
-    Withholding second = PAN.with(List.of(), List.of()).next();
+    GateHistory first = PAN.next(2, PAN.steps(), 0);
+    GateHistory second = PAN.next(3, PAN.steps(), 0);
 
     apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(first, second), null));
 
-    assertThat(state.withholdings.all()).containsExactly(first);
+    assertThat(state.gates.gates()).containsExactly(first);
   }
 
   @Test
-  void aBuriedTableWithNoRenamedColumnLeavesNothing() {
-    Withholding plain = PAN.with(PAN.formerNames(), PAN.columns().subList(0, 1)).next();
-    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(plain), null));
-    apply(
-        new CatalogRecord(
-            null,
-            List.of(CAPTURED.buried(Tombstone.of(PLACEMENT, List.of(7L))).withVersion(2)),
-            Map.of(),
-            null,
-            null));
+  void aGateThatIsForgottenLeavesNothing() {
+    GateHistory gone = PAN.next(1, List.of(), 0);
 
-    assertThat(state.withholdings.all()).isEmpty();
+    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(gone), null));
+
+    assertThat(state.gates.gates()).isEmpty();
   }
 
   private void apply(CatalogRecord record) {

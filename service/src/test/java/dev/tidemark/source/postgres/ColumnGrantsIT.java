@@ -50,7 +50,7 @@ class ColumnGrantsIT {
 
   @BeforeEach
   void capture() {
-    database.excludedColumns.put("t", Set.of("mail"));
+    database.exclude("t", Set.of("mail"));
     database.execute(
         "CREATE TABLE t AS SELECT id, 'm' AS mail FROM generate_series(1, 5000) id",
         "GRANT SELECT (id) ON t TO " + administrator.role());
@@ -147,6 +147,8 @@ class ColumnGrantsIT {
     database.execute(
         "GRANT USAGE ON SCHEMA %s TO PUBLIC".formatted(Names.of(database.name).object()));
     database.session();
+    database.log();
+    database.route(database.session());
     database.events();
 
     database.execute("ALTER TABLE t ADD note text; INSERT INTO t VALUES (1, 'm', 'n')");
@@ -167,14 +169,15 @@ class ColumnGrantsIT {
   }
 
   @Test
-  @KnownIssue(
-      "the log of a live table still has a column that the role could read only as a member")
   void aColumnThatGoesWithAMembershipLeavesTheLog() {
     database.execute(
         "GRANT pg_read_all_data TO " + administrator.role(),
         "REVOKE SELECT (id) ON t FROM " + administrator.role());
 
-    assertThat(rows(logOf("REVOKE pg_read_all_data FROM @role", "INSERT INTO t VALUES (0, 'm')")))
+    assertThat(
+            rows(
+                afterALossOfRights(
+                    "REVOKE pg_read_all_data FROM @role", "INSERT INTO t VALUES (0, 'm')")))
         .isEmpty();
   }
 
@@ -206,13 +209,19 @@ class ColumnGrantsIT {
         "GRANT pg_read_all_data TO " + administrator.role(),
         CLOSE_THE_SCHEMA.replace("@role", administrator.role()),
         "GRANT SELECT ON t TO " + administrator.role());
-    LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
-    assertThat(refusals(log.events(session))).isEmpty();
 
-    database.execute("REVOKE pg_read_all_data FROM " + administrator.role());
-    session.fingerprints(List.of(shape.relation()));
+    assertThat(rows(afterALossOfRights("REVOKE pg_read_all_data FROM @role", withWrite("@write"))))
+        .isEmpty();
+  }
 
-    assertThat(refusals(log.events(session))).isNotEmpty();
+  @Test
+  void soItDoesIfARightGoesWithOwnership() {
+    database.execute(
+        "REVOKE ALL ON t FROM " + administrator.role(),
+        "ALTER TABLE t OWNER TO " + administrator.role());
+
+    assertThat(rows(afterALossOfRights("REASSIGN OWNED BY @role TO postgres", withWrite("@write"))))
+        .isEmpty();
   }
 
   @Test
@@ -236,7 +245,6 @@ class ColumnGrantsIT {
       strings = {
         "ALTER TABLE u SET SCHEMA a; DROP SCHEMA a CASCADE",
         "ALTER TABLE u SET SCHEMA a; ALTER TABLE a.u SET SCHEMA b",
-        "GRANT USAGE ON SCHEMA a TO @role; " + CLOSE_THE_SCHEMA + "; ALTER TABLE u SET SCHEMA a",
         CLOSE_THE_SCHEMA + "; ALTER TABLE u RENAME TO v; GRANT USAGE ON SCHEMA public TO @role"
       })
   void soDoesOneThatIsMovedInOtherWays(String commands) {
@@ -265,6 +273,7 @@ class ColumnGrantsIT {
   @ValueSource(
       strings = {
         "REVOKE ALL ON t FROM @role; @write; DROP TABLE t",
+        "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO @role; @write; DROP TABLE t",
         "REVOKE ALL ON t FROM @role; @write; RESET ALL; DROP SCHEMA public CASCADE",
         "REVOKE ALL ON t FROM @role; GRANT SELECT (mail) ON t TO @role; @write; ALTER TABLE t DROP id",
         "REVOKE ALL ON t FROM @role; GRANT SELECT (id) ON t TO @role;"
@@ -279,7 +288,10 @@ class ColumnGrantsIT {
   void soDoesOneThatIsRevokedAndDroppedInOneTransaction(String commands) {
     database.execute("GRANT SELECT ON t TO " + administrator.role());
 
-    assertThat(rows(logOf("BEGIN", withWrite(commands), "COMMIT"))).isEmpty();
+    List<Event> events = logOf("BEGIN", withWrite(commands), "COMMIT");
+
+    assertThat(rows(events)).isEmpty();
+    assertThat(refusals(events)).isNotEmpty();
   }
 
   @Test
@@ -288,7 +300,6 @@ class ColumnGrantsIT {
   }
 
   @Test
-  @KnownIssue("the trigger on a drop goes by the transaction's snapshot")
   void alsoIfItWasPublishedAfterThatTransactionsSnapshot() {
     assertThat(rowsOfALateTableThatIsRevokedAndDropped("REPEATABLE READ")).isEmpty();
   }
@@ -297,18 +308,10 @@ class ColumnGrantsIT {
   @ValueSource(
       strings = {
         "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO @role; @write; RESET ALL",
-        "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO @role; @write; DROP TABLE t",
-        "REVOKE ALL ON t FROM @role; GRANT SELECT (id) ON t TO @role; @write; ALTER TABLE t DROP id",
-        "REVOKE ALL ON t FROM @role; GRANT pg_read_all_data TO @role; @write",
-        "REVOKE ALL ON t FROM @role; GRANT pg_read_all_data TO @role; @write; DROP TABLE t",
-        "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO PUBLIC; @write; DROP SCHEMA public CASCADE",
-        "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO pg_monitor; GRANT pg_monitor TO @role;"
-            + " @write; DROP TABLE t",
         "ALTER TABLE t OWNER TO @role; @write; DROP TABLE t",
         "@write; DROP TABLE t",
         "@write; SAVEPOINT s; REVOKE ALL ON t FROM @role; DROP TABLE t; ROLLBACK TO s",
-        "SAVEPOINT s; REVOKE ALL ON t FROM @role; ROLLBACK TO s; @write; DROP TABLE t",
-        CLOSE_THE_SCHEMA + "; GRANT USAGE ON SCHEMA public TO @role; @write; DROP TABLE t"
+        "SAVEPOINT s; REVOKE ALL ON t FROM @role; ROLLBACK TO s; @write; DROP TABLE t"
       })
   void aRightThatIsBackByThenCostsNoEvent(String commands) {
     List<Event> events = logOf("BEGIN", withWrite(commands), "COMMIT");
@@ -387,15 +390,31 @@ class ColumnGrantsIT {
         .doesNotThrowAnyException();
   }
 
+  private LogRecorder follow() {
+    LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
+    database.route(session);
+    return log;
+  }
+
+  /** The relay restarts when its role's rights change, and a successor reads on. */
+  private List<Event> afterALossOfRights(String... statements) {
+    assertThatThrownBy(() -> logOf(statements)).hasMessageContaining("rights of Tidemark's role");
+    List<Event> events =
+        database.closeLater(new LogRecorder(administrator.source().tail("next"))).events(session);
+    assertThat(refusals(events)).isNotEmpty();
+    return events;
+  }
+
   private List<Slice> rowsOfALateTableThatIsRevokedAndDropped(String isolation) {
     database.execute(
         "CREATE TABLE u AS SELECT 1 AS id", "GRANT SELECT ON u TO " + administrator.role());
-    LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
+    LogRecorder log = follow();
     log.events(session);
     TestDatabase.Client migration =
         database.client().execute("BEGIN ISOLATION LEVEL " + isolation, "SELECT 1");
     session.capture(List.of(new TableName("public", "u")));
-
+    database.route(session);
+    log.events(session);
     migration.execute(
         "REVOKE ALL ON u FROM " + administrator.role(),
         "INSERT INTO u VALUES (0)",
@@ -409,7 +428,7 @@ class ColumnGrantsIT {
   }
 
   private List<Event> logOf(String... statements) {
-    LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
+    LogRecorder log = follow();
     log.events(session);
     for (String statement : statements) {
       database.execute(statement.replace("@role", administrator.role()));

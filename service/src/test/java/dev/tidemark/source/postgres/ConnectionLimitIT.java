@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 class ConnectionLimitIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
-  private static final int LIMIT = 6;
+  private static final int LIMIT = 7;
   private static final Executor THREADS = task -> Thread.ofPlatform().daemon().start(task);
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);

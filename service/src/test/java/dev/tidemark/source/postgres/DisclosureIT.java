@@ -127,7 +127,7 @@ class DisclosureIT {
   /** Before version 18 the log's rows lack it, which must not pass for a rename. */
   @Test
   void aGeneratedColumnMayBeListedItself() {
-    database.excludedColumns.put("t", Set.of("folded"));
+    database.exclude("t", Set.of("folded"));
     database.execute("CREATE TABLE t (mail text, folded" + LOWER + ")");
     Shape shape = database.capture("t");
     database.events();
@@ -139,7 +139,7 @@ class DisclosureIT {
 
   private Shape people() {
     assumeThat(SERVER.majorVersion()).isGreaterThanOrEqualTo(18);
-    database.excludedColumns.put("people", Set.of("mail"));
+    database.exclude("people", Set.of("mail"));
     database.execute(
         "CREATE TABLE people (id int, mail text, twice int GENERATED ALWAYS AS (2 * id) STORED,"
             + " folded"

@@ -11,6 +11,7 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.testing.PostgresServer;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ public final class PostgresCosts implements LogListener {
     source =
         new PostgresSource(
             new SourceOptions(
-                server.url(), "costs", _ -> true, _ -> Set.of(), Set.of(), spills, 16));
+                server.url(), "costs", _ -> true, ColumnLists.NONE, Set.of(), spills, 16));
   }
 
   public static void main(String[] arguments) throws Exception {

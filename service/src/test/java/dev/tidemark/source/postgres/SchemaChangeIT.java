@@ -266,7 +266,7 @@ class SchemaChangeIT {
 
   @Test
   void aTableTakesTheExclusionsOfItsSchemasNewName() {
-    database.excludedColumns.put("live.t", Set.of("phone"));
+    database.exclude("live.t", Set.of("phone"));
     database.execute("CREATE TABLE t (id int, phone text)");
     Shape shape = database.capture("t");
     database.execute("INSERT INTO t VALUES (1, 'open')", "ALTER SCHEMA public RENAME TO live");
@@ -278,8 +278,8 @@ class SchemaChangeIT {
   }
 
   @Test
-  void refusesATableThatLostAnExcludedColumn() {
-    database.excludedColumns.put("t", Set.of("phone"));
+  void anExcludedColumnStaysOutUnderAnotherName() {
+    database.exclude("t", Set.of("phone"));
     database.execute("CREATE TABLE t (id int, phone text, last int)");
     Shape shape = database.capture("t");
     database.execute("INSERT INTO t VALUES (1, 'secret', 2)");
@@ -287,8 +287,8 @@ class SchemaChangeIT {
         .isEqualTo(database.read(shape))
         .containsOnlyKeys(Image.of(List.of("1", "2")));
 
-    database.execute("ALTER TABLE t RENAME phone TO mobile");
-    assertThat(database.alterations(shape).getLast().now()).isInstanceOf(Description.Refused.class);
+    database.execute("ALTER TABLE t RENAME phone TO mobile; INSERT INTO t VALUES (3, 'secret', 4)");
+    assertThat(database.replay(shape)).containsOnlyKeys(Image.of(List.of("3", "4")));
   }
 
   @ParameterizedTest

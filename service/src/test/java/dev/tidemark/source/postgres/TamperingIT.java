@@ -82,7 +82,7 @@ class TamperingIT {
 
   @Test
   void aRenameThatTheTriggerCouldNotFollowLetsNoExcludedValueOut() throws SQLException {
-    database.excludedColumns.put("t", Set.of("ssn"));
+    database.exclude("t", Set.of("ssn"));
     database.execute("CREATE TABLE t (id int, ssn text)");
     database.capture("t");
     database.execute(Names.of(database.name).sql("ALTER FUNCTION @name@.spread RENAME TO gone"));

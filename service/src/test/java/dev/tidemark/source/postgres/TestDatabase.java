@@ -9,7 +9,6 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.ExclusionCheck;
-import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.MarkKey;
@@ -17,6 +16,9 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.ColumnLists;
+import dev.tidemark.source.gate.Gates;
+import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.nio.file.Path;
@@ -29,8 +31,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -41,13 +45,15 @@ final class TestDatabase implements AutoCloseable {
 
   final PostgresServer server;
   final String name = "test" + COUNT.incrementAndGet();
-  final Map<String, Set<String>> excludedColumns = new HashMap<>();
+  private final TestGates gates = new TestGates();
   final List<String> acceptedRisks = new ArrayList<>();
   final List<String> replicas = new ArrayList<>();
   int maxConnections = 16;
   SourceOptions.Patterns patterns = new SourceOptions.Patterns(List.of("*"), List.of());
   MarkKey markKey = MarkKey.OF_THIS_PROCESS;
   private final Deque<AutoCloseable> open = new ArrayDeque<>();
+  private final Map<String, Set<String>> sections = new HashMap<>();
+  private final Set<String> listed = new HashSet<>();
   private Client client;
   private Session session;
   private LogRecorder log;
@@ -72,18 +78,23 @@ final class TestDatabase implements AutoCloseable {
             List.copyOf(replicas),
             pipeline,
             table -> true,
-            this::excludedColumnsOf,
             Set.of(acceptedRisks),
             Path.of(System.getProperty("java.io.tmpdir")),
             maxConnections,
-            Exclusions.of(this::excludedColumnsOf),
+            new Gates(new ColumnLists(this::sectionOf, listed), _ -> true, gates),
             ExclusionCheck.NONE,
             patterns,
             () -> markKey));
   }
 
-  private Set<String> excludedColumnsOf(TableName table) {
-    return excludedColumns.getOrDefault(table.toString().replaceFirst("^public\\.", ""), Set.of());
+  /** Sets the table's list. Its gate follows at its next capture or DDL. */
+  void exclude(String table, Set<String> columns) {
+    sections.put(table, columns);
+    listed.addAll(columns);
+  }
+
+  private Optional<Set<String>> sectionOf(TableName table) {
+    return Optional.ofNullable(sections.get(table.toString().replaceFirst("^public\\.", "")));
   }
 
   /** The first call sets capture up. */
@@ -135,8 +146,20 @@ final class TestDatabase implements AutoCloseable {
     execute("ALTER TABLE public." + Names.quote(table) + " REPLICA IDENTITY FULL");
     Description description = describe(table);
     assertThat(description).isInstanceOf(Description.Usable.class);
+    Shape shape = ((Description.Usable) description).shape();
+    if (!listed.isEmpty()) {
+      log();
+      route(session());
+    }
     events();
-    return ((Description.Usable) description).shape();
+    return shape;
+  }
+
+  /** What a coordinator does for the tables before it starts them. A tail must be open. */
+  void route(Session on) {
+    List<Session.Listing> tables = on.list();
+    tables.forEach(table -> gates.routes.put(table.relation(), Set.of(table.name())));
+    on.editGates(tables.stream().map(table -> Occasion.Edit.plain(table.relation())).toList());
   }
 
   Description describe(String table) {

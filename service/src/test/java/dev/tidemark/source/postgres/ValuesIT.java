@@ -75,7 +75,7 @@ class ValuesIT {
         "CREATE TABLE named (id int, target regclass[])",
         "ALTER TABLE named REPLICA IDENTITY FULL",
         "CREATE TABLE t (id int, target regclass)");
-    database.excludedColumns.put("t", Set.of("target"));
+    database.exclude("t", Set.of("target"));
 
     assertThat(database.session().capture(List.of(new TableName("public", "named"))))
         .singleElement()
@@ -112,7 +112,7 @@ class ValuesIT {
 
   @Test
   void anUntouchedOutOfLineValueIsTakenFromTheOldRow() {
-    database.excludedColumns.put("t", Set.of("hidden"));
+    database.exclude("t", Set.of("hidden"));
     database.execute(
         "CREATE TABLE t (id int, hidden text, big text, gap int, bigger text, last int)",
         "ALTER TABLE t ALTER big SET STORAGE EXTERNAL, ALTER hidden SET STORAGE EXTERNAL");
@@ -163,7 +163,7 @@ class ValuesIT {
 
   @Test
   void anExcludedColumnMayBeOfAnySize() {
-    database.excludedColumns.put("t", Set.of("big"));
+    database.exclude("t", Set.of("big"));
     database.execute("CREATE TABLE t (big text, id int)");
     Shape shape = database.capture("t");
     database.execute("INSERT INTO t VALUES (repeat('x', 80000000), 1)");
@@ -206,7 +206,7 @@ class ValuesIT {
   @CsvSource({"WIN1252, e9", "SQL_ASCII, c3a9"})
   void textThatUtf8LacksFailsOnlyItsTable(String encoding, String accentedE) {
     try (TestDatabase odd = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING " + encoding)) {
-      odd.excludedColumns.put("good", Set.of("hidden"));
+      odd.exclude("good", Set.of("hidden"));
       odd.execute("CREATE TABLE bad (c text)", "CREATE TABLE good (c text, hidden text)");
       Shape bad = odd.capture("bad");
       Shape good = odd.capture("good");

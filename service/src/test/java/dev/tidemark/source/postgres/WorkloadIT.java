@@ -122,7 +122,7 @@ class WorkloadIT {
         Rig.on(Kind.POSTGRES)
             .tables(dev.tidemark.load.Tidewater.tables(12, 150_000))
             .nodes(4)
-            .set("source.max_connections", 7)
+            .set("source.max_connections", 8)
             .set("source.max_slowdown_percent", 0)
             .set("source.max_read_mb_s", 2)
             .set("copy.chunk_mb", 0.1)

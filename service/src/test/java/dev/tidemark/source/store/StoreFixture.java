@@ -7,6 +7,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceFixture;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.store.client.OpenTransaction;
 import dev.tidemark.store.client.StoreClient;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A new store for the conformance suite, whose reads go to a replica if it has one. */
@@ -55,7 +57,14 @@ final class StoreFixture implements SourceFixture {
     String url =
         store.url() + (replicas.isEmpty() ? "" : "?replicas=" + String.join(",", addresses));
     return new StoreSource(
-        new SourceOptions(url, pipeline, _ -> true, _ -> excluded, Set.of(), directory, 16));
+        new SourceOptions(
+            url,
+            pipeline,
+            _ -> true,
+            new ColumnLists(_ -> Optional.of(excluded), excluded),
+            Set.of(),
+            directory,
+            16));
   }
 
   @Override

@@ -15,6 +15,8 @@ import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.ColumnLists;
+import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.Transaction;
@@ -39,6 +41,8 @@ class StoreSourceTest {
       Source source = database.source("orders", Set.of("id"));
       try (Session session = source.connect("node");
           LogRecorder log = new LogRecorder(source.tail("node"))) {
+        session.editGates(List.of(Occasion.Edit.plain(table)));
+        log.events(session);
         Shape shape = shape(session);
         assertThat(shape.columns()).extracting(Column::name).containsExactly("depot", "note");
         assertThat(shape.key()).isEmpty();
@@ -59,18 +63,22 @@ class StoreSourceTest {
   }
 
   @Test
-  void aTableThatLosesAnExcludedColumnIsRefusedAndGivesNoRows() {
+  void aTableThatLacksAnExcludedColumnIsRefusedAndGivesNoRows() {
     try (StoreFixture database = new StoreFixture(directory, 0)) {
       long table = database.store().create(EmbeddedStore.keyedSpec("orders"));
       Source source = database.source("orders", Set.of("note"));
       try (Session session = source.connect("node");
           LogRecorder log = new LogRecorder(source.tail("node"))) {
         database.define(new Operation.DropColumn(table, 2));
+        log.events(session);
+        session.editGates(List.of(Occasion.Edit.plain(table)));
         database.store().commit(new Transaction().insert(table, row(1)));
 
-        Description refused = session.capture(List.of(ORDERS)).getFirst();
-        assertThat(refused).isInstanceOf(Description.Refused.class);
-        assertThat(log.events(session)).containsOnly(new LogRecorder.Altered(table, refused, true));
+        assertThat(log.events(session))
+            .hasSize(2)
+            .allMatch(event ->
+                event instanceof LogRecorder.Altered(_, Description.Refused(_, String reason), _)
+                    && reason.contains("has no column note"));
         assertThat(source.admin().check())
             .extracting(SourceAdmin.Problem::fatal)
             .containsExactly(false);
@@ -128,7 +136,8 @@ class StoreSourceTest {
       String url = database.store().url() + "?replicas=" + stranger.url().address();
       Source source =
           new StoreSource(
-              new SourceOptions(url, "orders", _ -> true, _ -> Set.of(), Set.of(), directory, 16));
+              new SourceOptions(
+                  url, "orders", _ -> true, ColumnLists.NONE, Set.of(), directory, 16));
       try (Session session = source.connect("node");
           Snapshot snapshot = session.snapshot(shape(session))) {
         assertThat(snapshot.share()).startsWith("/");

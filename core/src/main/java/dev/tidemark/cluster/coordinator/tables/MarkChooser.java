@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the source says about a table into the mark that it needs, if any. */
@@ -31,7 +32,7 @@ final class MarkChooser {
   private final LongPredicate exists;
   private final Map<TableName, Audit> audits = new HashMap<>();
   private final Map<TableName, List<Object>> suspicions = new HashMap<>();
-  private final Map<TableName, List<Long>> firstLooks = new HashMap<>();
+
   private final Map<TableName, Long> retryMillis = new HashMap<>();
 
   /**
@@ -66,19 +67,15 @@ final class MarkChooser {
         && lanes.stream().allMatch(lane -> lane.layout() == last.layout());
   }
 
-  void auditAgain() {
-    audits.clear();
-  }
-
   void forget(TableName table) {
     audits.remove(table);
     suspicions.remove(table);
-    firstLooks.remove(table);
+
     retryMillis.remove(table);
   }
 
   Decision choose(
-      PendingTable table, Description description, int epoch, ExclusionGuard exclusions) {
+      PendingTable table, Description description, int epoch, Supplier<List<TableName>> all) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {
       return refuse(
@@ -93,27 +90,18 @@ final class MarkChooser {
     }
     return switch (description) {
       case Description.Usable(Shape shape) ->
-          exclusions
-              .objection(table, shape, routed.test(shape.relation()))
+          doubt(table, all)
               .map(reason -> refuse(table, reason))
-              .or(() -> awaitRelay(table, shape))
               .orElseGet(() -> accept(table, shape, epoch));
       case Description.Refused refused -> refuse(table, refused.reason());
       case Description.Dropped _ -> new Decision(table.placement(), null, 0);
     };
   }
 
-  /**
-   * A new table may hold an excluded column under a name that only the log still has, and the relay
-   * records those. So it is judged again at the next look, after the shards have caught up.
-   */
-  private Optional<Decision> awaitRelay(PendingTable table, Shape shape) {
-    List<Long> look = List.of(shape.relation(), (long) shape.layout());
-    return !config.excludesColumns()
-            || routed.test(shape.relation())
-            || look.equals(firstLooks.put(table.name(), look))
-        ? Optional.empty()
-        : Optional.of(new Decision(table.placement(), null, 0));
+  /** The source publishes a new table by itself, and has no doubt about a published table. */
+  private Optional<String> doubt(PendingTable table, Supplier<List<TableName>> all) {
+    boolean neverStarted = table.lanes().stream().allMatch(lane -> lane.layout() == 0);
+    return neverStarted ? config.doubt(table.name(), all) : Optional.empty();
   }
 
   private Decision accept(PendingTable table, Shape shape, int epoch) {

@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
@@ -31,9 +30,6 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
 
   @Override
   public Map<Arrival, Mark> admit(List<Arrival> tables) {
-    // With no list of tables, each exclusion counts as a stray, and so errs towards holding back.
-    ExclusionGuard exclusions =
-        ExclusionGuard.among(config, List.of()).withAliases(new CatalogMemory(config, catalog));
     List<Arrival> included =
         tables.stream()
             .filter(table -> config.includes(table.shape().name()))
@@ -42,7 +38,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     List<Optional<String>> objections =
         included.stream()
             .map(table ->
-                Optional.ofNullable(table.refusal()).or(() -> objection(table, exclusions)))
+                Optional.ofNullable(table.refusal())
+                    .or(() -> config.doubt(table.shape().name(), List::of)))
             .toList();
     Families families = new Families(config, shards, catalog.tables().values());
     List<Route> routes =
@@ -61,15 +58,6 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
       marks.put(table, mark(table, routes.get(index).placement(), objections.get(index), namesake));
     }
     return marks;
-  }
-
-  /** Why a table that the source can log must wait. */
-  private Optional<String> objection(Arrival table, ExclusionGuard exclusions) {
-    boolean trusted = !config.excludesColumns() || !table.parents().isEmpty();
-    return trusted && exclusions.admits(table.shape())
-        ? Optional.empty()
-        : Optional.of(
-            table.shape().name() + " waits until it has been compared with the exclusions");
   }
 
   private Mark mark(

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the captured tables the same as the source's included ones. Whatever goes wrong with a
@@ -44,6 +45,7 @@ public final class TableReconciler implements AutoCloseable {
   private final TableTopics topics;
   private final Placements placements;
   private final CatalogWitness witness;
+  private final GateKeeper gateKeeper;
   private final Cooldowns cooldowns;
   private final MarkChooser markChooser;
   private final FingerprintScanner fingerprintScanner;
@@ -57,8 +59,7 @@ public final class TableReconciler implements AutoCloseable {
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Set<Long> existing = Set.of();
   private Set<Long> releasedRelations = Set.of();
-  private ExclusionGuard exclusions;
-  private boolean exclusionsAgreed;
+  private List<TableName> names = List.of();
   private long nextListMillis = Long.MIN_VALUE;
   private long nextLookMillis = Long.MIN_VALUE;
 
@@ -90,18 +91,12 @@ public final class TableReconciler implements AutoCloseable {
         new DecisionWriter(
             session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
-    exclusions = ExclusionGuard.among(config, List.of());
-  }
-
-  /**
-   * While nodes differ in {@code exclude_columns}, this one's may be the older, so no column that
-   * is withheld is let in again.
-   */
-  public void setExclusionsAgreed(boolean agreed) {
-    if (agreed && !exclusionsAgreed) {
-      markChooser.auditAgain();
-    }
-    exclusionsAgreed = agreed;
+    gateKeeper =
+        new GateKeeper(
+            session,
+            config,
+            catalog,
+            () -> IntStream.range(0, shards).mapToLong(progress::pos).max().orElseThrow());
   }
 
   public void step(long nowMillis) {
@@ -116,7 +111,10 @@ public final class TableReconciler implements AutoCloseable {
     nextLookMillis = nowMillis + Math.min(included.size() / TABLES_PER_MILLI, LIST_MILLIS);
     cooldowns.release(nowMillis);
     starts.refresh();
-    if (nowMillis < nextListMillis && !moves.areDue() && pendingTables().isEmpty()) {
+    if (nowMillis < nextListMillis
+        && !moves.areDue()
+        && !gateKeeper.hasNews()
+        && pendingTables().isEmpty()) {
       return;
     }
     nextListMillis = nowMillis + LIST_MILLIS;
@@ -126,10 +124,11 @@ public final class TableReconciler implements AutoCloseable {
     // A table is placed only once it exists. So if the placements are read before the source's
     // list, a placed table that is not in the list must be gone.
     placements.refresh();
+    gateKeeper.refresh();
     CatalogSight sight = new CatalogSight(session);
     List<Listing> listed = session.list();
     existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
-    exclusions = ExclusionGuard.among(config, listed);
+    names = listed.stream().map(Listing::name).toList();
     for (Listing table : listed) {
       if (config.includes(table.name())) {
         included.put(table.name(), table);
@@ -137,9 +136,10 @@ public final class TableReconciler implements AutoCloseable {
     }
     boolean firstTables = placements.isNew();
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
-    boolean inView = firstTables && !isCatalogRebuilt();
-    placements.place(included.values(), config, table -> exclusions.trusts(table, inView));
+
+    placements.place(included.values(), config, this::isTrusted);
     placements.exhume(progress);
+    gateKeeper.step(listed, placements::isRouted, this::firstNames);
     move(listed, seqBase, nowMillis);
     retire(sight.token(), nowMillis);
     releaseRenamed(listed);
@@ -150,9 +150,21 @@ public final class TableReconciler implements AutoCloseable {
     droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
   }
 
-  /** Then the tables only seem to be the first, and the config was written before some came. */
-  private boolean isCatalogRebuilt() {
-    return catalog.binding().filter(bound -> bound.history().seqBase() > 0).isPresent();
+  /** Whether a new table's rows may reach the journal before anybody has looked at it. */
+  private boolean isTrusted(TableName table) {
+    return !gateKeeper.excludesAny() && config.doubt(table, () -> names).isEmpty();
+  }
+
+  /** After a lost history, tables only seem to be the first: the config is older than some. */
+  private Set<TableName> firstNames() {
+    boolean lost = catalog.binding().filter(bound -> bound.history().seqBase() > 0).isPresent();
+    return catalog.tables().values().stream()
+        .filter(table -> !lost && table.first())
+        .filter(table ->
+            progress.lanes(table.placement()).stream().allMatch(lane -> lane.layout() == 0))
+        .filter(table -> table.tombstone() == null)
+        .map(TableRecord::name)
+        .collect(Collectors.toSet());
   }
 
   private void move(List<Listing> listed, long seqBase, long nowMillis) {
@@ -191,11 +203,13 @@ public final class TableReconciler implements AutoCloseable {
         List<LaneProgress> lanes = due.get();
         RequiredAction need =
             RequiredAction.of(table, lanes, config.settings(table.name(), table.parents(), lanes));
-        if (need == RequiredAction.AUDIT && topics.refusal(placement).isPresent()) {
+        if (need == RequiredAction.AUDIT
+            && (topics.refusal(placement).isPresent() || gateKeeper.objects(table.relation()))) {
           need = RequiredAction.RETRY;
         }
         if (need != RequiredAction.NOTHING
             && !moves.holds(table.name(), lanes)
+            && !gateKeeper.awaits(table.relation())
             && !starts.holds(table.name(), lanes)
             && !(need == RequiredAction.AUDIT && markChooser.audited(table, lanes))) {
           pendingTables.add(new PendingTable(table, record, lanes, need));
@@ -286,33 +300,20 @@ public final class TableReconciler implements AutoCloseable {
 
   private List<Decision> choose(
       List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
-    ExclusionReview review =
-        new ExclusionReview(
-            session,
-            config,
-            catalog,
-            exclusionsAgreed,
-            batch.stream().map(PendingTable::listing).toList(),
-            batch.stream()
-                // By name, as a restore from a dump gives the table another id.
-                .filter(table ->
-                    table.lanes().stream()
-                        .anyMatch(lane -> lane.seq() > 0 && lane.settings() != null))
-                .map(table -> table.listing().relation())
-                .collect(Collectors.toSet()));
-    witness.compare();
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
-    ExclusionGuard guard = review.widen(exclusions);
+
     Families families = families();
     FamilyBarrier barrier = new FamilyBarrier(departures, progress, sightings, sight);
     return batch.stream()
         .map(table -> {
           Description description =
-              review.of(descriptions.getOrDefault(table.name(), new Description.Dropped()));
+              gateKeeper.review(
+                  table.listing().relation(),
+                  descriptions.getOrDefault(table.name(), new Description.Dropped()));
           Decision decision =
               markChooser.choose(
-                  table, families.review(table, description), binding.epoch(), guard);
+                  table, families.review(table, description), binding.epoch(), () -> names);
           return barrier.review(table, moves.review(decision));
         })
         .map(decision -> decision.above(binding.history().seqBase()))

@@ -16,19 +16,23 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.gate.GateHistories;
+import dev.tidemark.source.gate.Gates;
+import dev.tidemark.source.gate.LogGates;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,8 +55,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final List<Tombstone> buried = new ArrayList<>();
   final List<List<Mark>> transactions = new ArrayList<>();
   final List<Long> openTransactions = new ArrayList<>();
-  final List<TableColumns> columns = new ArrayList<>();
-  final Map<Long, Withholding> withholdings = new TreeMap<>();
+  Gates lists = Gates.none();
+  final GateHistories gates = new GateHistories();
   int layout = 1;
   boolean locked;
   long boot;
@@ -190,15 +194,26 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public List<Description> capture(List<TableName> names) {
     List<Description> descriptions = new ArrayList<>();
-    Column id = new Column("id", "int", Column.Kind.INTEGER, Column.Order.NUMBER, false, List.of());
+    Column id =
+        new Column("id", "int", Column.Kind.INTEGER, Column.Order.NUMBER, false, List.of())
+            .withId(1);
     for (TableName name : names) {
       long relation = requireNonNull(tables.get(name)).relation();
       String refusal = refusals.get(name);
+      List<String> omitted =
+          List.copyOf(lists.in(this).denied().apply(columns(List.of(relation)).getFirst()));
       descriptions.add(
           refusal != null
               ? new Description.Refused(name, refusal)
               : new Description.Usable(
-                  new Shape(name, relation, layout, List.of(id), List.of(0), List.of())));
+                  new Shape(
+                      name,
+                      relation,
+                      layout,
+                      omitted.isEmpty() ? List.of(id) : List.of(),
+                      omitted.isEmpty() ? List.of(0) : List.of(),
+                      List.of(),
+                      omitted)));
     }
     return descriptions;
   }
@@ -234,18 +249,36 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public List<TableColumns> columns(List<Long> relations) {
-    return columns.stream().filter(table -> relations.contains(table.relation())).toList();
+    return tables.values().stream()
+        .filter(table -> relations.contains(table.relation()))
+        .map(table ->
+            new TableColumns(
+                table.relation(),
+                table.name(),
+                table.parents(),
+                List.of(new TableColumns.Member(1, "id")),
+                false))
+        .toList();
   }
 
   @Override
-  public List<Withholding> withholdings() {
-    return List.copyOf(withholdings.values());
+  public List<GateHistory> gates() {
+    return gates.gates();
   }
 
   @Override
-  public boolean revise(List<Withholding> records) {
-    records.forEach(record -> withholdings.put(record.relation(), record));
-    return true;
+  public boolean reviseGates(List<GateHistory> records) {
+    return gates.reviseGates(records);
+  }
+
+  @Override
+  public void editGates(List<Occasion.Edit> edits) {
+    LogGates relay = lists.in(this).inLog(boot);
+    relay.begin(++logPos);
+    for (Occasion.Edit edit : edits) {
+      columns(List.of(edit.relation())).forEach(table -> relay.define(table, edit));
+    }
+    var _ = relay.commit();
   }
 
   @Override

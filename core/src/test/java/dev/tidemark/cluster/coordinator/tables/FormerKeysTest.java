@@ -55,9 +55,9 @@ class FormerKeysTest {
         new PendingTable(listing, TableRecord.of(capture.placement(), false), lanes, need);
     MarkChooser chooser = new MarkChooser(CONFIG, _ -> true, _ -> true);
     Description description = new Description.Usable(capture.shape());
-    ExclusionGuard exclusions = ExclusionGuard.among(CONFIG, List.of(listing));
+
     // A difference counts at the second look.
-    chooser.choose(table, description, 1, exclusions);
-    return chooser.choose(table, description, 1, exclusions).mark();
+    chooser.choose(table, description, 1, List::of);
+    return chooser.choose(table, description, 1, List::of).mark();
   }
 }

@@ -27,6 +27,7 @@ class TableReconcilerTest {
   private TableReconciler keeper(String more) {
     Config config =
         Config.parse("name = 'n'\nkafka.bootstrap = 'k:1'\n[source]\nurl = 'store://s:1'\n" + more);
+    world.lists = config.gates();
     return new TableReconciler(world, config, SHARDS, world, world, world);
   }
 
@@ -274,12 +275,14 @@ class TableReconcilerTest {
     settle();
     TableName meant = world.create("people", 1);
     keeper = keeper("[tables.'public.peple']\nexclude_columns = ['id']");
-    assertThat(only(Mark.Refuse.class).reason()).contains("public.people", "id", "public.peple");
+    assertThat(only(Mark.Refuse.class).reason()).contains("public.people has the column id");
     assertThat(world.routes())
         .as("its rows stay out of the journal")
         .noneMatch(route -> route.relation() == world.tables.get(meant).relation());
 
-    keeper = keeper("[tables.'public.peple']\nexclude_columns = ['id']\n[tables.'public.people']");
+    keeper =
+        keeper(
+            "[tables.'public.peple']\nexclude_columns = ['id']\n[tables.'public.people']\nexclude_columns = []");
     assertThat(only(Mark.Start.class).placement().table()).isEqualTo(meant);
   }
 

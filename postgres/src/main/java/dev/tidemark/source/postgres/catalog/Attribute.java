@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param ungranted whether Tidemark's role may not select it
  * @param recent whether the announced command has added it, or may have dropped its expression
  * @param parts the built-in types that its values are made of, if it is made of others
+ * @param fields the names of the fields in its values, if it holds rows at any depth
  * @param unsettled whether another transaction, which is open, is changing how its values read
  */
 public record Attribute(
@@ -44,6 +45,7 @@ public record Attribute(
     boolean ungranted,
     boolean recent,
     @Nullable List<String> parts,
+    @Nullable List<String> fields,
     boolean unsettled) {
 
   /** The encodings whose bytes sort as they do once converted to UTF-8. */

@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres.catalog;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceAdmin.Problem;
+import dev.tidemark.source.gate.Objections;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.List;
 import java.util.Optional;
@@ -17,15 +18,9 @@ public final class CaptureProblems {
   private CaptureProblems() {}
 
   static Optional<Problem> inTable(
-      TableName name,
-      boolean logged,
-      boolean fullIdentity,
-      List<String> virtualColumns,
-      List<String> columns,
-      Set<String> excluded) {
+      TableName name, boolean logged, boolean fullIdentity, List<String> virtualColumns) {
     return unloggable(name, logged, virtualColumns)
-        .or(() -> fullIdentity ? Optional.empty() : Optional.of(partialIdentity(name)))
-        .or(() -> lostExclusion(name, columns, excluded));
+        .or(() -> fullIdentity ? Optional.empty() : Optional.of(partialIdentity(name)));
   }
 
   static Optional<Problem> unloggable(TableName name, boolean logged, List<String> virtualColumns) {
@@ -80,17 +75,13 @@ public final class CaptureProblems {
         .grouped(name, "tables belong " + cause, "exclude them, or " + grant);
   }
 
-  public static Optional<Problem> lostExclusion(
+  static Optional<Problem> lostExclusion(
       TableName name, List<String> columns, Set<String> excluded) {
     return excluded.stream()
         .filter(column -> !columns.contains(column))
         .sorted()
         .findFirst()
-        .map(column ->
-            problem(
-                "%s has no column %s, which is excluded and may have been renamed"
-                    .formatted(name, column),
-                "correct exclude_columns"));
+        .map(column -> problem(Objections.lacks(name, column), "correct exclude_columns"));
   }
 
   public static Optional<Problem> forRole(
@@ -124,13 +115,6 @@ public final class CaptureProblems {
                 name + " (" + String.join(", ", columns) + ")",
                 "tables have columns that " + role + " may not read",
                 "add those to exclude_columns, or grant it SELECT on them"));
-  }
-
-  /** As {@link #withheld}, where the log tells of it. */
-  public static Problem ungranted(TableName name, String column) {
-    return problem(
-        "Tidemark's role may not read %s of %s".formatted(column, name),
-        "add it to exclude_columns, or grant SELECT on it and USAGE on its schema");
   }
 
   static Problem rowSecurity(TableName name, String role) {

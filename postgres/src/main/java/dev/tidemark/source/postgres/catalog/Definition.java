@@ -8,10 +8,8 @@ import dev.tidemark.model.table.Layout;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
-import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.TableColumns;
-import java.util.HashMap;
+import dev.tidemark.source.gate.TableColumns;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * A table as {@code describe} in describe.sql gives it, and what that means for capture.
  *
+ * @param closed whether Tidemark's role may not use its schema
  * @param oddMoney whether the describing session's currency lacks two decimals
  * @param parents the tables that it is a partition of, the nearest first
  * @param attachments by relation, for partitions; null in what 0.5.0 and earlier logged
@@ -39,6 +38,7 @@ public record Definition(
     boolean logsGenerated,
     String encoding,
     boolean oddMoney,
+    boolean closed,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableName> parents,
     @Nullable Map<Long, Attachment> attachments,
     List<Attribute> attributes,
@@ -70,58 +70,36 @@ public record Definition(
     return new TableName(schema, table);
   }
 
-  /** The columns of an image. */
-  public List<Attribute> captured(SourceOptions options) {
-    Set<String> excluded = options.exclusions().among(columns());
+  /** The columns of an image, given the names that its gate denies. */
+  public List<Attribute> captured(Set<String> denied) {
     return attributes.stream()
-        .filter(each -> isLogged(each) && !excluded.contains(each.name()))
+        .filter(each -> isLogged(each) && !denied.contains(each.name()))
         .toList();
   }
 
   /** The columns that the log has, and images do not. */
-  public List<String> withheld(SourceOptions options) {
-    Set<String> excluded = options.exclusions().among(columns());
+  public List<String> withheld(Set<String> denied) {
     return attributes.stream()
         .filter(this::isLogged)
         .map(Attribute::name)
-        .filter(excluded::contains)
+        .filter(denied::contains)
         .toList();
   }
 
-  /** Without their grants, which count only as they stand at a transaction's end. */
+  /** Grants matter only while the log has the table's rows. */
   public TableColumns columns() {
-    return columns(_ -> false);
-  }
-
-  public TableColumns columnsWithGrants() {
-    return columns(each -> each.ungranted() && isLogged(each));
-  }
-
-  private TableColumns columns(Predicate<Attribute> ungranted) {
-    GeneratedColumns generated = generatedColumns();
-    return new TableColumns(
-        relation,
-        name(),
+    List<TableColumns.Member> members =
         attributes.stream()
             .map(each ->
                 new TableColumns.Member(
                     each.number(),
                     each.name(),
-                    generated.inputsOf(each.name()),
-                    ungranted.test(each),
-                    generated.withoutInputs().contains(each.name())))
-            .toList());
-  }
-
-  /** Present if images would lack one of these columns, though no list excludes it. */
-  public Optional<Problem> missingGrant(TableColumns columns, SourceOptions options) {
-    Set<String> ungranted = options.exclusions().ungranted(columns);
-    return attributes.stream()
-        .filter(this::isLogged)
-        .map(Attribute::name)
-        .filter(ungranted::contains)
-        .findFirst()
-        .map(column -> CaptureProblems.ungranted(name(), column));
+                    each.inputs() == null ? Set.of() : Set.copyOf(each.inputs()),
+                    each.fields() == null ? Set.of() : Set.copyOf(each.fields()),
+                    !isLogged(each),
+                    published && each.ungranted() && isLogged(each)))
+            .toList();
+    return new TableColumns(relation, name(), parents, members, published && closed);
   }
 
   /** Before version 18 the log has no generated columns. */
@@ -129,28 +107,18 @@ public record Definition(
     return logsGenerated || column.generated().isEmpty();
   }
 
-  public List<String> capturedAmong(List<String> columns, SourceOptions options) {
-    return captured(options).stream().map(Attribute::name).filter(columns::contains).toList();
+  public List<String> capturedAmong(List<String> columns, Set<String> denied) {
+    return captured(denied).stream().map(Attribute::name).filter(columns::contains).toList();
   }
 
-  public GeneratedColumns generatedColumns() {
-    Map<String, Set<String>> inputs = new HashMap<>();
-    for (Attribute attribute : attributes) {
-      if (attribute.inputs() != null && !attribute.generated().isEmpty()) {
-        inputs.put(attribute.name(), logsGenerated ? Set.copyOf(attribute.inputs()) : Set.of());
-      }
-    }
-    return new GeneratedColumns(inputs);
-  }
-
-  public Description describe(SourceOptions options) {
-    return obstacle(options)
+  public Description describe(Set<String> denied, SourceOptions options) {
+    return obstacle(denied, options)
         .<Description>map(reason -> new Description.Refused(name(), reason))
-        .orElseGet(() -> new Description.Usable(shape(options)));
+        .orElseGet(() -> new Description.Usable(shape(denied)));
   }
 
-  public Shape shape(SourceOptions options) {
-    List<Attribute> captured = captured(options);
+  public Shape shape(Set<String> denied) {
+    List<Attribute> captured = captured(denied);
     Layout layout = new Layout();
     captured.forEach(each -> layout.add(each.name(), (int) each.typeId(), each.modifier()));
     List<Column> columns = captured.stream().map(each -> each.column(encoding)).toList();
@@ -174,42 +142,35 @@ public record Definition(
       }
     }
     return new Shape(
-            name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(options))
+            name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(denied))
         .withAttachment(
             attachments == null ? null : attachments.getOrDefault(relation, Attachment.NONE));
   }
 
-  private Optional<String> firstCaptured(SourceOptions options, Predicate<Attribute> test) {
-    return captured(options).stream().filter(test).map(Attribute::name).findFirst();
+  private Optional<String> firstCaptured(Set<String> denied, Predicate<Attribute> test) {
+    return captured(denied).stream().filter(test).map(Attribute::name).findFirst();
   }
 
-  private Optional<String> holding(String types, String risk, SourceOptions options) {
+  private Optional<String> holding(
+      String types, String risk, Set<String> denied, SourceOptions options) {
     return options.acceptedRisks().contains(risk)
         ? Optional.empty()
-        : firstCaptured(options, column -> column.holds(types));
+        : firstCaptured(denied, column -> column.holds(types));
   }
 
-  private Optional<String> obstacle(SourceOptions options) {
+  private Optional<String> obstacle(Set<String> denied, SourceOptions options) {
     List<String> virtual =
         attributes.stream().filter(a -> a.generated().equals("v")).map(Attribute::name).toList();
-    List<String> columns = attributes.stream().map(Attribute::name).toList();
-    return CaptureProblems.inTable(
-            name(),
-            logged,
-            fullIdentity,
-            virtual,
-            columns,
-            options.exclusions().required(relation, name()))
-        .or(() -> missingGrant(columns(), options))
+    return CaptureProblems.inTable(name(), logged, fullIdentity, virtual)
         .or(() ->
-            holding(TypeParts.NAMING, CaptureProblems.OBJECT_NAMES, options)
+            holding(TypeParts.NAMING, CaptureProblems.OBJECT_NAMES, denied, options)
                 .map(column -> CaptureProblems.objectNames(name(), column)))
         .or(() ->
-            holding(TypeParts.MONEY, CaptureProblems.MONEY_SCALE, options)
+            holding(TypeParts.MONEY, CaptureProblems.MONEY_SCALE, denied, options)
                 .filter(_ -> oddMoney)
                 .map(column -> CaptureProblems.moneyScale(name(), column)))
         .or(() ->
-            firstCaptured(options, Attribute::unsettled)
+            firstCaptured(denied, Attribute::unsettled)
                 .map(column -> CaptureProblems.unsettledType(name(), column)))
         .or(() -> published ? Optional.empty() : Optional.of(CaptureProblems.unpublished(name())))
         .map(CaptureProblems::reason);

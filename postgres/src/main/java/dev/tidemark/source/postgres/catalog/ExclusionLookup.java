@@ -36,13 +36,15 @@ public final class ExclusionLookup {
 
   /** For a row that begins with a table's schema and name, and has {@link #PARENTS} in a column. */
   public Optional<Problem> about(ResultSet row, int parentsColumn) throws SQLException {
+    return options.exclusionCheck().about(name(row), parents(row, parentsColumn), this::all);
+  }
+
+  static List<TableName> parents(ResultSet row, int parentsColumn) throws SQLException {
     String[] parts = (String[]) row.getArray(parentsColumn).getArray();
     int count = parts.length / 2;
-    List<TableName> parents =
-        IntStream.range(0, count)
-            .mapToObj(index -> new TableName(parts[index], parts[count + index]))
-            .toList();
-    return options.exclusionCheck().about(name(row), parents, this::all);
+    return IntStream.range(0, count)
+        .mapToObj(index -> new TableName(parts[index], parts[count + index]))
+        .toList();
   }
 
   private List<TableName> all() {

@@ -3,7 +3,7 @@ package dev.tidemark.source.postgres.catalog;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.sql.ResultSet;
@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -83,10 +84,15 @@ public record Fingerprints(Database database, Names names, SourceOptions options
   public List<Fingerprint> take(List<Long> relations) {
     long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
     Map<Long, GeneratedColumns> generatedColumns = GeneratedColumns.take(database, wanted);
-    return database.query(names.sql(SQL), row -> read(row, generatedColumns), (Object) wanted);
+    Function<TableColumns, Set<String>> denied = options.gates().denied();
+    return database.query(
+        names.sql(SQL), row -> read(row, generatedColumns, denied), (Object) wanted);
   }
 
-  private Fingerprint read(ResultSet row, Map<Long, GeneratedColumns> generatedColumns)
+  private Fingerprint read(
+      ResultSet row,
+      Map<Long, GeneratedColumns> generatedColumns,
+      Function<TableColumns, Set<String>> denied)
       throws SQLException {
     long relation = row.getLong(1);
     String[] columns = (String[]) row.getArray(6).getArray();
@@ -96,14 +102,16 @@ public record Fingerprints(Database database, Names names, SourceOptions options
         IntStream.range(0, columns.length)
             .mapToObj(index ->
                 new TableColumns.Member(
-                    numbers[index], columns[index], generated.inputsOf(columns[index]), false))
+                    numbers[index],
+                    columns[index],
+                    generated.inputsOf(columns[index]),
+                    Set.of(),
+                    false,
+                    false))
             .toList();
     Set<String> excluded =
-        options
-            .exclusions()
-            .among(
-                new TableColumns(
-                    relation, new TableName(row.getString(2), row.getString(3)), members));
+        denied.apply(
+            new TableColumns(relation, new TableName(row.getString(2), row.getString(3)), members));
     Long[] identities = (Long[]) row.getArray(7).getArray();
     Long[] versions = (Long[]) row.getArray(8).getArray();
     Boolean[] filled = (Boolean[]) row.getArray(9).getArray();

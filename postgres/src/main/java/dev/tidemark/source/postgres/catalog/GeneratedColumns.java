@@ -69,13 +69,6 @@ public record GeneratedColumns(Map<String, Set<String>> inputs) {
     return all;
   }
 
-  /** Those that the log may lack, or that give nothing away. */
-  public Set<String> withoutInputs() {
-    Set<String> names = new HashSet<>(inputs.keySet());
-    names.removeIf(name -> !inputsOf(name).isEmpty());
-    return names;
-  }
-
   public Set<String> inputsOf(String column) {
     return inputs.getOrDefault(column, Set.of());
   }

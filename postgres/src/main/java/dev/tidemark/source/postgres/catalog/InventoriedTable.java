@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  */
 public record InventoriedTable(
     TableName name,
+    List<TableName> parents,
     String kind,
     boolean logged,
     String identity,
@@ -68,7 +69,7 @@ public record InventoriedTable(
     if (!isOrdinary() && !isPartitioned()) {
       return List.of(CaptureProblems.noTable(name));
     }
-    Set<String> excluded = options.excludedColumns().apply(name);
+    Set<String> excluded = options.gates().lists().of(name, parents);
     List<Problem> found = new ArrayList<>();
     CaptureProblems.unloggable(name, logged, virtualColumns)
         .or(() -> outsider)
@@ -130,7 +131,7 @@ public record InventoriedTable(
         problems.add(new Problem(found.cause() + "; it is being captured", found.remedy(), false)));
     problems.addAll(steps(role));
     problems.addAll(cautions());
-    except(unloggedColumns, options.excludedColumns().apply(name))
+    except(unloggedColumns, options.gates().lists().of(name, parents))
         .forEach(column -> problems.add(CaptureProblems.unloggedColumn(name, column)));
     return problems;
   }

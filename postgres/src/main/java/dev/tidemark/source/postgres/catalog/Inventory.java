@@ -178,6 +178,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
     TableName name = new TableName(row.getString("nspname"), row.getString("relname"));
     return new InventoriedTable(
         name,
+        ExclusionLookup.parents(row, row.findColumn("parents")),
         row.getString("relkind"),
         row.getBoolean("logged"),
         identityClause(row.getString("relreplident"), row.getString("identity_index")),

@@ -84,7 +84,7 @@ public record Backends(Database database, Names names, int maxConnections) {
     var _ = await(EXIT, () -> noneLeft("application_name = ?", names.application(owner)));
   }
 
-  /** Keeps any other relay from doing the same until this connection closes. */
+  /** Ends both connections of a relay, and keeps others from doing so until this one closes. */
   void endWalSenders() {
     // Any user can take an advisory lock, and that must not keep the relay out. That no relay has
     // it shows nothing, as one may have let go since the try.
@@ -98,7 +98,12 @@ public record Backends(Database database, Names names, int maxConnections) {
                 AND (pid IS NULL OR pid IN (SELECT pid FROM pg_stat_activity WHERE (@ours@) IS NOT TRUE)))
             """);
     if (!await(TAKEOVER, () -> database.test(turn))
-        || !await(TAKEOVER, () -> noneLeft("backend_type = ?", "walsender"))) {
+        || !await(
+            TAKEOVER,
+            () ->
+                noneLeft(
+                    "(backend_type = 'walsender' OR application_name = ?)",
+                    names.application(Connector.RIGHTS)))) {
       throw new SourceException("another relay's connection to PostgreSQL has not ended");
     }
   }

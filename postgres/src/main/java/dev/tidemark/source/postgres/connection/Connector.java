@@ -13,6 +13,9 @@ import java.util.function.Supplier;
  * kept by opening one only from inside an ordinary connection, which has ended every other.
  */
 public record Connector(PrimaryFinder primary, Names names, int maxConnections) {
+  /** The owner of the relay's second connection, which the next relay ends. */
+  static final String RIGHTS = "rights";
+
   /** Outlasts a backend that is on its way out, or another's turn on the spare connection. */
   private static final Duration BRIEF = Duration.ofMillis(500);
 
@@ -25,6 +28,10 @@ public record Connector(PrimaryFinder primary, Names names, int maxConnections) 
   /** For a node, which has its own ways of trying again. */
   public Database open(String owner) {
     return waiting(BRIEF, () -> connect(owner));
+  }
+
+  public Database openRightsWatch() {
+    return open(RIGHTS);
   }
 
   public Database openCommand() {

@@ -6,9 +6,11 @@ import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.Passage;
 import dev.tidemark.source.postgres.catalog.Attribute;
 import dev.tidemark.source.postgres.catalog.Definition;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
     RENAMED,
     /** Only the grants count, which are those that the transaction ends with. */
     GRANTS,
+    /** Nothing has changed but its gate. */
+    GATE,
     /** The trigger failed. */
     UNKNOWN
   }
@@ -48,27 +52,38 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
     };
   }
 
-  /** Whether it only says that a table is there, of which the log has no rows. */
-  boolean isOfUnloggedArrival() {
-    return past() != null && definition != null && !definition.published();
+  boolean isArrival() {
+    return past() != null;
   }
 
-  void deliver(LogListener listener, SourceOptions options) {
+  boolean isDrop() {
+    return definition == null && cause != Cause.UNKNOWN;
+  }
+
+  void deliver(LogListener listener, Passage passage, SourceOptions options) {
+    Set<String> denied = passage.denied();
+    if (cause == Cause.GATE && (definition == null || !definition.published())) {
+      // No lane follows it, and the coordinator knows better why.
+      return;
+    }
     if (definition != null) {
-      Description now = definition.describe(options);
+      Description now = definition.describe(denied, options);
+      if (now instanceof Description.Usable && passage.refusal() != null) {
+        now = new Description.Refused(definition.name(), passage.refusal());
+      }
       Arrival.Past past = past();
       if (past != null) {
         String refusal = now instanceof Description.Refused refused ? refused.reason() : null;
         listener.arrived(
-            new Arrival(definition.shape(options), definition.parents(), past, refusal));
+            new Arrival(definition.shape(denied), definition.parents(), past, refusal));
       } else {
-        int prior = definition.captured(options).size() - added(definition, options).size();
+        int prior = definition.captured(denied).size() - added(definition, denied).size();
         listener.altered(
             relation,
             now instanceof Description.Usable(Shape shape)
                 ? new Description.Usable(shape.withPriorColumns(prior))
                 : now,
-            imagesChanged(definition, options));
+            passage.reshapes() || imagesChanged(definition, denied));
       }
     } else if (cause == Cause.UNKNOWN) {
       listener.altered(
@@ -86,14 +101,14 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
    * A column that joins the end of the shape must be NULL in every row to leave images alone. The
    * trigger cannot tell a new column from one that was only altered, and errs towards a new read.
    */
-  private boolean imagesChanged(Definition table, SourceOptions options) {
-    boolean hidesGenerated = !table.logsGenerated() || !table.withheld(options).isEmpty();
+  private boolean imagesChanged(Definition table, Set<String> denied) {
+    boolean hidesGenerated = !table.logsGenerated() || !table.withheld(denied).isEmpty();
     boolean surfaced = cause == Cause.DEFAULT_DROPPED && hidesGenerated;
     return cause == Cause.VALUES
-        || added(table, options).stream().anyMatch(attribute -> attribute.filled() || surfaced);
+        || added(table, denied).stream().anyMatch(attribute -> attribute.filled() || surfaced);
   }
 
-  private static List<Attribute> added(Definition table, SourceOptions options) {
-    return table.captured(options).reversed().stream().takeWhile(Attribute::recent).toList();
+  private static List<Attribute> added(Definition table, Set<String> denied) {
+    return table.captured(denied).reversed().stream().takeWhile(Attribute::recent).toList();
   }
 }

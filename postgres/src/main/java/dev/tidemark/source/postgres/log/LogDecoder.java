@@ -2,6 +2,8 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Wire;
 
@@ -20,16 +22,26 @@ final class LogDecoder implements AutoCloseable {
   private final Messages messages;
   private final RowDecoder rows;
   private final TransactionBuffer transaction;
+  private final LogGates gates;
   private long txid;
+  private long beginPos;
   private long commitPos;
   private long commitMicros;
 
   /** {@code recentTxid} is any full id within 2³¹ of those in the log. */
-  LogDecoder(Wire wire, LogText text, Messages messages, Relations relations, long recentTxid) {
+  LogDecoder(
+      Wire wire,
+      LogText text,
+      Messages messages,
+      LogGates gates,
+      SourceOptions options,
+      long recentTxid) {
+    this.gates = gates;
+    Relations relations = new Relations(gates);
     this.wire = wire;
     this.messages = messages;
     rows = new RowDecoder(wire, text, relations);
-    transaction = new TransactionBuffer(relations);
+    transaction = new TransactionBuffer(relations, gates, options);
     txid = recentTxid;
   }
 
@@ -37,6 +49,11 @@ final class LogDecoder implements AutoCloseable {
   static long widen(int xid, long near) {
     int distance = xid - (int) near;
     return near + distance;
+  }
+
+  /** A position inside the commit record of the last transaction that has begun. */
+  long beginPos() {
+    return beginPos;
   }
 
   /** Of the last transaction that has been read whole. */
@@ -54,7 +71,10 @@ final class LogDecoder implements AutoCloseable {
     int type = wire.readByte();
     switch (type) {
       case 'B' -> {
-        wire.skip(2 * Long.BYTES);
+        // The commit's start can equal the end of the one before.
+        beginPos = wire.readLong() + 1;
+        gates.begin(beginPos);
+        wire.skip(Long.BYTES);
         txid = widen(wire.readInt(), txid);
       }
       case 'C' -> {

@@ -5,6 +5,7 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.Timeline;
+import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
@@ -59,7 +60,8 @@ public final class PostgresTail implements LogTail {
   private final Timeline timeline;
   private final Wire wire;
   private final ReadPause pause = new ReadPause();
-  private final Relations relations;
+  private final LogGates gates;
+  private final RightsWatch rights;
   private final LogDecoder decoder;
   private final Silence silence;
   private final ShutdownWatch shutdownWatch;
@@ -114,7 +116,7 @@ public final class PostgresTail implements LogTail {
     database.execute(
         "SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
     LogText text = LogText.of(database);
-    relations = new Relations(database, options, start);
+    gates = options.gates().inLog(boot);
     wire = database.wire();
     wire.narrowIfNear();
     wire.pauseBy(pause::nextMicros);
@@ -132,7 +134,8 @@ public final class PostgresTail implements LogTail {
         throw wire.readError();
       }
     }
-    decoder = new LogDecoder(wire, text, messages, relations, recentTxid);
+    decoder = new LogDecoder(wire, text, messages, gates, options, recentTxid);
+    rights = new RightsWatch(connector.openRightsWatch(), names, gates);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
     shutdownWatch.start();
   }
@@ -140,6 +143,11 @@ public final class PostgresTail implements LogTail {
   @Override
   public String identity() {
     return identity;
+  }
+
+  @Override
+  public LogGates gates() {
+    return gates;
   }
 
   @Override
@@ -164,7 +172,7 @@ public final class PostgresTail implements LogTail {
 
   @Override
   public boolean keepCatalogReach(LongSupplier reach) {
-    if (keptRevision == relations.revision()) {
+    if (keptRevision == gates.revision()) {
       return true;
     }
     if (System.nanoTime() - crowdedUntilNanos < 0) {
@@ -185,7 +193,7 @@ public final class PostgresTail implements LogTail {
         return false;
       }
     }
-    keptRevision = relations.revision();
+    keptRevision = gates.revision();
     return true;
   }
 
@@ -214,6 +222,12 @@ public final class PostgresTail implements LogTail {
     long deadlineNanos = System.nanoTime() + waitMillis * 1_000_000L;
     boolean delivered = false;
     for (long bytes = 0; bytes < POLL_BYTES; ) {
+      if (!rights.hasVouchedFor(decoder.beginPos())) {
+        if (delivered) {
+          return;
+        }
+        rights.vouch();
+      }
       if (!wire.hasBuffered() && (delivered || !await(deadlineNanos))) {
         return;
       }
@@ -269,6 +283,7 @@ public final class PostgresTail implements LogTail {
   public void close() {
     pinger.interrupt();
     shutdownWatch.close();
+    rights.close();
     database.close();
     decoder.close();
   }

@@ -64,9 +64,8 @@ final class RowDecoder {
     if (relation == null) {
       throw new ImpasseException("pgoutput sent a row of a table that it has not described");
     }
-    if (relation.obstacle().isPresent()) {
-      transaction.addRefusal(
-          id, relation.name(), CaptureProblems.reason(relation.obstacle().get()));
+    if (relation.refusal() != null) {
+      transaction.addRefusal(id, relation.name(), relation.refusal());
       return;
     }
     tooLarge = false;
@@ -90,7 +89,7 @@ final class RowDecoder {
       SourceAdmin.Problem why = CaptureProblems.changeTooLarge(relation.name(), CHANGE_BYTES);
       transaction.addRefusal(id, relation.name(), CaptureProblems.reason(why));
     } else {
-      transaction.addChange(id, relation.layout(), oldRow, newRow, relation.selection());
+      transaction.addChange(id, relation.layout(), oldRow, newRow);
     }
     if (before.array().length + after.array().length > 16 * USUAL_BYTES) {
       before = new ByteWriter(USUAL_BYTES);

@@ -5,16 +5,18 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.table.Selection;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.LogGates;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.Passage;
 import dev.tidemark.source.postgres.catalog.Definition;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,50 +35,36 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int MARK = 2;
   private static final int ALTERATION = 3;
   private static final int REFUSAL = 4;
-  private static final int SELECTION = 5;
 
   private final SourceOptions options;
   private final Relations relations;
+  private final LogGates gates;
   private final SpilledEvents spill;
 
   /** Nothing may be said of a table after its drop. */
   private final Set<Long> dropped = new HashSet<>();
 
+  private final Map<Long, Occasion.Edit> edits = new HashMap<>();
+
+  /** What the gates have said of each definition that is yet to be delivered. */
+  private final Deque<Passage> passages = new ArrayDeque<>();
+
   /** The tables whose changes in this transaction may hold a column that has no grant. */
-  private final Map<Long, Description.Refused> ungranted = new HashMap<>();
-
-  /**
-   * The transaction's distinct selections. An event names one by its index, in place of a layout.
-   */
-  private final List<Selection> selections = new ArrayList<>();
-
-  private final Map<Selection, Integer> selectionIndexes = new HashMap<>();
-
-  /** That of the last change which was added, or during a delivery of the last one replayed. */
-  private Selection selection = Selection.NONE;
+  private Map<Long, LogGates.Refusal> ungranted = Map.of();
 
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
 
   private record Refusal(TableName name, String reason) {}
 
-  /** {@code relations} hears of each new definition when it is read, and once it has committed. */
-  TransactionBuffer(Relations relations) {
+  TransactionBuffer(Relations relations, LogGates gates, SourceOptions options) {
     this.relations = relations;
-    options = relations.options();
+    this.gates = gates;
+    this.options = options;
     spill = new SpilledEvents(options.spillDirectory());
   }
 
-  void addChange(
-      int relation, int layout, @Nullable Slice before, @Nullable Slice after, Selection selected) {
-    if (!selected.equals(selection)) {
-      selection = selected;
-      int index = selectionIndexes.computeIfAbsent(selected, _ -> selections.size());
-      if (index == selections.size()) {
-        selections.add(selected);
-      }
-      add(SELECTION, 0, index, null, null);
-    }
+  void addChange(int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
     add(CHANGE, relation, layout, before, after);
   }
 
@@ -89,18 +77,30 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   void addAnnouncement(TriggerMessage announcement, Slice json) {
-    List<DdlChange> alterations =
-        announcement.alterations().stream().filter(one -> !one.isOfUnloggedArrival()).toList();
-    relations.noteGrants(alterations);
-    alterations.stream().filter(Relations::isDrop).forEach(one -> dropped.add(one.relation()));
-    if (announcement.cause() != DdlChange.Cause.GRANTS) {
-      relations.proposed(alterations);
+    boolean delivered = announcement.cause() != DdlChange.Cause.GRANTS;
+    for (DdlChange change : announcement.alterations()) {
+      Passage passage = relations.announced(change, edits.remove(change.relation()));
+      if (delivered) {
+        passages.add(passage);
+      }
+      if (change.isDrop()) {
+        dropped.add(change.relation());
+      }
+    }
+    if (delivered) {
       add(ALTERATION, 0, 0, json, null);
     }
   }
 
-  void addLostGrants(LostGrants lost) {
-    ungranted.putAll(lost.refusals(options.exclusions()));
+  /** Their tables' definitions follow. */
+  void addEdits(Slice json) {
+    for (Occasion.Edit edit : Definition.JSON.readValue(json.text(), Occasion.Edit[].class)) {
+      edits.put(edit.relation(), edit);
+    }
+  }
+
+  void addRevocation() {
+    gates.revoked();
   }
 
   void addRefusal(int relation, TableName name, String reason) {
@@ -109,26 +109,21 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
-  boolean deliver(LogListener target, long pos, long txid, long commitMicros) {
-    LogListener listener = relations.watching(target);
-    relations
-        .settleGrants()
-        .forEach((relation, why) -> {
-          ungranted.put(relation, why);
-          if (!dropped.contains(relation)) {
-            addRefusal(relation.intValue(), why.name(), why.reason());
-          }
-        });
+  boolean deliver(LogListener listener, long pos, long txid, long commitMicros) {
+    ungranted = gates.commit();
+    ungranted.forEach((relation, why) -> {
+      if (why.lasts() && !dropped.contains(relation)) {
+        addRefusal(relation.intValue(), why.name(), why.reason());
+      }
+    });
+    edits.clear();
     dropped.clear();
     begun = false;
-    selection = Selection.NONE;
+
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);
     events.setLength(0);
-    ungranted.clear();
-    selection = Selection.NONE;
-    selections.clear();
-    selectionIndexes.clear();
+
     if (begun) {
       listener.commit();
     }
@@ -172,21 +167,22 @@ final class TransactionBuffer implements AutoCloseable {
       }
       switch (kind) {
         case CHANGE -> {
-          Description.Refused refused = ungranted.isEmpty() ? null : ungranted.get(relation);
+          LogGates.Refusal refused = ungranted.isEmpty() ? null : ungranted.get(relation);
           if (refused == null) {
-            listener.change(relation, layout, first, second, selection);
+            listener.change(relation, layout, first, second);
           } else {
             // It takes the change's place, as every relay must count the same entries.
-            listener.altered(relation, refused, true);
+            listener.altered(
+                relation, new Description.Refused(refused.name(), refused.reason()), true);
           }
         }
-        case SELECTION -> selection = selections.get(layout);
+
         case TRUNCATE -> listener.truncate(relation);
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {
           for (DdlChange alteration : TriggerMessage.parse(requireNonNull(first)).alterations()) {
-            relations.committed(alteration);
-            alteration.deliver(listener, options);
+
+            alteration.deliver(listener, passages.remove(), options);
           }
         }
         default -> {

@@ -54,6 +54,7 @@ record TriggerMessage(
         definition.logsGenerated(),
         definition.encoding(),
         definition.oddMoney(),
+        definition.closed(),
         parents == null ? definition.parents() : parents,
         attachments == null ? definition.attachments() : attachments,
         definition.attributes(),

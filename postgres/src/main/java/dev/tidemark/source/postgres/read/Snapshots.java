@@ -72,20 +72,21 @@ public record Snapshots(
       if (definition == null) {
         throw new ShapeChangedException(shape.name());
       }
-      Shape now = definition.shape(options);
+      Set<String> denied = Set.copyOf(shape.omitted());
+      Shape now = definition.shape(denied);
       if (!readsAlike(now, shape)) {
         throw new ShapeChangedException(shape.name(), readsAlike(now, shape.withLabelsOf(now)));
       }
       if (found.rowSecurity()) {
         throw refusal(shape, true);
       }
-      if (definition.describe(options) instanceof Description.Refused refused) {
+      if (definition.describe(denied, options) instanceof Description.Refused refused) {
         throw new TableException(refused.reason());
       }
-      boolean seesPlaces = admit(definition);
+      boolean seesPlaces = admit(definition, denied);
       database.execute(AFTER_CATALOG);
       return new PostgresSnapshot(
-          database, copier, shape, now, definition.captured(options), found.token(), seesPlaces);
+          database, copier, shape, now, definition.captured(denied), found.token(), seesPlaces);
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
       if (ServerErrors.state(e).equals("42501") && unlockable.add(shape.relation())) {
@@ -110,7 +111,7 @@ public record Snapshots(
    *
    * <p>Returns whether the role may select {@code ctid}.
    */
-  private boolean admit(Definition definition) {
+  private boolean admit(Definition definition, Set<String> denied) {
     record Rights(boolean sameFile, boolean seesPlaces, List<String> withheld) {}
     Rights rights =
         database
@@ -131,7 +132,7 @@ public record Snapshots(
     if (!rights.sameFile()) {
       throw new SourceException(definition.name() + " was rewritten as its read began");
     }
-    List<String> withheld = definition.capturedAmong(rights.withheld(), options);
+    List<String> withheld = definition.capturedAmong(rights.withheld(), denied);
     if (!withheld.isEmpty()) {
       String role = database.text("SELECT current_user");
       throw new TableException(
@@ -156,6 +157,7 @@ public record Snapshots(
     return now.name().equals(wanted.name())
         && now.relation() == wanted.relation()
         && now.layout() == wanted.layout()
+        && now.hasIdsOf(wanted)
         && now.key().equals(wanted.key())
         && wanted.hasLabelsOf(now);
   }

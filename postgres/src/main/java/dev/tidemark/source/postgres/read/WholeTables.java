@@ -15,6 +15,7 @@ import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -113,7 +114,8 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
     String definition = cells.get(1);
     if (definition != null
         && "f".equals(cells.get(2))
-        && Definition.parse(definition).describe(options) instanceof Description.Usable(Shape now)
+        && Definition.parse(definition).describe(Set.copyOf(shape.omitted()), options)
+            instanceof Description.Usable(Shape now)
         && Snapshots.readsAlike(now, shape)) {
       return Snapshots.parseToken(requireNonNull(cells.getFirst()));
     }

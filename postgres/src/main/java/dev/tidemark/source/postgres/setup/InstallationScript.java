@@ -41,7 +41,7 @@ final class InstallationScript {
           "moves.sql",
           "arrivals.sql",
           "unlogged.sql",
-          "lost_grants.sql",
+          "gates.sql",
           "triggers.sql",
           "deferred.sql",
           "upgrade.sql",

@@ -4,6 +4,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.ExclusionLookup;
@@ -17,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Adds tables to the pipeline's publication and removes them, in bulk. */
 public record Publication(Database database, Installation installation, SourceOptions options) {
@@ -46,6 +49,7 @@ public record Publication(Database database, Installation installation, SourceOp
 
   private List<Description> publishAndDescribe(List<Found> tables) {
     publish(tables, true);
+    Function<TableColumns, Set<String>> denied = options.gates().denied();
     String sql =
         """
         SELECT definition, %s, row_security_active(c.oid), %s AS owners, %s AS withheld,
@@ -64,7 +68,7 @@ public record Publication(Database database, Installation installation, SourceOp
                 Inventory.OTHER_OWNER,
                 Inventory.WITHHELD_COLUMNS,
                 Subscriptions.FILLER),
-        this::describe,
+        row -> describe(row, denied),
         installation.names().object(),
         array(relations(tables)));
   }
@@ -74,12 +78,14 @@ public record Publication(Database database, Installation installation, SourceOp
     return publish(find(tables), false);
   }
 
-  private Description describe(ResultSet row) throws SQLException {
+  private Description describe(ResultSet row, Function<TableColumns, Set<String>> gates)
+      throws SQLException {
     Definition table = Definition.parse(row.getString(1));
+    Set<String> denied = gates.apply(table.columns());
     Optional<Problem> forRole =
         CaptureProblems.forRole(
             table.name(), installation.role(), row.getBoolean(2), row.getBoolean(3));
-    List<String> withheld = table.capturedAmong(Inventory.texts(row, "withheld"), options);
+    List<String> withheld = table.capturedAmong(Inventory.texts(row, "withheld"), denied);
     Optional<Problem> refusal =
         Optional.ofNullable(row.getString("refusal"))
             .map(error -> CaptureProblems.publishingFailed(table.name(), error));
@@ -90,7 +96,7 @@ public record Publication(Database database, Installation installation, SourceOp
         .or(() -> CaptureProblems.withheld(table.name(), installation.role(), withheld))
         .<Description>map(
             found -> new Description.Refused(table.name(), CaptureProblems.reason(found)))
-        .orElseGet(() -> table.describe(options));
+        .orElseGet(() -> table.describe(denied, options));
   }
 
   private List<Found> find(List<TableName> tables) {

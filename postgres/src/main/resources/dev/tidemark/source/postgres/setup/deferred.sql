@@ -40,11 +40,6 @@ BEGIN
   END IF;
 END $$;
 
--- For a node that has found a right gone, of which no trigger was told.
-CREATE OR REPLACE FUNCTION @name@.announce_grants(relations oid[]) RETURNS void
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-AS $$ SELECT @name@.announce(@name@.followed(relations), 'GRANTS') $$;
-
 CREATE OR REPLACE FUNCTION @name@.on_commit() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
 BEGIN
@@ -83,6 +78,8 @@ BEGIN
     IF @name@.latest('@name@.narrowed()') = '{}' THEN
       RETURN;
     END IF;
+    -- What the transaction drops or moves, the commit cannot judge.
+    PERFORM @name@.emit('U', '') WHERE @name@.latest('@name@.has_secret()')::boolean;
   END IF;
   PERFORM @name@.note('revoked', '{1}'), @name@.note_grants('{}');
 END $$;

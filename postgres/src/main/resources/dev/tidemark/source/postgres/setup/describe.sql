@@ -64,6 +64,7 @@ BEGIN
     'published', coalesce(@name@.published(c.oid), false),
     'logsGenerated', current_setting('server_version_num')::int >= 180000,
     'encoding', getdatabaseencoding(), 'oddMoney', @name@.odd_money(),
+    'closed', has_schema_privilege(reader, n.oid, 'USAGE') IS FALSE,
     'parents', CASE WHEN NOT c.relispartition THEN '{}' ELSE ARRAY(
       SELECT json_build_object('schema', s.nspname, 'table', p.relname)
       FROM pg_partition_ancestors(c.oid) WITH ORDINALITY above
@@ -99,6 +100,9 @@ BEGIN
         'recent', a.attnum > older AND @name@.mine(a.xmin),
         'parts', CASE WHEN b.typtype <> 'b' OR b.typelem <> 0 THEN ARRAY(
           SELECT format_type(part, NULL) FROM unnest(@name@.parts(b.oid)) part WHERE part < 16384) END,
+        'fields', CASE WHEN b.oid >= 16384 THEN ARRAY(
+          SELECT f.attname FROM pg_type p JOIN pg_attribute f ON f.attrelid = p.typrelid
+          WHERE p.oid = ANY (@name@.parts(b.oid)) AND f.attnum > 0 AND NOT f.attisdropped) END,
         'unsettled', b.oid >= 16384 AND @name@.unsettled(b.oid)
       ) ORDER BY a.attnum), '[]')
       FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid

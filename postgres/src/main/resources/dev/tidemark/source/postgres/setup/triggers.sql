@@ -47,7 +47,6 @@ BEGIN
         FROM pg_class c WHERE oid = ANY (found.tables)) widths (relation, older)
       GROUP BY relation) tables
     GROUP BY older;
-    PERFORM @name@.follow_moves(found.tables);
     IF NOT found.publishable THEN
       PERFORM @name@.latest('@name@.unpublish_all(%L)', found.tables::text);
     END IF;
@@ -165,8 +164,6 @@ BEGIN
     PERFORM set_config('@name@.own_labels', @name@.latest('@name@.own_labels()'), true)
     WHERE tag = 'ALTER TYPE';
   WHEN 'sql_drop' THEN
-    PERFORM @name@.announce_lost_grants(array_agg(objid), array_agg(objsubid))
-    FROM pg_event_trigger_dropped_objects() WHERE object_type IN ('table', 'table column') AND NOT is_temporary;
     -- ALTER TABLE fires one more trigger, which takes the notes.
     IF @name@.latest('@name@.follow_drops()')::boolean AND tag <> 'ALTER TABLE' THEN
       PERFORM @name@.spread(tag, NULL::oid[], NULL::oid[]);
@@ -212,5 +209,6 @@ DROP FUNCTION IF EXISTS @name@.spread(oid, oid, boolean), @name@.spread(oid[], o
   @name@.note(text, int, text), @name@.touched(oid, boolean), @name@.dependants(oid, oid[]),
   @name@.locked_tables(), @name@.announce_alike(oid[], text), @name@.grant_like(regclass, oid),
   @name@.groups(text, oid[], oid[], jsonb, jsonb), @name@.affected(text, oid[], oid[], jsonb, jsonb),
+  @name@.announce_lost_grants(oid[], int[]), @name@.follow_moves(oid[]), @name@.announce_grants(oid[]),
   @name@.subtransaction(), @name@.give_way(oid[]);
 DROP TABLE IF EXISTS @name@.tidemark_scratch;

@@ -1,0 +1,75 @@
+package dev.tidemark.model.table;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's record of a relation's gates: one for each stretch of the log that a relay may read
+ * again.
+ *
+ * @param relation zero if only its names mean anything, as in a later epoch
+ * @param version one more than that of the record which it replaces; zero if it is not stored
+ * @param boot the run of the source whose log has these positions
+ * @param steps in rising order; empty once the relation is gone
+ * @param purgeBelow records from before this position may hold a denied column; zero if none does
+ */
+public record GateHistory(
+    long relation, int version, TableName name, long boot, List<Step> steps, long purgeBelow) {
+
+  /** The gate that the transaction at {@code pos} has left; null for a table that had none. */
+  public record Step(long pos, @Nullable Gate gate) {}
+
+  public static GateHistory blank(long relation, TableName name) {
+    return new GateHistory(relation, 0, name, 0, List.of(), 0);
+  }
+
+  public @Nullable Gate latest() {
+    return steps.isEmpty() ? null : steps.getLast().gate;
+  }
+
+  public long lastPos() {
+    return steps.isEmpty() ? 0 : steps.getLast().pos;
+  }
+
+  /** The gate after all transactions up to {@code pos}. One that is no longer known is shut. */
+  public @Nullable Gate at(long pos) {
+    for (Step step : steps.reversed()) {
+      if (step.pos <= pos) {
+        return step.gate;
+      }
+    }
+    Gate first = steps.isEmpty() ? null : steps.getFirst().gate;
+    return first == null ? null : first.shutUntil(steps.getFirst().pos);
+  }
+
+  /** With another step, and without those that the slot has left behind at {@code confirmedPos}. */
+  public List<Step> stepsWith(Step next, long confirmedPos) {
+    List<Step> earlier = steps.isEmpty() ? List.of(new Step(0, null)) : steps;
+    long passed = earlier.stream().filter(step -> step.pos <= confirmedPos).count();
+    return Stream.concat(earlier.stream().skip(Math.max(0, passed - 1)), Stream.of(next)).toList();
+  }
+
+  /** As the record that replaces this version. */
+  public GateHistory next(long otherBoot, List<Step> others, long otherPurgeBelow) {
+    Gate last = others.isEmpty() ? null : others.getLast().gate;
+    return new GateHistory(
+        relation,
+        version + 1,
+        last == null ? name : last.name(),
+        otherBoot,
+        others,
+        otherPurgeBelow);
+  }
+
+  /** For a source whose ids and positions mean other things now. */
+  public GateHistory withoutRelation() {
+    return new GateHistory(
+        0,
+        version,
+        name,
+        0,
+        steps.isEmpty() ? steps : List.of(new Step(0, latest())),
+        purgeBelow == 0 ? 0 : Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.source.gate;
+
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.TableName;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The gates in a catalog's state. By itself, the store of a source that has no pipeline. */
+public final class GateHistories implements GateStore {
+  private final Map<Long, GateHistory> byRelation = new LinkedHashMap<>();
+
+  /** Those of earlier epochs, each until a table of its name has taken it over. */
+  private final Map<TableName, GateHistory> former = new LinkedHashMap<>();
+
+  @Override
+  public synchronized List<GateHistory> gates() {
+    return Stream.concat(former.values().stream(), byRelation.values().stream()).toList();
+  }
+
+  @Override
+  public synchronized boolean reviseGates(List<GateHistory> records) {
+    records.forEach(this::revise);
+    return records.stream().allMatch(this::has);
+  }
+
+  public synchronized void revise(GateHistory record) {
+    GateHistory last = stored(record);
+    if (record.version() == (last == null ? 0 : last.version()) + 1) {
+      if (last == null) {
+        former.remove(record.name());
+      }
+      restore(record);
+    }
+  }
+
+  @Override
+  public Map<Long, Set<TableName>> routedNames() {
+    return Map.of();
+  }
+
+  public synchronized boolean has(GateHistory record) {
+    GateHistory stored = stored(record);
+    return stored == null ? isEmpty(record) : stored.equals(record);
+  }
+
+  /** From a snapshot. */
+  public synchronized void restore(GateHistory record) {
+    GateHistory kept = isEmpty(record) ? null : record;
+    if (record.relation() == 0) {
+      former.compute(record.name(), (_, _) -> kept);
+    } else {
+      byRelation.compute(record.relation(), (_, _) -> kept);
+    }
+  }
+
+  /** No id crosses an epoch. Of several records with one name, the latest with a gate stays. */
+  public synchronized void forgetRelations() {
+    for (GateHistory record : byRelation.values()) {
+      former.merge(record.name(), record.withoutRelation(), GateHistories::later);
+    }
+    byRelation.clear();
+  }
+
+  private static GateHistory later(GateHistory one, GateHistory other) {
+    GateHistory kept = other.latest() == null ? one : other;
+    return kept.next(0, kept.steps(), Math.max(one.purgeBelow(), other.purgeBelow()));
+  }
+
+  private @Nullable GateHistory stored(GateHistory record) {
+    return record.relation() == 0 ? former.get(record.name()) : byRelation.get(record.relation());
+  }
+
+  private static boolean isEmpty(GateHistory record) {
+    return record.steps().isEmpty() && record.purgeBelow() == 0;
+  }
+}

@@ -1,0 +1,190 @@
+package dev.tidemark.source.gate;
+
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.Gate.Cell;
+import dev.tidemark.model.table.Gate.State;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.source.gate.Occasion.Edit;
+import dev.tidemark.source.gate.TableColumns.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a table's next gate from its last one and a definition. A column keeps its state by its id.
+ * The relay applies this to the log, and others to the present, to know what the relay will decide.
+ */
+public record GateRules(ColumnLists lists, GateView view) {
+
+  /** Whether the pipeline has exclusions. Every table then gets a gate. */
+  public boolean excludesAny() {
+    return !lists.all().isEmpty() || view.deniesAny();
+  }
+
+  public Gate next(TableColumns table, Occasion occasion) {
+    Gate stored = view.gate(table.relation());
+    Gate old = stored == null ? first(table, occasion) : stored;
+    Edit edit = occasion instanceof Edit given ? given : Edit.plain(table.relation());
+    Set<String> listed = lists.of(table);
+    boolean hasSection = lists.hasSection(table.name(), table.parents());
+    boolean fits = lists.missing(table).stream().allMatch(name -> explains(old, name));
+    // A backlog may be older than a listed column, so no mere alteration is held to the list.
+    boolean misfit = !fits && occasion != Occasion.Logged.ALTERATION;
+    // Once a listed name has been free, any new column may have had it meanwhile.
+    boolean freed = old.shut() && old.cells().stream().anyMatch(cell -> hasLeft(cell, table));
+    List<Cell> cells = new ArrayList<>();
+    for (Member column : table.columns()) {
+      State state =
+          freed && old.cell(column.id()).isEmpty()
+              ? State.DOUBTED
+              : carried(old, column, hasSection);
+      if (edit.allow().contains(column.id())
+          || (state == State.SUSPECT && (edit.covered() || (hasSection && fits)))) {
+        state = State.ALLOWED;
+      }
+      if (listed.contains(column.name()) || edit.deny().contains(column.id())) {
+        state = State.DENIED;
+      } else if (state == State.ALLOWED && misfit) {
+        state = State.SUSPECT;
+      }
+      cells.add(new Cell(column.id(), column.name(), state, column.unlogged(), column.ungranted()));
+    }
+    denyGenerated(table, cells);
+    for (Cell gone : old.cells()) {
+      if ((gone.denied() || gone.state() == State.DROPPED) && !has(table, gone.id())) {
+        cells.add(new Cell(gone.id(), gone.name(), State.DROPPED, true, false));
+      }
+    }
+    return new Gate(table.name(), table.parents(), List.copyOf(cells), old.newcomer(), 0);
+  }
+
+  /** Why the table must not be started or go on, with the remedy. */
+  public Optional<String> objection(Gate gate) {
+    return Objections.about(gate, lists);
+  }
+
+  /** Whether earlier records, of this table or of an ended one, may hold what it now denies. */
+  boolean deniesMore(@Nullable Gate old, Gate next, TableColumns table, Occasion occasion) {
+    Stream<Cell> denied = next.cells().stream().filter(Cell::denied);
+    if (old != null) {
+      return denied.anyMatch(cell -> old.cell(cell.id()).filter(Cell::denied).isEmpty());
+    }
+    GateHistory former = view.former(table.name()).orElse(null);
+    Gate earlier = former == null ? null : former.latest();
+    if (earlier != null) {
+      return denied.anyMatch(cell -> !earlier.denied().contains(cell.name()));
+    }
+    return !(occasion instanceof Edit edit && !edit.emitted())
+        && denied.anyMatch(cell -> view.deniedBySiblings(table, cell.name()).isEmpty());
+  }
+
+  private State carried(Gate old, Member column, boolean hasSection) {
+    Cell was = old.cell(column.id()).orElse(null);
+    if (was == null) {
+      return judged(old, column, hasSection);
+    }
+    if (was.state() != State.DROPPED && was.name().equals(column.name())) {
+      return was.state();
+    }
+    return switch (was.state()) {
+      case DENIED, UNLISTED, DROPPED -> State.UNLISTED;
+      case SUSPECT, DOUBTED -> was.state();
+      // A failover can give a number to another column.
+      case ALLOWED -> old.shut() && old.guards() ? State.DOUBTED : judged(old, column, hasSection);
+    };
+  }
+
+  /** For a name that is new in its table. */
+  private State judged(Gate gate, Member column, boolean hasSection) {
+    if (!hasSection && !gate.denied().isEmpty() && lists.all().contains(column.name())) {
+      // Its section may be under a name that the table has yet to take, further on in the log.
+      return State.UNLISTED;
+    }
+    if (!gate.newcomer()) {
+      return State.ALLOWED;
+    }
+    Stream<String> names = Stream.concat(Stream.of(column.name()), column.fields().stream());
+    if (hasSection) {
+      return names.anyMatch(view::isUnlisted) ? State.DOUBTED : State.ALLOWED;
+    }
+    return names.anyMatch(name -> lists.all().contains(name) || view.denies(name))
+        ? State.SUSPECT
+        : State.ALLOWED;
+  }
+
+  /** What stands in for the last gate of a table that has none. */
+  private Gate first(TableColumns table, Occasion occasion) {
+    Gate former = view.former(table.name()).map(GateHistory::latest).orElse(null);
+    if (former != null) {
+      return adopt(former, table);
+    }
+    boolean vetted =
+        occasion instanceof Edit edit
+            ? edit.vetted()
+            : occasion == Occasion.Logged.ALTERATION || !excludesAny();
+    // No log shows what the denied columns were called when such a table was made.
+    boolean hasSection = lists.hasSection(table.name(), table.parents());
+    boolean unseen =
+        hasSection
+            ? occasion == Occasion.Logged.ARRIVAL && view.isAnyShut()
+            : !vetted && (occasion instanceof Edit || view.isAnyShut() || view.isAnyUnlisted());
+    List<Cell> cells = new ArrayList<>();
+    for (Member column : table.columns()) {
+      Optional<State> state = view.deniedBySiblings(table, column.name()).map(Cell::state);
+      if (state.isEmpty() && unseen) {
+        state = Optional.of(hasSection ? State.DOUBTED : State.SUSPECT);
+      }
+      state.ifPresent(found -> cells.add(new Cell(column.id(), column.name(), found)));
+    }
+    return new Gate(table.name(), table.parents(), cells, !vetted, 0);
+  }
+
+  /**
+   * In another epoch only names are left, and they prove something only if all are as they were.
+   */
+  private static Gate adopt(Gate former, TableColumns table) {
+    List<Cell> earlier = former.present();
+    List<String> names = earlier.stream().map(Cell::name).toList();
+    boolean doubted = former.guards() && !names.equals(table.names());
+    List<Cell> cells = new ArrayList<>();
+    for (Member column : table.columns()) {
+      int place = names.indexOf(column.name());
+      State state = place < 0 ? State.SUSPECT : earlier.get(place).state();
+      boolean denied = place >= 0 && earlier.get(place).denied();
+      cells.add(new Cell(column.id(), column.name(), doubted && !denied ? State.DOUBTED : state));
+    }
+    return new Gate(table.name(), table.parents(), cells, former.newcomer(), 0);
+  }
+
+  /** Whether the gate knows what became of a listed column that the table lacks. */
+  private static boolean explains(Gate old, String name) {
+    return old.cells().stream()
+        .anyMatch(cell ->
+            cell.state() == State.UNLISTED
+                || (cell.name().equals(name) && (cell.denied() || cell.state() == State.DROPPED)));
+  }
+
+  /** One such as {@code lower(mail)} gives its input away. No input is itself generated. */
+  private static void denyGenerated(TableColumns table, List<Cell> cells) {
+    Set<String> denied =
+        cells.stream().filter(Cell::denied).map(Cell::name).collect(Collectors.toSet());
+    for (int place = 0; place < cells.size(); place++) {
+      if (!Collections.disjoint(table.columns().get(place).inputs(), denied)) {
+        cells.set(place, cells.get(place).with(State.DENIED));
+      }
+    }
+  }
+
+  private static boolean hasLeft(Cell cell, TableColumns table) {
+    return cell.denied() && !table.ids(Set.of(cell.name())).contains(cell.id());
+  }
+
+  private static boolean has(TableColumns table, int id) {
+    return table.columns().stream().anyMatch(column -> column.id() == id);
+  }
+}

@@ -1,0 +1,207 @@
+package dev.tidemark.source.gate;
+
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.Gate.Cell;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.GateHistory.Step;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.gate.LogGates.Refusal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one transaction does to gates. The first relay to read it decides, and later ones follow
+ * that word whatever their configs say. Grants count as they stand at its end, so that it can add a
+ * column first and grant it afterwards.
+ */
+final class GateTransaction {
+  private final GateRules rules;
+  private final GateView view;
+  private final long boot;
+  private final long pos;
+  private final long journaledPos;
+  private final Map<Long, Optional<Gate>> before = new TreeMap<>();
+  private final Set<Long> shutOut = new HashSet<>();
+  private final Set<Long> deniesMore = new HashSet<>();
+  private final Map<Long, Refusal> hidden = new TreeMap<>();
+  private final Map<Long, Refusal> refusals = new TreeMap<>();
+  private boolean revoked;
+
+  /** It changes the view of {@code rules}. */
+  GateTransaction(GateRules rules, long boot, long pos, long journaledPos) {
+    this.rules = rules;
+    this.boot = boot;
+    this.pos = pos;
+    this.journaledPos = journaledPos;
+    view = rules.view();
+  }
+
+  /** Returns the table's gate from here on; null if it needs none. */
+  @Nullable Gate define(TableColumns table, Occasion occasion, BooleanSupplier routed) {
+    long relation = table.relation();
+    if (table.columns().stream().anyMatch(column -> column.id() == 0)) {
+      doubt(relation);
+      return view.gate(relation);
+    }
+    Gate old = touch(relation);
+    if (old == null ? !needsGate(table, occasion, routed) : staysShut(old, occasion)) {
+      return old;
+    }
+    Gate next = asDecided(relation, keepingLosses(relation, rules.next(table, occasion), occasion));
+    if (next != null && rules.deniesMore(old, next, table, occasion)) {
+      deniesMore.add(relation);
+    }
+    for (Cell cell : old == null ? List.<Cell>of() : old.cells()) {
+      if (cell.ungranted() && cell.captured() && next != null && next.cell(cell.id()).isEmpty()) {
+        refusals.put(relation, ungranted(table.name(), cell, false));
+      }
+    }
+    var _ = table.shutOut() ? shutOut.add(relation) : shutOut.remove(relation);
+    view.put(relation, next);
+    return next;
+  }
+
+  void doubt(long relation) {
+    Gate gate = touch(relation);
+    if (gate != null && gate.guards()) {
+      view.put(relation, gate.shutUntil(pos));
+    }
+  }
+
+  void revoked() {
+    revoked = true;
+  }
+
+  void hidden(long relation, TableName name) {
+    hidden.put(relation, new Refusal(name, Objections.revoked(name), false));
+  }
+
+  /** Whether a grant that the table's gate lacks now was missing before this transaction too. */
+  boolean lackedGrant(long relation) {
+    Optional<Gate> earlier =
+        before.getOrDefault(relation, Optional.ofNullable(view.gate(relation)));
+    return earlier.flatMap(Gate::missingGrant).isPresent();
+  }
+
+  Map<Long, Refusal> refusals() {
+    for (long relation : before.keySet()) {
+      Gate gate = view.gate(relation);
+      if (gate != null) {
+        gate.missingGrant()
+            .ifPresent(cell -> refusals.put(relation, ungranted(gate.name(), cell, true)));
+      }
+    }
+    if (revoked) {
+      hidden.forEach(refusals::putIfAbsent);
+    }
+    return refusals;
+  }
+
+  /** What must be stored. */
+  List<GateHistory> records(long confirmedPos) {
+    return records(view, confirmedPos);
+  }
+
+  /** The same, after others have written. They may have made this very step, or have purged. */
+  List<GateHistory> recordsAfter(List<GateHistory> stored, long confirmedPos) {
+    return records(new GateView(stored, pos - 1, rules.lists()), confirmedPos);
+  }
+
+  private List<GateHistory> records(GateView stored, long confirmedPos) {
+    List<GateHistory> records = new ArrayList<>();
+    before.forEach((relation, earlier) -> {
+      Gate gate = outcome(relation);
+      if (gate == null || gate.equals(earlier.orElse(null)) || isDecided(relation, gate.name())) {
+        return;
+      }
+      GateHistory history = stored.history(relation, gate.name());
+      if (history.lastPos() >= pos && gate.equals(history.at(pos))) {
+        return;
+      }
+      if (history.lastPos() >= pos
+          || !Objects.equals(history.latest(), earlier.orElse(null))
+          || (!history.steps().isEmpty() && history.boot() != boot)) {
+        throw new GatesChangedException();
+      }
+      boolean owed =
+          history.version() == 0
+              && stored.former(gate.name()).filter(one -> one.purgeBelow() != 0).isPresent();
+      records.add(
+          history.next(
+              boot,
+              history.stepsWith(new Step(pos, gate), confirmedPos),
+              owed || deniesMore.contains(relation) ? pos : history.purgeBelow()));
+    });
+    return records;
+  }
+
+  /** A table that is moved out of Tidemark's reach owes the changes that it had until then. */
+  private @Nullable Gate outcome(long relation) {
+    Gate gate = view.gate(relation);
+    return gate != null && shutOut.contains(relation)
+        ? gate.withCells(cell -> cell.withUngranted(!cell.unlogged()))
+        : gate;
+  }
+
+  private boolean needsGate(TableColumns table, Occasion occasion, BooleanSupplier routed) {
+    return occasion instanceof Occasion.Edit
+        || view.former(table.name()).map(GateHistory::latest).isPresent()
+        || table.lacksGrant()
+        || (rules.excludesAny() && (occasion == Occasion.Logged.ARRIVAL || routed.getAsBoolean()));
+  }
+
+  private boolean staysShut(Gate gate, Occasion occasion) {
+    return gate.shut() && !(occasion instanceof Occasion.Edit && pos > gate.shutUntil());
+  }
+
+  /** A mere alteration gives no right back, as moving a table makes it seem to have them all. */
+  private Gate keepingLosses(long relation, Gate next, Occasion occasion) {
+    Gate earlier = before.getOrDefault(relation, Optional.empty()).orElse(null);
+    return earlier == null || occasion != Occasion.Logged.ALTERATION
+        ? next
+        : next.withCells(cell ->
+            !cell.unlogged() && earlier.cell(cell.id()).filter(Cell::ungranted).isPresent()
+                ? cell.withUngranted(true)
+                : cell);
+  }
+
+  /** Only the transaction's outcome is stored, so that settles what has not changed again in it. */
+  private @Nullable Gate asDecided(long relation, Gate own) {
+    if (!isDecided(relation, own.name())) {
+      return own;
+    }
+    Gate word = view.history(relation, own.name()).at(pos);
+    if (word == null || word.shut()) {
+      return word;
+    }
+    return own.withCells(cell ->
+        word.cell(cell.id())
+            .filter(last -> word.name().equals(own.name()) && last.name().equals(cell.name()))
+            .filter(last -> last.state() != Gate.State.DROPPED)
+            .map(last -> cell.with(last.state()))
+            .orElse(cell));
+  }
+
+  /** The journal's last transaction may be there in part, from before its gates were stored. */
+  private boolean isDecided(long relation, TableName name) {
+    return pos < journaledPos || pos <= view.history(relation, name).lastPos();
+  }
+
+  private @Nullable Gate touch(long relation) {
+    Gate gate = view.gate(relation);
+    before.putIfAbsent(relation, Optional.ofNullable(gate));
+    return gate;
+  }
+
+  private static Refusal ungranted(TableName name, Cell cell, boolean lasts) {
+    return new Refusal(name, Objections.ungranted(name, cell), lasts);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tidemark.source.gate;
+
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.Gate.Cell;
+import dev.tidemark.model.table.Gate.State;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.TableName;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** All gates as they stand at one place in the log. For one thread. */
+public final class GateView {
+  private final ColumnLists lists;
+  private final Map<Long, GateHistory> histories = new HashMap<>();
+  private final Map<TableName, GateHistory> former = new HashMap<>();
+  private final Map<Long, Gate> gates = new HashMap<>();
+  private final Map<TableName, Map<Long, Gate>> byRoot = new HashMap<>();
+
+  /** How many gates deny each name, and how many deny or doubt it without a list that says so. */
+  private final Map<String, Integer> denied = new HashMap<>();
+
+  private final Map<String, Integer> unlisted = new HashMap<>();
+  private final Set<Long> shut = new HashSet<>();
+  private final Set<Long> stopped = new HashSet<>();
+
+  /** After all transactions up to {@code pos}. */
+  GateView(List<GateHistory> stored, long pos, ColumnLists lists) {
+    this.lists = lists;
+    for (GateHistory history : stored) {
+      Gate gate = history.at(pos);
+      if (history.relation() != 0) {
+        histories.put(history.relation(), history);
+        put(history.relation(), gate);
+      } else {
+        former.put(history.name(), history);
+        count(gate, 1);
+      }
+    }
+  }
+
+  public @Nullable Gate gate(long relation) {
+    return gates.get(relation);
+  }
+
+  /** Whether no table has, or had in an earlier epoch, a gate. */
+  public boolean isEmpty() {
+    return gates.isEmpty() && former.isEmpty();
+  }
+
+  /** Those of this epoch. */
+  public Collection<GateHistory> histories() {
+    return histories.values();
+  }
+
+  GateHistory history(long relation, TableName name) {
+    return histories.getOrDefault(relation, GateHistory.blank(relation, name));
+  }
+
+  /** What an earlier epoch had under this name, or a table that was dropped while stopped. */
+  public Optional<GateHistory> former(TableName name) {
+    return Optional.ofNullable(former.get(name));
+  }
+
+  boolean deniesAny() {
+    return !denied.isEmpty();
+  }
+
+  boolean denies(String name) {
+    return denied.containsKey(name);
+  }
+
+  boolean isUnlisted(String name) {
+    return unlisted.containsKey(name);
+  }
+
+  /** Whether some denied column may have a name that nobody has seen. */
+  boolean isAnyShut() {
+    return !shut.isEmpty();
+  }
+
+  /** Whether one has, or may have, a name that the config lacks. */
+  boolean isAnyUnlisted() {
+    return !stopped.isEmpty();
+  }
+
+  /** The column, if all other partitions of the table's root deny it. */
+  Optional<Cell> deniedBySiblings(TableColumns table, String name) {
+    Optional<Cell> found = Optional.empty();
+    if (!table.parents().isEmpty() && denies(name)) {
+      for (Gate sibling : byRoot.getOrDefault(table.parents().getLast(), Map.of()).values()) {
+        Optional<Cell> own =
+            sibling.present().stream().filter(cell -> cell.name().equals(name)).findFirst();
+        if (own.isPresent() && !own.get().denied()) {
+          return Optional.empty();
+        }
+        found = found.or(() -> own);
+      }
+    }
+    return found;
+  }
+
+  void put(long relation, @Nullable Gate gate) {
+    Gate old = gate == null ? gates.remove(relation) : gates.put(relation, gate);
+    count(old, -1);
+    count(gate, 1);
+    stopped.remove(relation);
+    shut.remove(relation);
+    if (old != null && !old.parents().isEmpty()) {
+      byRoot.computeIfAbsent(old.parents().getLast(), _ -> new TreeMap<>()).remove(relation);
+    }
+    if (gate != null && !gate.parents().isEmpty()) {
+      byRoot.computeIfAbsent(gate.parents().getLast(), _ -> new TreeMap<>()).put(relation, gate);
+    }
+    if (gate != null
+        && gate.cells().stream()
+            .anyMatch(cell -> cell.state() == State.UNLISTED || cell.state() == State.DOUBTED)) {
+      stopped.add(relation);
+    }
+    if (gate != null && gate.shut() && !gate.denied().isEmpty()) {
+      shut.add(relation);
+    }
+  }
+
+  private void count(@Nullable Gate gate, int step) {
+    if (gate == null || !gate.guards()) {
+      return;
+    }
+    Set<String> listed = lists.of(gate.name(), gate.parents());
+    for (Cell cell : gate.cells()) {
+      if (cell.denied()) {
+        denied.merge(cell.name(), step, GateView::sum);
+      }
+      if ((cell.denied() || cell.state() == State.DOUBTED) && !listed.contains(cell.name())) {
+        unlisted.merge(cell.name(), step, GateView::sum);
+      }
+    }
+  }
+
+  private static @Nullable Integer sum(int one, int other) {
+    return one + other == 0 ? null : one + other;
+  }
+}

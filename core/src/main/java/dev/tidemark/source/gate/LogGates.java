@@ -1,0 +1,293 @@
+package dev.tidemark.source.gate;
+
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.Gate.Cell;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.GateHistory.Step;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gates along one tail of the log. For each transaction a source calls {@link #begin}, then
+ * {@link #rows} and {@link #define} in the log's order, and {@link #commit} before it delivers a
+ * definition. For one thread.
+ */
+public final class LogGates {
+  /**
+   * Why all of a transaction's changes to a table must be delivered as refusals.
+   *
+   * @param lasts whether later ones will be refused too
+   */
+  public record Refusal(TableName name, String reason, boolean lasts) {}
+
+  private final Gates gates;
+  private final long boot;
+  private @Nullable GateRules rules;
+  private @Nullable Map<Long, Set<TableName>> routed;
+  private @Nullable GateTransaction changes;
+  private long pos;
+  private long pastPos;
+  private long journaledPos;
+  private long confirmedPos;
+  private long revision;
+  private boolean skims;
+  private boolean followsGap;
+
+  LogGates(Gates gates, long boot) {
+    this.gates = gates;
+    this.boot = boot;
+  }
+
+  /**
+   * Shuts the gates that the log may have passed unseen, before anything is journaled.
+   *
+   * @param stored as read before the tail opened, so that a relay which was held up changes nothing
+   */
+  public void open(List<GateHistory> stored, LogStretch stretch) {
+    skims = false;
+    changes = null;
+    followsGap = stretch.followsGap();
+    journaledPos = stretch.sharedPos();
+    confirmedPos = stretch.startPos();
+    List<GateHistory> revised = new ArrayList<>();
+    for (GateHistory history : stored) {
+      List<Step> steps = stretch.stepsOf(history, boot);
+      // With this run's boot, the record refuses a relay that is still at work on an earlier one.
+      if (history.relation() != 0
+          && !steps.isEmpty()
+          && (history.boot() != boot || !steps.equals(history.steps()))) {
+        revised.add(history.next(boot, steps, history.purgeBelow()));
+      }
+    }
+    store(revised);
+    if (stretch.followsGap() && gates.latest().excludesAny()) {
+      GateView view = gates.latest().view();
+      shut(
+          routed().keySet().stream().filter(relation -> view.gate(relation) == null).toList(),
+          stretch.startPos());
+    }
+  }
+
+  /** Until {@link #open}, the tail is read only for its commits: nothing passes or changes. */
+  public void skim() {
+    skims = true;
+  }
+
+  public boolean skims() {
+    return skims;
+  }
+
+  /** Whether the log before this tail has been passed over. */
+  public boolean followsGap() {
+    return followsGap;
+  }
+
+  /** The relations that have a way into the journal. */
+  public Set<Long> followed() {
+    reload();
+    return routed().keySet();
+  }
+
+  /**
+   * For rights that were lost at an unknown place below {@code untilPos}. It concerns the {@link
+   * #followed} tables that are {@code gone}, and those with a captured column that has no grant.
+   */
+  public void shutUnreadable(List<TableColumns> tables, List<Long> gone, long untilPos) {
+    GateView view = gates.latest().view();
+    List<Long> unreadable = new ArrayList<>(gone);
+    for (TableColumns table : tables) {
+      Gate gate = Objects.requireNonNullElse(view.gate(table.relation()), Gate.blank(table.name()));
+      if (table.shutOut()
+          || table.columns().stream()
+              .anyMatch(one -> one.ungranted() && !gate.denies(one.id(), one.name()))) {
+        unreadable.add(table.relation());
+      }
+    }
+    shut(unreadable, untilPos);
+  }
+
+  private void shut(List<Long> relations, long untilPos) {
+    GateView view = gates.latest().view();
+    List<GateHistory> revised = new ArrayList<>();
+    for (long relation : relations) {
+      TableName name = Collections.min(routed().getOrDefault(relation, Set.of()));
+      GateHistory history = view.history(relation, name);
+      Gate latest = history.latest();
+      Gate shut = (latest == null ? Gate.blank(name) : latest).shutUntil(untilPos);
+      revised.add(history.next(boot, List.of(new Step(0, shut)), history.purgeBelow()));
+    }
+    store(revised);
+  }
+
+  /** The source has been told that it need not send the log up to here again. */
+  public void confirmed(long upToPos) {
+    confirmedPos = upToPos;
+  }
+
+  /** Rises whenever an earlier answer of {@link #rows} may no longer hold. */
+  public long revision() {
+    return revision;
+  }
+
+  /** {@code place} lies above the last transaction's position, and not above this one's. */
+  public void begin(long place) {
+    pos = place;
+    pastPos = place - 1;
+  }
+
+  /** For rows that the log gives with these columns. */
+  public Passage rows(long relation, TableName name, List<String> columns) {
+    if (skims) {
+      return Passage.refused(Objections.unseen(name));
+    }
+    if (!gates.included().test(name) && !isRouted(relation, name)) {
+      return Passage.refused(name + " is not included; name it in source.include");
+    }
+    Gate gate = rules().view().gate(relation);
+    if (gate == null) {
+      // An exclusion holds from its edit, and only for a table that was captured before it.
+      return !rules().excludesAny() || isRouted(relation, name)
+          ? Passage.WHOLE
+          : Passage.refused(Objections.unseen(name));
+    }
+    Passage passage = passage(relation, gate, false);
+    boolean sameColumns = gate.logged().equals(columns);
+    if (passage.refusal() != null || (sameColumns && name.equals(gate.name()))) {
+      return passage;
+    }
+    boolean harmless =
+        (sameColumns || !(gate.guards() || gate.newcomer()))
+            && gates.lists().of(name, gate.parents()).stream()
+                .noneMatch(one -> columns.contains(one) && !passage.denied().contains(one));
+    return harmless ? passage : Passage.refused(Objections.unseen(name));
+  }
+
+  /** The log defines a table here. */
+  public Passage define(TableColumns table, Occasion occasion) {
+    if (skims) {
+      return Passage.refused(Objections.unseen(table.name()));
+    }
+    GateTransaction open = changes();
+    Gate old = rules().view().gate(table.relation());
+    Gate next = open.define(table, occasion, () -> routed().containsKey(table.relation()));
+    revision++;
+    return next == null
+        ? Passage.WHOLE
+        : passage(
+            table.relation(), next, old == null ? !next.denied().isEmpty() : flips(old, next));
+  }
+
+  /** The log says that the table may have changed, but not how. */
+  public void doubt(long relation) {
+    changes().doubt(relation);
+    revision++;
+  }
+
+  /** This transaction has taken some right from Tidemark, of which its end may show nothing. */
+  public void revoked() {
+    changes().revoked();
+  }
+
+  /** Columns of the table's earlier rows are out of sight: dropped, or moved with the table. */
+  public void hidden(long relation, TableName name) {
+    changes().hidden(relation, name);
+  }
+
+  /** Stores what the transaction has changed, and returns the tables whose changes are refused. */
+  public Map<Long, Refusal> commit() {
+    GateTransaction open = changes;
+    if (open == null) {
+      return Map.of();
+    }
+    changes = null;
+    pastPos = pos;
+    Map<Long, Refusal> refusals = open.refusals();
+    List<GateHistory> records = skims ? List.of() : open.records(confirmedPos);
+    while (!records.isEmpty() && !gates.store().reviseGates(records)) {
+      records = open.recordsAfter(gates.store().gates(), confirmedPos);
+    }
+    reload();
+    return refusals;
+  }
+
+  /** Whether the mark may enter the journal. A start must not have a denied column read. */
+  public boolean passes(Mark mark) {
+    if (mark instanceof Mark.Watch) {
+      // The coordinator has gone by the catalog as it is now.
+      reload();
+    }
+    if (!(mark instanceof Mark.Start start)) {
+      return true;
+    }
+    Shape shape = start.capture().shape();
+    Gate gate = rules().view().gate(shape.relation());
+    return gate == null
+        || shape.columns().stream().noneMatch(one -> gate.denies(one.id(), one.name()));
+  }
+
+  private Passage passage(long relation, Gate gate, boolean reshapes) {
+    String refusal = null;
+    if (gate.shut()) {
+      refusal = Objections.unseen(gate.name());
+    } else if (gate.cells().stream().anyMatch(Cell::waits)) {
+      refusal = rules().objection(gate).orElseThrow();
+    } else if (changes == null || changes.lackedGrant(relation)) {
+      refusal = gate.missingGrant().map(one -> Objections.ungranted(gate.name(), one)).orElse(null);
+    }
+    return new Passage(Set.copyOf(gate.denied()), refusal, reshapes);
+  }
+
+  private static boolean flips(Gate old, Gate next) {
+    return next.present().stream()
+        .anyMatch(
+            cell -> old.cell(cell.id()).filter(was -> was.denied() != cell.denied()).isPresent());
+  }
+
+  private GateTransaction changes() {
+    if (changes == null) {
+      reload();
+      changes = new GateTransaction(rules(), boot, pos, journaledPos);
+    }
+    return changes;
+  }
+
+  private GateRules rules() {
+    if (rules == null) {
+      rules =
+          new GateRules(gates.lists(), new GateView(gates.store().gates(), pastPos, gates.lists()));
+    }
+    return rules;
+  }
+
+  private boolean isRouted(long relation, TableName name) {
+    return routed().getOrDefault(relation, Set.of()).contains(name);
+  }
+
+  private Map<Long, Set<TableName>> routed() {
+    if (routed == null) {
+      routed = gates.store().routedNames();
+    }
+    return routed;
+  }
+
+  private void store(List<GateHistory> records) {
+    if (!records.isEmpty() && !gates.store().reviseGates(records)) {
+      throw new GatesChangedException();
+    }
+    reload();
+  }
+
+  private void reload() {
+    rules = null;
+    routed = null;
+    revision++;
+  }
+}

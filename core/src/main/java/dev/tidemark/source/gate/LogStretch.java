@@ -1,0 +1,39 @@
+package dev.tidemark.source.gate;
+
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.GateHistory.Step;
+import java.util.List;
+
+/**
+ * How the log that a relay is about to read relates to the journal.
+ *
+ * @param startPos it reads the commits above this
+ * @param sharedPos some shard has this very log up to here, so a relay has followed it that far
+ * @param headPos the furthest that any shard has of any log; higher if a failover has lost commits
+ */
+public record LogStretch(long startPos, long sharedPos, long headPos) {
+  boolean followsGap() {
+    return sharedPos < startPos;
+  }
+
+  /**
+   * Those of the record's steps that hold in this log, which is of the source's run {@code boot}.
+   */
+  List<Step> stepsOf(GateHistory history, long boot) {
+    Gate latest = history.latest();
+    boolean unproved = history.boot() != boot && history.lastPos() > sharedPos;
+    if (latest == null) {
+      return history.steps();
+    }
+    if ((followsGap() && latest.guards()) || (unproved && (headPos > sharedPos || followsGap()))) {
+      return List.of(new Step(0, latest.shutUntil(startPos)));
+    }
+    // No merger has seen the others. If this log has their causes, they are made again.
+    List<Step> proved = history.steps().stream().filter(step -> step.pos() <= sharedPos).toList();
+    if (unproved && proved.isEmpty()) {
+      return List.of(new Step(0, latest.shutUntil(startPos)));
+    }
+    return unproved ? proved : history.steps();
+  }
+}

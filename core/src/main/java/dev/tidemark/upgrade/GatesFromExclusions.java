@@ -1,0 +1,130 @@
+package dev.tidemark.upgrade;
+
+import dev.tidemark.config.Sources;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.gate.ColumnLists;
+import dev.tidemark.source.gate.TableColumns;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Gives each table of a pipeline with exclusions the gate that its lanes' shape has passed. */
+final class GatesFromExclusions implements Step {
+  @Override
+  public void apply(OldData old) {
+    List<ObjectNode> records = Trees.objects(old.catalog().path("withholdings"));
+    old.catalog().remove("withholdings");
+    if (records.isEmpty() && !old.config().excludesColumns()) {
+      return;
+    }
+    Map<Long, Shape> shapes = shapes(old);
+    Map<Long, Gate> gates = new TreeMap<>();
+    List<GateHistory> histories = new ArrayList<>();
+    shapes.forEach((relation, shape) -> gates.put(relation, OldGates.open(shape)));
+    for (ObjectNode record : records) {
+      long relation = record.path("relation").asLong();
+      Gate gate = OldGates.recorded(record, shapes.get(relation));
+      if (relation == 0) {
+        histories.add(history(old, 0, gate).withoutRelation());
+      } else {
+        gates.put(relation, gate);
+      }
+    }
+    if (old.predatesColumnNumbers()) {
+      numberFromSource(old, shapes, gates);
+    }
+    gates.forEach((relation, gate) -> histories.add(history(old, relation, gate)));
+    histories.forEach(history -> describe(old, history.latest()));
+    old.catalog().set("gates", Trees.of(histories));
+  }
+
+  /** By relation, the shape of its events. */
+  private static Map<Long, Shape> shapes(OldData old) {
+    Map<Long, Shape> shapes = new TreeMap<>();
+    List<Long> routed =
+        old.catalog()
+            .path("routes")
+            .valueStream()
+            .map(one -> one.path("relation").asLong())
+            .toList();
+    for (ObjectNode lane : old.lanes()) {
+      JsonNode tree =
+          lane.hasNonNull("nextShape") ? lane.get("nextShape") : lane.at("/capture/shape");
+      long relation = tree.path("relation").asLong(0);
+      if (relation != 0 && routed.contains(relation)) {
+        boolean retired = lane.path("state").asString().equals("RETIRED");
+        shapes.merge(relation, Trees.as(tree, Shape.class), (one, other) -> retired ? one : other);
+      }
+    }
+    return shapes;
+  }
+
+  /** Before 0.5.0 only the config said what was excluded, and only by name. */
+  private static void numberFromSource(
+      OldData old, Map<Long, Shape> shapes, Map<Long, Gate> gates) {
+    ColumnLists lists = old.config().gates().lists();
+    Map<Long, TableColumns> present = new HashMap<>();
+    try (Session session = Sources.open(old.config()).connect(Source.COMMAND)) {
+      if (session.identity().equals(old.catalog().at("/binding/identity").asString())) {
+        session
+            .columns(List.copyOf(shapes.keySet()))
+            .forEach(one -> present.put(one.relation(), one));
+      }
+    }
+    shapes.forEach((relation, shape) -> {
+      TableColumns table = present.get(relation);
+      var listed = lists.of(shape.name(), List.of());
+      if (table != null) {
+        listed.addAll(lists.of(table));
+      }
+      if (listed.isEmpty()) {
+        return;
+      }
+      Gate gate =
+          table == null ? OldGates.unseen(shape, listed) : OldGates.listed(shape, table, listed);
+      gates.put(relation, gate);
+      omit(old, relation, gate);
+      old.needsConsent(
+          "The earlier release knew the excluded columns of %s only by name. Make sure that none of %s has been given such a column's values since its nodes stopped, as by a rename."
+              .formatted(shape.name(), shape.columns().stream().map(Column::name).toList()));
+    });
+  }
+
+  /** Readers go by what a shape omits. */
+  private static void omit(OldData old, long relation, Gate gate) {
+    List<String> omitted = gate.logged().stream().filter(gate.denied()::contains).toList();
+    for (String key : List.of("shape", "nextShape")) {
+      old.every(key).stream()
+          .filter(shape -> shape.path("relation").asLong(0) == relation)
+          .forEach(shape -> shape.set("omitted", Trees.of(omitted)));
+    }
+  }
+
+  /** No release before has recorded whether a denied column was ever emitted. */
+  private static GateHistory history(OldData old, long relation, Gate gate) {
+    long pos =
+        old.shards().stream()
+            .mapToLong(shard -> shard.merger().at("/transaction/pos").asLong(0))
+            .max()
+            .orElse(0);
+    return GateHistory.blank(relation, gate.name())
+        .next(0, List.of(new GateHistory.Step(0, gate)), gate.denied().isEmpty() ? 0 : pos);
+  }
+
+  private static void describe(OldData old, @Nullable Gate gate) {
+    if (gate != null && !gate.denied().isEmpty()) {
+      old.note(
+          "%s is captured without %s.".formatted(gate.name(), String.join(", ", gate.denied())));
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package dev.tidemark.source.gate;
+
+import static dev.tidemark.source.gate.ScriptedLog.table;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The gate of a table that is captured, through edits, DDL and faults. */
+class LogGatesTest {
+  private static final TableColumns CARDS = table(7, "cards 1:id 2:note 3:pan");
+  private static final TableColumns DISGUISED = table(7, "cards 1:id 3:note 4:pan");
+
+  private final ScriptedLog log = new ScriptedLog();
+
+  @BeforeEach
+  void captureCards() {
+    list("pan");
+    log.start(CARDS);
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+  }
+
+  @Test
+  void aSecretThatTakesACapturedNameStaysOutAndStopsItsTable() {
+    log.alter(DISGUISED);
+
+    assertThat(log.write(DISGUISED)).isEqualTo("id");
+    assertThat(log.objection(7).orElseThrow()).contains("note of s.cards holds what was excluded");
+    list("note", "pan");
+    log.edit(DISGUISED);
+    assertThat(log.objection(7)).isEmpty();
+    assertThat(log.write(DISGUISED)).isEqualTo("id");
+  }
+
+  @Test
+  void anExclusionHoldsFromItsEditAndRefusesNoRow() {
+    list("note", "pan");
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+
+    assertThat(log.edit(CARDS)).isEqualTo(new Passage(Set.of("note", "pan"), null, true));
+    assertThat(log.purgeBelow(7)).isEqualTo(log.pos);
+    assertThat(log.write(CARDS)).isEqualTo("id");
+  }
+
+  @Test
+  void onlyAllowLetsAColumnInAndOnlyIfTheRelaysConfigDoesToo() {
+    assertThat(log.edit(CARDS, 3).denied()).containsExactly("pan");
+    list();
+    log.edit(CARDS);
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+
+    assertThat(log.edit(CARDS, 3)).isEqualTo(new Passage(Set.of(), null, true));
+    assertThat(log.write(CARDS)).isEqualTo("id note pan");
+  }
+
+  @Test
+  void rowsFromBeforeAListedColumnWasAddedPass() {
+    list("pan", "cvv");
+    TableColumns wider = table(7, "cards 1:id 2:note 3:pan 4:cvv");
+
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+    assertThat(log.alter(wider)).isEqualTo(new Passage(Set.of("pan", "cvv"), null, false));
+    assertThat(log.write(wider)).isEqualTo("id note");
+  }
+
+  @Test
+  void soDoThoseFromBeforeAnExcludedOneWasRenamed() {
+    list("card");
+    TableColumns renamed = table(7, "cards 1:id 2:note 3:card");
+
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+    assertThat(log.alter(renamed).refusal()).isNull();
+    assertThat(log.write(renamed)).isEqualTo("id note");
+    assertThat(log.objection(7)).isEmpty();
+  }
+
+  @Test
+  void aNewColumnThatTakesAnUnlistedNameIsCapturedAtOnce() {
+    list();
+    TableColumns replaced = table(7, "cards 1:id 2:note 4:pan");
+
+    assertThat(log.alter(replaced).refusal()).isNull();
+    assertThat(log.write(replaced)).isEqualTo("id note pan");
+  }
+
+  @Test
+  void anotherTablesExclusionsDoNotConcernIt() {
+    log.configure(Map.of("cards", Set.of("pan"), "users", Set.of("mail")));
+    log.start(table(8, "users 1:id 2:mail"));
+    log.configure(Map.of("cards", Set.of("pan"), "people", Set.of("pan")));
+
+    log.create(table(8, "people 1:id 2:mail"));
+    log.alter(table(8, "people 1:id 2:pan"));
+    TableColumns wider = table(7, "cards 1:id 2:note 3:pan 4:mail");
+    log.alter(wider);
+
+    assertThat(log.write(wider)).isEqualTo("id note mail");
+    assertThat(log.write(table(8, "people 1:id 2:pan"))).isEqualTo("id");
+  }
+
+  @Test
+  void theBacklogStaysCleanWhenASectionIsRenamedWithItsTable() {
+    log.configure(Map.of("wallet", Set.of("pan", "cvv")));
+    TableColumns wider = table(7, "cards 1:id 2:note 3:pan 4:cvv");
+
+    log.alter(wider);
+    assertThat(log.write(wider)).isEqualTo("id note");
+    log.create(table(7, "wallet 1:id 2:note 3:pan 4:cvv"));
+    assertThat(log.objection(7)).isEmpty();
+  }
+
+  @Test
+  void aNewColumnIsDoubtedIfAListedNameWasFreeInAGap() {
+    log.open(new LogStretch(500, log.pos, log.pos));
+
+    assertThat(log.edit(table(7, "cards 1:id 2:note 4:old 5:pan")).refusal())
+        .contains("called old");
+  }
+
+  @Test
+  void aRowWithOtherNamesThanTheGatesIsRefused() {
+    assertThat(log.write(table(7, "cards 1:id 2:pan 3:note"))).startsWith("refused");
+  }
+
+  @Test
+  void aSuccessorFindsTheGateOfEachPositionWhateverItsConfig() {
+    long start = log.pos;
+    TableColumns wider = table(7, "cards 1:id 2:note 3:pan 4:cvv");
+    log.write(CARDS);
+    log.alter(wider);
+    list("pan", "cvv");
+
+    log.open(new LogStretch(start, start, start));
+
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+    assertThat(log.alter(wider).denied()).containsExactly("pan");
+    assertThat(log.write(wider)).isEqualTo("id note cvv");
+  }
+
+  @Test
+  void aRelayThatAnotherHasOvertakenRestarts() {
+    TableColumns wider = table(7, "cards 1:id 2:note 3:pan 4:cvv");
+    LogGates slow = log.gates;
+    slow.begin(log.pos + 1);
+    slow.define(wider, Occasion.Logged.ALTERATION);
+    list("pan", "cvv");
+    log.alter(wider);
+
+    assertThatThrownBy(slow::commit).isInstanceOf(GatesChangedException.class);
+  }
+
+  @Test
+  void aGapShutsTheGateUntilAnEdit() {
+    log.open(new LogStretch(500, log.pos, log.pos));
+
+    assertThat(log.write(DISGUISED)).startsWith("refused");
+    assertThat(log.alter(DISGUISED).refusal()).isNotNull();
+    log.edit(DISGUISED);
+    assertThat(log.write(DISGUISED)).isEqualTo("id");
+  }
+
+  @Test
+  void aCapturedColumnThatWasRenamedInAGapWaitsForAllow() {
+    TableColumns renamed = table(7, "cards 1:id 2:remark 3:pan");
+    log.open(new LogStretch(500, log.pos, log.pos));
+
+    assertThat(log.edit(renamed).refusal()).contains("remark", "tidemark allow s.cards");
+    log.edit(renamed, 2);
+    assertThat(log.write(renamed)).isEqualTo("id remark");
+  }
+
+  @Test
+  void aFailoverThatUndoesADropLetsNothingThroughThoughItIsDroppedAgain() {
+    long fork = log.pos;
+    TableColumns narrow = table(7, "cards 1:id 2:note");
+    list();
+    log.alter(narrow);
+
+    log.restartSource(new LogStretch(fork, fork, log.pos));
+
+    assertThat(log.write(CARDS)).startsWith("refused");
+    log.alter(narrow);
+    log.edit(narrow);
+    assertThat(log.write(narrow)).isEqualTo("id note");
+  }
+
+  @Test
+  void aColumnThatAFailoverBringsBackIsDeniedAgain() {
+    long fork = log.pos;
+    list();
+    log.alter(table(7, "cards 1:id 2:note"));
+
+    log.restartSource(new LogStretch(fork, fork, log.pos));
+    log.pos++;
+    log.edit(CARDS);
+
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+  }
+
+  @Test
+  void aNewEpochTakesTheGateOverOnlyIfAllNamesAreAsTheyWere() {
+    list();
+    log.stored.forgetRelations();
+    log.routes.clear();
+    TableColumns restored = table(20, "cards 1:id 2:note 3:pan");
+    assertThat(log.write(restored)).startsWith("refused");
+    log.edit(restored);
+    assertThat(log.write(restored)).isEqualTo("id note");
+
+    log.stored.forgetRelations();
+    TableColumns swapped = table(30, "cards 1:id 2:pan 3:note");
+    assertThat(log.edit(swapped).refusal()).contains("an excluded column may now be called");
+    assertThat(log.write(swapped)).startsWith("refused");
+  }
+
+  @Test
+  void grantsCountAsTheyStandAtTheCommit() {
+    log.gates.begin(++log.pos);
+    TableColumns added = table(7, "cards 1:id 2:note 3:pan! 4:more!");
+    assertThat(log.gates.define(added, Occasion.Logged.ALTERATION).refusal()).isNull();
+    log.gates.define(table(7, "cards 1:id 2:note 3:pan! 4:more"), Occasion.Logged.ALTERATION);
+    assertThat(log.gates.commit()).isEmpty();
+
+    log.gates.begin(++log.pos);
+    log.gates.define(added, Occasion.Logged.ALTERATION);
+    assertThat(log.gates.commit()).containsOnlyKeys(7L);
+    assertThat(log.write(added)).contains("may not read more");
+  }
+
+  @Test
+  void aRightThatWentUnseenShutsOnlyTheGatesThatNeedIt() {
+    log.gates.shutUnreadable(List.of(table(7, "cards 1:id 2:note 3:pan!")), List.of(), 900);
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+
+    log.gates.shutUnreadable(List.of(table(7, "cards 1:id 2:note! 3:pan!")), List.of(), 900);
+    log.edit(CARDS);
+    assertThat(log.write(CARDS)).as("an edit from before the loss").startsWith("refused");
+  }
+
+  @Test
+  void onlyTheGatesThatTheSlotHasNotPassedAreKept() {
+    for (int id = 4; id < 10; id++) {
+      log.gates.confirmed(log.pos);
+      log.alter(table(7, "cards 1:id 2:note 3:pan " + id + ":more"));
+    }
+
+    assertThat(log.gates().getFirst().steps()).hasSize(2);
+  }
+
+  private void list(String... columns) {
+    log.configure(Map.of("cards", Set.of(columns)));
+  }
+}

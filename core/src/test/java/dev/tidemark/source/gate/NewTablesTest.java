@@ -1,0 +1,96 @@
+package dev.tidemark.source.gate;
+
+import static dev.tidemark.source.gate.ScriptedLog.table;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which new tables wait in a pipeline with exclusions. */
+class NewTablesTest {
+  private static final TableColumns PLAIN = table(8, "plain 1:id 2:text");
+  private static final TableColumns COPY = table(8, "backup 1:id 2:pan");
+
+  private final ScriptedLog log = new ScriptedLog();
+
+  @BeforeEach
+  void captureCards() {
+    log.configure(Map.of("cards", Set.of("pan")));
+    log.start(table(7, "cards_1<cards 1:id 2:pan"));
+  }
+
+  @Test
+  void oneWithNoDeniedNameHasEventsAtOnce() {
+    assertThat(log.create(PLAIN)).isEqualTo(Passage.WHOLE);
+    assertThat(log.write(PLAIN)).isEqualTo("id text");
+  }
+
+  @Test
+  void oneWithADeniedNameWaitsForASection() {
+    assertThat(log.create(COPY).refusal()).contains("s.backup has the column pan");
+    log.edit(COPY);
+    assertThat(log.write(COPY)).startsWith("refused");
+
+    log.configure(Map.of("cards", Set.of("pan"), "backup", Set.of("pan")));
+    log.edit(COPY);
+    assertThat(log.write(COPY)).isEqualTo("id");
+  }
+
+  @Test
+  void orForAllowWhichARenameDoesNotReplace() {
+    log.create(COPY);
+    TableColumns renamed = table(8, "backup 1:id 2:number");
+    assertThat(log.alter(renamed).refusal()).isNotNull();
+
+    log.edit(renamed, 2);
+    assertThat(log.write(renamed)).isEqualTo("id number");
+  }
+
+  @Test
+  void itsNamesAreTestedAgainWhenItGainsOrRenamesAColumn() {
+    log.create(PLAIN);
+    assertThat(log.alter(table(8, "plain 1:id 2:text 3:pan")).refusal()).isNotNull();
+    log.create(table(9, "other 1:id 2:text"));
+    assertThat(log.alter(table(9, "other 1:id 2:pan")).refusal()).isNotNull();
+  }
+
+  @Test
+  void oneThatAppearedInAGapWaitsWhateverItsNames() {
+    assertThat(log.write(PLAIN)).startsWith("refused");
+    assertThat(log.edit(PLAIN).refusal()).contains("tidemark allow s.plain");
+  }
+
+  @Test
+  void allWaitWhileARenameHasStoppedATable() {
+    log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
+
+    assertThat(log.create(PLAIN).refusal()).isNotNull();
+  }
+
+  @Test
+  void aPartitionHasItsRootsListAndWhatItsSiblingsDeny() {
+    log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
+    TableColumns next = table(8, "cards_2<cards 1:id 2:old 3:pan");
+
+    assertThat(log.create(next).refusal()).isNull();
+    assertThat(log.write(next)).isEqualTo("id");
+    assertThat(log.purgeBelow(8)).isZero();
+  }
+
+  @Test
+  void oneThatTakesARestrictedNameTakesItsSection() {
+    log.create(table(8, "shadow 1:id 2:pan"));
+    TableColumns swapped = table(8, "cards 1:id 2:pan");
+
+    assertThat(log.create(swapped).refusal()).isNull();
+    assertThat(log.write(swapped)).isEqualTo("id");
+  }
+
+  @Test
+  void oneThatLacksWhatItsSectionListsWaits() {
+    assertThat(log.create(table(8, "cards 1:id 2:number")).refusal())
+        .contains("s.cards has no column pan");
+  }
+}

@@ -1,0 +1,63 @@
+# Gates: an allow-list of column numbers that changes only in the log
+
+## The problem, and how we knew
+
+0.5.0 kept a deny-list of names, and tried to follow values through it: aliases, suspects, heirs, origins and former names, across tables,
+histories and releases. That took 21 files. An edit took effect at each node's restart and not at one place in the log, so the relay and the lanes
+disagreed, and two more classes reconciled them. Fourteen known issues came of it (36, 38, 39, 43, 50 to 52, 54 to 58, 73, 95), and the simulator had no
+exclusions, so each had been found by hand.
+
+| option | verdict |
+|---|---|
+| Masking | Keeps the shape, but does not say which column is the secret. |
+| The publication's column list | PostgreSQL refuses updates under `REPLICA IDENTITY FULL`. |
+| An allow-list of names | `DROP note; RENAME pan TO note; ADD pan` gives the same names and types, with the secret under `note`. |
+| A filter in the relay, above sources that deliver whole rows | One place for the cutting too. But an excluded value would count against the row's size, fail the table if it is bad text, and reach the spill file. So `core` decides, and the source skips the cells. |
+| An edit as a plain mark | Needs no SQL. But a table's first gate needs its columns as they are at that very position, and only a lock gives that. |
+| **Numbers, changed only where the log defines the table (chosen)** | Fails closed. An edit is DDL, so it costs no gap. |
+
+## The mechanism
+
+`Gate` has a state for each column id. `GateRules.next` makes the next gate from the last, a definition and the config. `LogGates` applies it along the log, and
+all three sources ask it. The coordinator (`GateKeeper`), `allow` and the sessions run the same function on the present, to know what the relay will decide.
+
+- **The record is the relation's, not the name's.** The plan had it as a field of the table's record. But a gate follows a rename, exists before any placement, and is written
+  by the relay while the coordinator writes the rest. So it has its own record and version in the catalog.
+- **First word.** The relay stores a transaction's gates before it journals it. A successor follows that word whatever its config says. A relay that loses the race restarts.
+- **Steps.** A record keeps a gate for each stretch that the slot has not passed. Steps of another run of the source that no journal has are dropped and made again.
+  Those beyond a failover's fork shut the gate (55).
+- **An edit** is a message and an announcement in one transaction, under `ACCESS SHARE`. All DDL on columns needs `ACCESS EXCLUSIVE`, so the stronger lock
+  of `publish()` would only have waited for autovacuum.
+- **Every table has a gate** once the pipeline has an exclusion. Gates for restricted tables alone would be fewer, but then "has no gate" could not mean "appeared unseen" (56),
+  and a new epoch could not tell an old table with an honest `pan` from a copy.
+- **Readers** go by the ids and the omitted names in their start mark, and no longer ask the catalog before each read. The relay drops a start that would read a denied column.
+- **A rename of a denied column** stops the table by a refusal mark. Its rows go on passing by number, so there is no gap (39).
+- **`purge`** goes by one recorded position, `purgeBelow`, which a finished purge clears. It reads no schemas. It lists every ended topic, and not only those from before the exclusion,
+  as positions do not cross epochs (51, 52, 95).
+
+## What the simulator and the old tests found in the first design
+
+A third of the seeds have secret columns, which migrations rename, drop and disguise. The first 900 seeds gave 42 failures.
+
+| found | fix |
+|---|---|
+| In one gap, `pan` is dropped, added and renamed. The new number has an unlisted name, and was let in, as the review proposed. | After a gap, new columns are doubted if a denied name has been free. |
+| A new table with a section was judged while its original's gate was shut, by stale names. | Such gates are opened first. A table that is born meanwhile waits. |
+| The relay compares a restarted source's log on a tail of its own, which stored gates, and never started again. | That tail only skims. So does the one that passes over a failover's lost stretch. |
+| A table is renamed with its section in one stop, and gains a listed column under its old name. | In a restricted table with no section, a listed name is denied. |
+| A copy has a section, but its original denies a name that no section lists. | Such names hold back sectioned tables too, and outlive a table that is dropped while stopped. |
+
+## Grants
+
+- **57.** `lost_grants.sql` rebuilt access lists under the command's snapshot. Now a `REVOKE` that has narrowed the role's rights logs a bare flag, and that transaction's changes
+  to a table that it drops, moves or narrows are a gap. A flag at every `REVOKE`, as proposed, would have given a gap to any migration that revokes from `PUBLIC` and drops a column.
+- **58.** The proposal was a round trip before each flush. Blocking there caps the relay at one poll for each round trip, and a pipelined check needs a thread and a queue in the outbox.
+  Instead the answer carries the server's position, read before the rights, and vouches for all the log below it. A relay that is behind asks once for its whole backlog.
+  One that is current asks at most every 5 ms. The hash is kept in the source, so a loss while no node ran shows too.
+  A check of the present grants at each start would have needed no stored hash, but made a gap of "stop, list the column, revoke it, start".
+
+## What remains
+
+- **50.** A secret that takes a captured column's name, with all names left as they were, during a dump and restore or in the stop for an upgrade from 0.4.0, is emitted, because the source's catalog is then
+  the same as if the application had copied the values.
+- **54.** A secret whose new name the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. Its table is stopped until the config has that name, which bounds the time.

@@ -1,0 +1,120 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.read.CommittedReads;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.arrow.ArrowCodec;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Finds where a table's earlier records end, by their headers. */
+final class OldRecords {
+  private final Topics topics;
+  private final CommittedReads reads;
+
+  OldRecords(Topics topics, CommittedReads reads) {
+    this.topics = topics;
+    this.reads = reads;
+  }
+
+  /** The offset after the lane's last record below {@code firstSeq}, or zero if there is none. */
+  long cut(Placement table, int lane, long firstSeq) {
+    if (!topics.exists(table.topic())) {
+      return 0;
+    }
+    var partition = new TopicPartition(table.topic(), table.partition(lane));
+    Topics.Extent extent = topics.extent(partition);
+    long low = extent.start();
+    for (long high = extent.end(); low < high; ) {
+      long middle = (low + high) / 2;
+      if (firstOwn(table, partition, middle).filter(one -> isOld(one, firstSeq)).isPresent()) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low > extent.start() ? low : 0;
+  }
+
+  /**
+   * The offset in the shard's {@code early} after the last record that is no later than the
+   * position given for its table. A seq below {@code seqBase} is of an earlier epoch.
+   */
+  long earlyCut(int shard, Map<String, Long> upToPos, long seqBase) {
+    AtomicLong cut = new AtomicLong();
+    reads.committed(
+        topics.names().partition(Topic.EARLY, shard),
+        0,
+        record -> {
+          Long limit = upToPos.get(header(record, Headers.TABLE));
+          if (limit != null
+              && (number(record, Headers.POS) <= limit || number(record, Headers.SEQ) < seqBase)) {
+            cut.set(record.offset() + 1);
+          }
+          return true;
+        });
+    return cut.get();
+  }
+
+  /** A stray record, or another table's, says nothing of those around it. */
+  private Optional<ConsumerRecord<byte[], byte[]>> firstOwn(
+      Placement table, TopicPartition partition, long offset) {
+    List<ConsumerRecord<byte[], byte[]>> own = new ArrayList<>();
+    reads.committed(
+        partition,
+        offset,
+        record -> {
+          if (header(record, Headers.TABLE).equals(table.table().toString())
+              && number(record, Headers.SEQ) != Long.MAX_VALUE) {
+            own.add(record);
+          }
+          return own.isEmpty();
+        });
+    return own.stream().findFirst();
+  }
+
+  /** A truncate just before the present copy stays, for the consumers that have old rows. */
+  private static boolean isOld(ConsumerRecord<byte[], byte[]> record, long firstSeq) {
+    long seq = number(record, Headers.SEQ);
+    return seq < firstSeq - 1 || (seq < firstSeq && !isTruncate(record.value()));
+  }
+
+  private static boolean isTruncate(byte @Nullable [] value) {
+    if (value == null || value.length == 0) {
+      return false;
+    }
+    List<String> rows = new ArrayList<>();
+    if (value[0] == '{') {
+      rows.add(new String(value, StandardCharsets.UTF_8));
+    } else {
+      ArrowCodec.toJson(Slice.of(value), rows::add);
+    }
+    return rows.size() == 1
+        && JsonMapper.shared().readTree(rows.getFirst()).path("op").asString().equals("truncate");
+  }
+
+  /** The highest there is if the record has none. */
+  private static long number(ConsumerRecord<byte[], byte[]> record, Slice name) {
+    String text = header(record, name);
+    return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : Long.MAX_VALUE;
+  }
+
+  private static String header(ConsumerRecord<byte[], byte[]> record, Slice name) {
+    Header header = record.headers().lastHeader(name.text());
+    return header == null || header.value() == null
+        ? ""
+        : new String(header.value(), StandardCharsets.UTF_8);
+  }
+}

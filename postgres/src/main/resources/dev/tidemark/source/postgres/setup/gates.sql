@@ -1,0 +1,55 @@
+-- Logs edits of gates, each followed by its table's definition. The lock keeps out all DDL on
+-- columns, and waits for nobody. A table that is locked is left out, and its edit is sent again.
+CREATE OR REPLACE FUNCTION @name@.edit_gates(edits jsonb) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' AS $$
+DECLARE
+  relation oid;
+  qualified text;
+  locked oid[] := '{}';
+BEGIN
+  FOR relation IN SELECT (edit ->> 'relation')::oid FROM jsonb_array_elements(edits) edit LOOP
+    BEGIN
+      qualified := relation::regclass::text;
+      EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', qualified);
+      IF to_regclass(qualified) = relation THEN
+        locked := locked || relation;
+      END IF;
+    EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name OR syntax_error
+                OR insufficient_privilege THEN
+      NULL;
+    END;
+  END LOOP;
+  IF locked <> '{}' THEN
+    PERFORM @name@.emit('E', convert_to(edits::text, 'UTF8'));
+    PERFORM @name@.announce(locked, 'GATE');
+  END IF;
+END $$;
+
+-- What the caller's rights depend on, and no event trigger sees. The high half of the hash is of its
+-- attributes and memberships, and the low half of which of its roles own anything, for REASSIGN OWNED.
+-- The hash is read after the position, so it vouches for every commit below that.
+CREATE OR REPLACE FUNCTION @name@.rights(OUT pos bigint, OUT hash bigint)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET jit = off SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+  pos := pg_current_wal_insert_lsn() - '0/0';
+  WITH RECURSIVE own (id) AS (
+    SELECT oid FROM pg_roles WHERE rolname = current_user
+    UNION
+    SELECT roleid FROM own JOIN pg_auth_members ON member = id WHERE pg_has_role(roleid, 'USAGE'))
+  SELECT (hashtext(concat(array_agg(id ORDER BY id), pg_has_role('pg_database_owner', 'USAGE'),
+      (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)))::bigint << 32)
+    | (hashtext(concat(array_agg(id ORDER BY id) FILTER (WHERE EXISTS (
+      SELECT FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND refobjid = id AND deptype = 'o'
+        AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) OFFSET 0))))::bigint
+       & 4294967295)
+  INTO hash FROM own;
+END $$;
+
+-- The hash under which a relay last compared the gates with the grants; zero at first.
+CREATE SEQUENCE IF NOT EXISTS @name@.rights_seen MINVALUE -9223372036854775808 START 0;
+
+-- Returns it, after setting it unless the argument is null.
+CREATE OR REPLACE FUNCTION @name@.note_rights(hash bigint) RETURNS bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT coalesce(setval('@name@.rights_seen', hash), last_value) FROM @name@.rights_seen $$;

@@ -1,0 +1,206 @@
+package dev.tidemark.control;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.Purge;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.gate.ColumnLists;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * What Kafka may hold of columns that are denied now. A gate records when it began to deny one, and
+ * all that its table emitted before the present copy then goes. Nothing records what the columns of
+ * an ended table became, so each of those is left to the operator.
+ */
+public final class PurgePlan {
+  private final Pipeline pipeline;
+  private final Catalog catalog;
+  private final Purge purge;
+  private final List<GateHistory> owed = new ArrayList<>();
+  private final List<String> obstacles = new ArrayList<>();
+  private final Set<TableName> exposed = new TreeSet<>();
+  private final Set<String> endedTopics = new TreeSet<>();
+  private final Map<Integer, Map<String, Long>> early = new TreeMap<>();
+
+  /** For the {@code chosen} tables under all their names. Topics that are {@code kept} stay. */
+  public PurgePlan(
+      Config config, Pipeline pipeline, Collection<Placement> chosen, Collection<String> kept) {
+    this.pipeline = pipeline;
+    catalog = pipeline.catalog();
+    purge = pipeline.purge();
+    ColumnLists lists = config.gates().lists();
+    List<Route> routes = catalog.history();
+    List<GateHistory> histories = catalog.gates();
+    Set<TableName> wanted = new HashSet<>(chosen.stream().map(Placement::table).toList());
+    Map<Long, Set<TableName>> names = Route.names(routes);
+    Map<TableName, Long> below = new HashMap<>();
+    Map<Long, Gate> gates = new HashMap<>();
+    Set<String> unheeded = new HashSet<>(lists.all());
+    for (GateHistory history : histories) {
+      Gate gate = history.latest();
+      if (gate != null && history.relation() != 0) {
+        gates.put(history.relation(), gate);
+        gate.denied().forEach(unheeded::remove);
+      }
+      Set<TableName> own = new HashSet<>(names.getOrDefault(history.relation(), Set.of()));
+      own.add(history.name());
+      catalog.formerNames().reversed().stream()
+          .filter(ofOne -> !Collections.disjoint(ofOne, own))
+          .forEach(own::addAll);
+      if (history.purgeBelow() != 0 && !Collections.disjoint(own, wanted)) {
+        owed.add(history);
+        own.forEach(name -> below.merge(name, history.purgeBelow(), Math::max));
+      }
+    }
+    boolean anyOwed = histories.stream().anyMatch(history -> history.purgeBelow() != 0);
+    for (Placement table : new LinkedHashSet<>(routes.stream().map(Route::placement).toList())) {
+      List<LaneProgress> lanes = pipeline.progress().lanes(table);
+      if (lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)) {
+        if ((anyOwed || !unheeded.isEmpty()) && !kept.contains(table.topic())) {
+          ended(table);
+        }
+      } else if (wanted.contains(table.table()) || below.containsKey(table.table())) {
+        live(table, lanes, below.getOrDefault(table.table(), 0L), lists, gates);
+      }
+    }
+    long seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
+    early.forEach((shard, tables) -> purge.includeEarly(shard, tables, seqBase));
+  }
+
+  /** For {@code check}. Until consumers have read those records, they are right to stay. */
+  public List<String> notes() {
+    List<String> notes = new ArrayList<>();
+    exposed.forEach(table ->
+        notes.add(
+            "earlier records of %s may hold what is now excluded; see tidemark purge"
+                .formatted(table)));
+    if (!owed.isEmpty() && exposed.isEmpty() && !purge.plan().isEmpty()) {
+      notes.add("earlier records may hold what is now excluded; see tidemark purge");
+    }
+    return notes;
+  }
+
+  /** Throws if one table's records cannot go without rows that consumers still need. */
+  public Purge purge() {
+    if (!obstacles.isEmpty()) {
+      throw new IllegalStateException(obstacles.getFirst());
+    }
+    if (early.keySet().stream().anyMatch(purge::hasParked)) {
+      throw new IllegalStateException(
+          "records are parked, as a topic refuses them; see tidemark status, and mend that first");
+    }
+    early.keySet().forEach(shard -> purge.includeStaged(shard, () -> isCopying(shard)));
+    return purge;
+  }
+
+  /** Those of dropped, renamed or excluded tables that still have records. */
+  public Set<String> endedTopics() {
+    return endedTopics;
+  }
+
+  /** Records that nothing is left. A gate that has changed meanwhile is still owed its purge. */
+  public void settle() {
+    var _ =
+        catalog.reviseGates(
+            owed.stream()
+                .map(history -> history.next(history.boot(), history.steps(), 0))
+                .toList());
+  }
+
+  private void ended(Placement table) {
+    if (IntStream.range(0, table.lanes()).anyMatch(lane -> purge.hasRecords(table, lane))) {
+      endedTopics.add(table.topic());
+      if (!owed.isEmpty()) {
+        exposed.add(table.table());
+      }
+    }
+    includeEarly(table, Long.MAX_VALUE);
+  }
+
+  private void live(
+      Placement table,
+      List<LaneProgress> lanes,
+      long below,
+      ColumnLists lists,
+      Map<Long, Gate> gates) {
+    Gate gate = gates.get(lanes.getFirst().relation());
+    Set<String> awaited = lists.of(table.table(), gate == null ? table.parents() : gate.parents());
+    if (gate != null) {
+      gate.denied().forEach(awaited::remove);
+    }
+    boolean emitted = lanes.stream().anyMatch(lane -> lane.seq() > 0 || lane.earlySeq() > 0);
+    if (emitted && (!awaited.isEmpty() || (below != 0 && !isCopiedAfter(lanes, below)))) {
+      exposed.add(table.table());
+      obstacles.add(
+          "%s is not being copied without %s yet; restart the nodes with this config, and see tidemark status"
+              .formatted(
+                  table.table(),
+                  awaited.isEmpty() ? "its excluded columns" : String.join(", ", awaited)));
+    } else if (below != 0) {
+      includeEarly(table, below);
+      for (LaneProgress lane : lanes) {
+        if (purge.includeBefore(table, lane.lane(), lane.firstSeq())) {
+          exposed.add(table.table());
+        }
+      }
+      if (table.shared() && exposed.contains(table.table())) {
+        obstacles.add(
+            "%s shares its partition of %s with other tables' rows; start a pipeline with a new name, and destroy this one"
+                .formatted(table.table(), table.topic()));
+      }
+    }
+  }
+
+  /** A lane that has passed the edit goes on only in the gate's shape, from its first seq on. */
+  private boolean isCopiedAfter(List<LaneProgress> lanes, long pos) {
+    Placement table = lanes.getFirst().placement();
+    if (table.shards().stream().anyMatch(shard -> pipeline.progress().pos(shard) < pos)) {
+      return false;
+    }
+    List<LaneProgress> now = pipeline.progress().lanes(table);
+    return now.size() == table.lanes()
+        && now.stream()
+            .map(LaneProgress::firstSeq)
+            .toList()
+            .equals(lanes.stream().map(LaneProgress::firstSeq).toList())
+        && now.stream()
+            .allMatch(
+                lane -> !lane.retracting() && (isCopying(lane) || lane.state() == TableState.LIVE));
+  }
+
+  private void includeEarly(Placement table, long upToPos) {
+    for (int shard : table.shards()) {
+      early
+          .computeIfAbsent(shard, _ -> new HashMap<>())
+          .merge(table.table().toString(), upToPos, Math::max);
+    }
+  }
+
+  private boolean isCopying(int shard) {
+    return pipeline.progress().shard(shard).stream()
+        .flatMap(report -> report.lanes().stream())
+        .anyMatch(PurgePlan::isCopying);
+  }
+
+  private static boolean isCopying(LaneProgress lane) {
+    return lane.state() == TableState.COPYING || lane.state() == TableState.REPAIRING;
+  }
+}
