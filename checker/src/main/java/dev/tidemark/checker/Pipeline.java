@@ -20,9 +20,10 @@ public record Pipeline(
     Causes causes,
     Map<String, Evidence.Output> outputs) {
 
-  /** Whether several tables have been asked to go to this topic. */
+  /** Whether several tables have been asked to go to this topic, or may have been. */
   boolean shares(String topic) {
     return topic.equals(name + ".tables")
+        || (outputs.isEmpty() && !topic.startsWith(name + "."))
         || outputs.values().stream().filter(output -> output.topic().equals(topic)).count() > 1;
   }
 }

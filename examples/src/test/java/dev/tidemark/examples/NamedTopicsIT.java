@@ -50,11 +50,11 @@ class NamedTopicsIT {
     aChangedTemplateIsRefused();
     droppedPartitionsKeepTheirRowsWhereAsked();
     aNameThatComesBackStartsAfresh();
-    aTableThatWasAttachedLateIsNamed();
+    aTableThatIsAttachedLateMovesIn();
 
     rig.killNodes();
     assertThat(rig.run("destroy", "--yes").succeeded().out())
-        .contains("scans", "freight.public.bills", "freight.public.depots");
+        .contains("scans", "freight.public.bills", "freight.public.depots", "freight.public.late");
   }
 
   private void eachTableGoesToItsTopic() {
@@ -139,13 +139,14 @@ class NamedTopicsIT {
     rig.run("verify").succeeded();
   }
 
-  private void aTableThatWasAttachedLateIsNamed() {
-    server.execute("CREATE TABLE late (day int); ALTER TABLE late REPLICA IDENTITY FULL");
+  private void aTableThatIsAttachedLateMovesIn() {
+    server.execute("CREATE TABLE late AS SELECT 99 AS day; ALTER TABLE late REPLICA IDENTITY FULL");
     awaitLive();
     server.execute("ALTER TABLE scans ATTACH PARTITION late DEFAULT");
+    awaitLive();
 
-    assertThat(rig.run("check").succeeded().out())
-        .contains("public.late is in freight.public.late and not in scans");
+    assertThat(ops("freight.public.late")).containsEntry("late", "rt");
+    assertThat(ops("scans")).containsEntry("late", "tr");
   }
 
   private void awaitLive() {

@@ -61,7 +61,8 @@ final class DebeziumFormat {
     boolean keyFits =
         fields.op.equals("truncate")
             ? key == null
-            : keyRow.size() == columns.key().size()
+            : keyRow.size()
+                    == columns.key().size() + (keyRow.has("__dbz__physicalTableIdentifier") ? 1 : 0)
                 && columns.key().stream()
                     .allMatch(name -> keyRow.path(name).equals(row.path(name)));
     return new Decoded(

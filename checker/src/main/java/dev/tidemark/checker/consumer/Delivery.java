@@ -19,7 +19,10 @@ public record Delivery(
   public static Delivery of(ConsumerRecord<byte[], byte[]> record) {
     return new Delivery(
         record,
-        new Evidence.LaneName(header(record, "table"), optionalNumber(record, "lane")),
+        new Evidence.LaneName(
+            header(record, "table"),
+            optionalNumber(record, "placement"),
+            optionalNumber(record, "lane")),
         Long.parseLong(header(record, "seq")),
         optionalNumber(record, "part"),
         Long.parseLong(header(record, "pos")));

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -27,7 +28,7 @@ public final class Progress {
   private final Causes causes;
   private final Set<String> topics = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Place> shards = new HashMap<>();
-  private final Map<String, Lanes> tables = new TreeMap<>();
+  private final Map<String, TreeMap<Integer, Lanes>> placements = new TreeMap<>();
 
   /** The shards of which no report has been missed since a full one. */
   private final Set<Integer> whole = new HashSet<>();
@@ -40,7 +41,7 @@ public final class Progress {
   /** At {@code wholePos}, every lane of the shard is known to have stood as last reported. */
   private record Place(int epoch, long pos, long wholePos) {}
 
-  private record Lanes(List<Integer> shards, List<Timeline> timelines) {}
+  private record Lanes(long baseSeq, List<Integer> shards, List<Timeline> timelines) {}
 
   public Progress(Evidence evidence, Findings findings) {
     this(evidence, findings, Causes.unknown());
@@ -77,13 +78,12 @@ public final class Progress {
     // Until the next full report, a partial one vouches only for the lanes that it lists.
     shards.put(shard, new Place(epoch, pos, whole.contains(shard) ? pos : previous.wholePos()));
     for (JsonNode lane : report.required("lanes")) {
-      String table = lane.required("table").asString();
-      int index = lane.required("lane").asInt();
-      Long endedPos = ended.get(new Evidence.LaneName(table, index));
+      Evidence.LaneName name = Evidence.LaneName.of(lane);
+      Long endedPos = ended.get(name);
       if (endedPos != null && !lane.has("format")) {
         continue;
       }
-      ended.remove(new Evidence.LaneName(table, index));
+      ended.remove(name);
       Report said =
           new Report(
               epoch,
@@ -103,8 +103,8 @@ public final class Progress {
       if (said.seq() > 0) {
         topics.add(lane.required("topic").asString());
       }
-      tables.computeIfAbsent(table, _ -> lanesOf(lane)).timelines().get(index).add(said);
-      evidence.reported(new Evidence.LaneName(table, index), said);
+      timelineOf(lane).add(said);
+      evidence.reported(name, said);
     }
   }
 
@@ -112,10 +112,8 @@ public final class Progress {
   private void end(JsonNode report) {
     long pos = shards.getOrDefault(report.required("shard").asInt(), new Place(0, 0, 0)).wholePos();
     for (JsonNode lane : report.required("lanes")) {
-      var name =
-          new Evidence.LaneName(lane.required("table").asString(), lane.required("lane").asInt());
-      Timeline timeline =
-          tables.computeIfAbsent(name.table(), _ -> lanesOf(lane)).timelines().get(name.lane());
+      Evidence.LaneName name = Evidence.LaneName.of(lane);
+      Timeline timeline = timelineOf(lane);
       Report latest = timeline.latest();
       if (latest != null && ended.putIfAbsent(name, Math.max(pos, latest.pos())) == null) {
         timeline.add(latest.ended(Math.max(pos, latest.pos())));
@@ -137,9 +135,24 @@ public final class Progress {
     return skips;
   }
 
+  private Timeline timelineOf(JsonNode lane) {
+    Evidence.LaneName name = Evidence.LaneName.of(lane);
+    return placements
+        .computeIfAbsent(name.table(), _ -> new TreeMap<>())
+        .computeIfAbsent(name.placement(), _ -> lanesOf(lane))
+        .timelines()
+        .get(name.lane());
+  }
+
+  private @Nullable Lanes latest(String table) {
+    TreeMap<Integer, Lanes> all = placements.get(table);
+    return all == null ? null : all.lastEntry().getValue();
+  }
+
   private static Lanes lanesOf(JsonNode lane) {
     List<Integer> shards = lane.required("shards").valueStream().map(JsonNode::asInt).toList();
-    return new Lanes(shards, shards.stream().map(_ -> new Timeline()).toList());
+    return new Lanes(
+        lane.path("base_seq").asLong(0), shards, shards.stream().map(_ -> new Timeline()).toList());
   }
 
   public synchronized int epoch() {
@@ -149,7 +162,7 @@ public final class Progress {
   /** Why these tables are not all live at or beyond a position yet, if they are not. */
   public synchronized Optional<String> unfinished(Set<String> names, int leastEpoch, long pos) {
     for (String name : names) {
-      Lanes lanes = tables.get(name);
+      Lanes lanes = latest(name);
       for (int lane = 0; lane == 0 || (lanes != null && lane < lanes.shards().size()); lane++) {
         Report latest = lanes == null ? null : lanes.timelines().get(lane).latest();
         Place place = lanes == null ? null : shards.get(lanes.shards().get(lane));
@@ -170,7 +183,7 @@ public final class Progress {
   }
 
   public synchronized boolean wasLiveAfter(String table, long pos) {
-    return Stream.ofNullable(tables.get(table))
+    return Stream.ofNullable(latest(table))
         .flatMap(lanes -> lanes.timelines().getFirst().spans().stream())
         .filter(span -> span.lastPos() > pos)
         .limit(1)
@@ -180,13 +193,22 @@ public final class Progress {
   /** Every table that has been reported. The timelines go on changing with later reports. */
   public synchronized List<Evidence.Table> tables(Map<String, Columns> existing) {
     List<Evidence.Table> all = new ArrayList<>();
-    tables.forEach((name, lanes) -> {
-      List<Long> reached =
-          lanes.shards().stream()
-              .map(shard -> shards.getOrDefault(shard, new Place(0, 0, 0)).wholePos())
-              .toList();
-      all.add(new Evidence.Table(name, lanes.timelines(), reached, existing.get(name)));
-    });
+    placements.forEach((name, own) ->
+        own.forEach((placement, lanes) -> {
+          List<Long> reached =
+              lanes.shards().stream()
+                  .map(shard -> shards.getOrDefault(shard, new Place(0, 0, 0)).wholePos())
+                  .toList();
+          all.add(
+              new Evidence.Table(
+                  name,
+                  placement,
+                  lanes.baseSeq(),
+                  placement < own.lastKey(),
+                  lanes.timelines(),
+                  reached,
+                  existing.get(name)));
+        }));
     return all;
   }
 }

@@ -21,9 +21,10 @@ public final class Schemas {
               column.required("type").asString(), column.required("kind").asString()));
     }
     evidence.described(
-        new Evidence.LaneName(schema.required("table").asString(), schema.required("lane").asInt()),
+        Evidence.LaneName.of(schema),
         new Schema(
             schema.required("seq").asLong(),
+            schema.path("pos").asLong(0),
             schema.required("topic").asString(),
             schema.required("partition").asInt(),
             schema.required("format").asString(),

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Collects what the source did and what consumers got, and judges it. The source, progress and each
@@ -16,7 +17,20 @@ public interface Evidence extends AutoCloseable {
     EARLY
   }
 
-  record LaneName(String table, int lane) {}
+  /** A table that moves gets the next {@code placement}, with lanes of its own. */
+  record LaneName(String table, int placement, int lane) {
+    public LaneName(String table, int lane) {
+      this(table, 0, lane);
+    }
+
+    /** From a lane's report or its schema. */
+    public static LaneName of(JsonNode lane) {
+      return new LaneName(
+          lane.required("table").asString(),
+          lane.path("placement").asInt(0),
+          lane.required("lane").asInt());
+    }
+  }
 
   /** What a judgement found, apart from its findings. */
   record Totals(long rows, long positions, long events, long resends) {
@@ -48,13 +62,26 @@ public interface Evidence extends AutoCloseable {
   record Output(String topic, String format, boolean compacted) {}
 
   /**
-   * A table to judge.
+   * One placement of a table, to be judged.
    *
+   * @param baseSeq what its seqs count from
+   * @param left whether the table has moved on from it
    * @param lanes each lane's timeline, by lane
    * @param reached the position that each lane's progress has reached
    * @param columns null for a dropped table, which is not compared with the source
    */
-  record Table(String name, List<Timeline> lanes, List<Long> reached, @Nullable Columns columns) {
+  record Table(
+      String name,
+      int placement,
+      long baseSeq,
+      boolean left,
+      List<Timeline> lanes,
+      List<Long> reached,
+      @Nullable Columns columns) {
+    public LaneName lane(int index) {
+      return new LaneName(name, placement, index);
+    }
+
     public boolean exists() {
       return columns != null;
     }

@@ -10,6 +10,7 @@ import java.util.Map;
  */
 public record Schema(
     long seq,
+    long pos,
     String topic,
     int partition,
     String format,

@@ -24,7 +24,7 @@ final class ClaimRules {
   /**
    * The seqs before which the records add up to nothing, so that a new consumer may begin there.
    */
-  private final Set<Long> beginnings = new HashSet<>(Set.of(1L));
+  private final Set<Long> beginnings = new HashSet<>();
 
   private @Nullable Received next;
   private @Nullable Received nextEarly;
@@ -48,6 +48,7 @@ final class ClaimRules {
   ClaimRules(
       Spool.Reader records,
       Spool.Reader early,
+      long base,
       List<Stretch> skipped,
       Causes causes,
       Consumer<String> broken) {
@@ -56,6 +57,9 @@ final class ClaimRules {
     this.skipped = skipped;
     this.causes = causes;
     this.broken = broken;
+    seq = base;
+    earlySeq = base;
+    beginnings.add(base + 1);
     next = Received.next(records);
     nextEarly = Received.next(early);
   }

@@ -52,8 +52,13 @@ public final class DigestEvidence implements Evidence {
   public void received(LaneName lane, Topic topic, Received record) {
     if (topic == Topic.TABLE) {
       Sum sum = outputs.computeIfAbsent(lane, _ -> new Sum());
+      // Only the reports say where a table that has moved begins to count.
+      long base = lane.placement() == 0 ? 0 : record.seq() - 1;
       LaneRules.checkPair(
-          sum.previous, record, text -> sum.disorder = sum.disorder == null ? text : sum.disorder);
+          base,
+          sum.previous,
+          record,
+          text -> sum.disorder = sum.disorder == null ? text : sum.disorder);
       sum.previous = record;
       sum.apply(record.before(), record.after(), record.count());
     }
@@ -84,17 +89,19 @@ public final class DigestEvidence implements Evidence {
       long rows = 0;
       long identities = 0;
       for (int lane = 0; lane < table.lanes().size(); lane++) {
-        Sum output = outputs.getOrDefault(new LaneName(table.name(), lane), new Sum());
+        Sum output = outputs.getOrDefault(table.lane(lane), new Sum());
         rows += output.rows;
         identities += output.identities;
         if (output.disorder != null) {
           findings.add(table.name(), output.disorder);
         }
       }
-      if (table.exists() && (rows != source.rows || identities != source.identities)) {
+      if (table.exists()
+          && !table.left()
+          && (rows != source.rows || identities != source.identities)) {
         findings.add(table.name(), differ(source.rows, rows));
       }
-      totals = totals.plus(new Totals(rows, 1, 0, 0));
+      totals = totals.plus(new Totals(table.left() ? 0 : rows, 1, 0, 0));
     }
     return totals;
   }

@@ -111,7 +111,7 @@ public final class FullEvidence implements Evidence {
     RowLanes rowLanes = new RowLanes(table.lanes().size(), context);
     List<LaneCursor> cursors = new ArrayList<>();
     for (int index = 0; index < table.lanes().size(); index++) {
-      LaneName lane = new LaneName(table.name(), index);
+      LaneName lane = table.lane(index);
       String where = table.lanes().size() == 1 ? "" : "lane " + index + ": ";
       resends += judgeLane(table, lane, context, text -> inTable.accept(where + text));
       Run main = new Run(lane, Topic.TABLE);
@@ -127,8 +127,31 @@ public final class FullEvidence implements Evidence {
               debezium));
     }
     Replay replay =
-        new Replay(table, context, read(histories, table.name()), cursors, rowLanes, inTable);
+        new Replay(
+            table,
+            tenure(table),
+            context,
+            read(histories, table.name()),
+            cursors,
+            rowLanes,
+            inTable);
     return replay.run().plus(new Totals(0, 0, 0, resends));
+  }
+
+  /** The positions whose changes belong to this placement. A first schema tells of each move. */
+  private Stretch tenure(Table table) {
+    return new Stretch(
+        table.placement() == 0 ? Long.MIN_VALUE : beginning(table.name(), table.placement()),
+        table.left() ? beginning(table.name(), table.placement() + 1) : Long.MAX_VALUE);
+  }
+
+  private long beginning(String table, int placement) {
+    return schemas.entrySet().stream()
+        .filter(
+            lane -> lane.getKey().table().equals(table) && lane.getKey().placement() >= placement)
+        .mapToLong(lane -> lane.getValue().getFirst().pos())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The rules that need no other lane. Returns the number of resends. */
@@ -140,17 +163,23 @@ public final class FullEvidence implements Evidence {
     Run early = new Run(lane, Topic.EARLY);
     Consumer<String> inEarly = text -> inMain.accept("early: " + text);
 
-    List<Stretch> skipped = LaneRules.checkTable(read(records, main), reached, inMain);
+    List<Stretch> skipped =
+        LaneRules.checkTable(read(records, main), table.baseSeq(), reached, inMain);
     List<Stretch> earlySkipped =
         LaneRules.checkEarly(
-            read(records, early), skipped, timeline.firstOfEpoch() != null, inEarly);
-    new ClaimRules(read(records, main), read(records, early), skipped, causes, inMain)
+            read(records, early),
+            table.baseSeq(),
+            skipped,
+            timeline.firstOfEpoch() != null,
+            inEarly);
+    new ClaimRules(
+            read(records, main), read(records, early), table.baseSeq(), skipped, causes, inMain)
         .check(read(claims, lane), timeline, reached);
     SchemaRules described = new SchemaRules(schemas.getOrDefault(lane, List.of()), causes, inMain);
     described.checkRecords(appearance(main));
     described.checkEarly(appearance(early));
-    described.checkLast(table.columns(), context.outputs().get(table.name()));
-    if (causes.complete()) {
+    described.checkLast(table.left() ? null : table.columns(), context.outputs().get(table.name()));
+    if (causes.complete() && !table.left() && table.placement() == 0) {
       CauseRules caused = new CauseRules(table.name(), causes, inMain);
       caused.checkReports(timeline, reached);
       caused.checkRecords(read(records, main), read(histories, table.name()));

@@ -16,12 +16,13 @@ final class LaneRules {
    * Returns the seqs that the lane jumped over. {@code reached} is the position up to which
    * progress says the lane is complete.
    */
-  static List<Stretch> checkTable(Spool.Reader records, long reached, Consumer<String> broken) {
+  static List<Stretch> checkTable(
+      Spool.Reader records, long base, long reached, Consumer<String> broken) {
     Received previous = null;
     List<Stretch> skipped = new ArrayList<>();
     for (Received next = Received.next(records); next != null; next = Received.next(records)) {
-      checkPair(previous, next, broken);
-      noteJump(previous, next, skipped);
+      checkPair(base, previous, next, broken);
+      noteJump(base, previous, next, skipped);
       previous = next;
     }
     if (previous != null && previous.pos() <= reached && !previous.last()) {
@@ -30,9 +31,10 @@ final class LaneRules {
     return skipped;
   }
 
-  private static void noteJump(@Nullable Received previous, Received next, List<Stretch> skipped) {
-    if (next.seq() > seqAfter(previous)) {
-      skipped.add(new Stretch(seqAfter(previous) - 1, next.seq() - 1));
+  private static void noteJump(
+      long base, @Nullable Received previous, Received next, List<Stretch> skipped) {
+    if (next.seq() > seqAfter(base, previous)) {
+      skipped.add(new Stretch(seqAfter(base, previous) - 1, next.seq() - 1));
     }
   }
 
@@ -40,8 +42,9 @@ final class LaneRules {
     return skipped.stream().anyMatch(seqs -> seqs.to() == seq);
   }
 
-  static void checkPair(@Nullable Received previous, Received next, Consumer<String> broken) {
-    checkSeq(previous, next, broken);
+  static void checkPair(
+      long base, @Nullable Received previous, Received next, Consumer<String> broken) {
+    checkSeq(base, previous, next, broken);
     if (next.exact() && !next.last()) {
       broken.accept("seq " + next.seq() + " is exact but not last");
     }
@@ -62,7 +65,11 @@ final class LaneRules {
    * where the table's did, and its pos may fall if the source was restored.
    */
   static List<Stretch> checkEarly(
-      Spool.Reader records, List<Stretch> tableSkipped, boolean mayFall, Consumer<String> broken) {
+      Spool.Reader records,
+      long base,
+      List<Stretch> tableSkipped,
+      boolean mayFall,
+      Consumer<String> broken) {
     List<Stretch> skipped = new ArrayList<>();
     Received previous = null;
 
@@ -70,9 +77,9 @@ final class LaneRules {
       if (next.last() || next.exact() || next.read()) {
         broken.accept("seq " + next.seq() + " is not a plain change");
       }
-      noteJump(previous, next, skipped);
-      if (next.seq() < seqAfter(previous) || !anyEndsAt(tableSkipped, next.seq() - 1)) {
-        checkSeq(previous, next, broken);
+      noteJump(base, previous, next, skipped);
+      if (next.seq() < seqAfter(base, previous) || !anyEndsAt(tableSkipped, next.seq() - 1)) {
+        checkSeq(base, previous, next, broken);
       }
       if (previous != null && next.pos() < previous.pos() && !mayFall) {
         broken.accept(fall(previous, next));
@@ -82,15 +89,16 @@ final class LaneRules {
     return skipped;
   }
 
-  private static void checkSeq(@Nullable Received previous, Received next, Consumer<String> out) {
-    long expected = seqAfter(previous);
+  private static void checkSeq(
+      long base, @Nullable Received previous, Received next, Consumer<String> out) {
+    long expected = seqAfter(base, previous);
     if (next.seq() < expected || (next.seq() > expected && !next.truncates())) {
       out.accept("seq " + next.seq() + " came where " + expected + " was due");
     }
   }
 
-  private static long seqAfter(@Nullable Received previous) {
-    return previous == null ? 1 : previous.seq() + 1;
+  private static long seqAfter(long base, @Nullable Received previous) {
+    return previous == null ? base + 1 : previous.seq() + 1;
   }
 
   private static String fall(Received previous, Received next) {

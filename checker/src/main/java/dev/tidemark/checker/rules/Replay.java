@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replay {
   private final Evidence.Table table;
+  private final Stretch tenure;
   private final Causes causes;
   private final Spool.Reader history;
   private final List<LaneCursor> lanes;
@@ -39,12 +40,14 @@ final class Replay {
 
   Replay(
       Evidence.Table table,
+      Stretch tenure,
       Evidence.Context context,
       Spool.Reader history,
       List<LaneCursor> lanes,
       RowLanes rowLanes,
       Consumer<String> broken) {
     this.table = table;
+    this.tenure = tenure;
     this.history = history;
     this.lanes = lanes;
     this.broken = broken;
@@ -75,7 +78,8 @@ final class Replay {
       step(pos);
     }
     step(horizon);
-    return rows.totals(events.owedAndTold());
+    Evidence.Totals totals = rows.totals(events.owedAndTold());
+    return table.left() ? new Evidence.Totals(0, 0, totals.events(), 0) : totals;
   }
 
   /** Output from before a restore still counts as rows, but belongs to another history. */
@@ -104,9 +108,10 @@ final class Replay {
   }
 
   private void step(long pos) {
+    boolean own = tenure.from() < pos && pos <= tenure.to();
     for (; nextChange != null && nextChange.pos() <= pos; nextChange = SourceChange.next(history)) {
       rows.apply(nextChange);
-      if (nextChange.kind() == SourceChange.Kind.WRITE) {
+      if (own && nextChange.kind() == SourceChange.Kind.WRITE) {
         events.happened(nextChange);
       }
     }
@@ -123,10 +128,13 @@ final class Replay {
       rows.endCopy();
     }
     if (table.exists() && !Stretch.anyHolds(unrecorded, pos)) {
-      if (!hidden) {
+      if (own && !hidden) {
         rows.judge(pos, live, weakest == Timeline.Promise.COPYING);
       }
-      judgeEvents(pos, owed || pos > startPos);
+      // A move costs no event, so a moved table owes each that no report has disclaimed.
+      boolean moved =
+          table.placement() > 0 && lanes.stream().noneMatch(lane -> lane.disclaims(pos));
+      judgeEvents(pos, owed || moved || pos > startPos);
     }
     rows.forgetPosition();
     events.clear();
