@@ -103,7 +103,7 @@ final class Departures {
   static boolean mayDelete(LaneProgress lane) {
     return isEmitting(lane)
         || lane.parked() != null
-        || (lane.state() != TableState.RETIRED && lane.digest().rows() != 0);
+        || (lane.state() != TableState.RETIRED && (lane.digest().rows() != 0 || lane.disowned()));
   }
 
   private static boolean isEmitting(LaneProgress lane) {

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -12,6 +14,9 @@ import dev.tidemark.source.Session.Listing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Holds a leaf's start back while another leaf of its family may still owe deletes in its range.
@@ -27,20 +32,24 @@ import java.util.Map;
  *       log, so the new leaf waits until it has been current at a later position.
  * </ul>
  *
- * A leaf that has been admitted under its present bounds waits for nobody else. Bounds are not
- * compared, so a new leaf waits for all that have departed. An instance serves one look.
+ * A leaf that has been admitted under its present bounds need not wait again. After a loss, each
+ * leaf first deletes the keys that the topic shows of it, and none is copied until all have. Bounds
+ * are not compared, so a new leaf waits for all that have departed. An instance serves one look.
  */
 final class FamilyBarrier {
   /**
    * What a topic's lanes may owe.
    *
-   * @param unseen whether they have met DDL that the list may lack
+   * @param departed whether a leaf that has left has rows, or the list may lack such a departure
    * @param lagging the catch-alls that have rows, and are not current
+   * @param forgetful the leaves that have yet to delete the keys which they emitted before a loss.
+   *     Those may lie in any range.
    */
-  private record Debts(boolean unseen, boolean departed, List<TableName> lagging) {}
+  private record Debts(boolean departed, Set<TableName> lagging, Set<TableName> forgetful) {}
 
   private static final long REST_MILLIS = 300;
 
+  private final Placements placements;
   private final Departures departures;
   private final ProgressView progress;
   private final Sightings sightings;
@@ -50,7 +59,12 @@ final class FamilyBarrier {
   private final Map<List<Object>, Debts> debts = new HashMap<>();
 
   FamilyBarrier(
-      Departures departures, ProgressView progress, Sightings sightings, CatalogSight sight) {
+      Placements placements,
+      Departures departures,
+      ProgressView progress,
+      Sightings sightings,
+      CatalogSight sight) {
+    this.placements = placements;
     this.departures = departures;
     this.progress = progress;
     this.sightings = sightings;
@@ -59,15 +73,24 @@ final class FamilyBarrier {
 
   /** The decision, unless it is a start that must wait. */
   Decision review(PendingTable table, Decision decision) {
-    return decision.mark() instanceof Mark.Start && holds(table.listing(), table.record())
+    return decision.mark() instanceof Mark.Start && holds(table)
         ? new Decision(decision.placement(), null, REST_MILLIS)
         : decision;
   }
 
-  private boolean holds(Listing table, TableRecord record) {
-    Placement placement = record.placement();
-    boolean admitted = record.admits(table.relation(), table.attachment());
-    if (!placement.family() || (admitted && !table.attachment().catchAll())) {
+  private boolean holds(PendingTable pending) {
+    Listing table = pending.listing();
+    Placement placement = pending.placement();
+    boolean admitted = pending.record().admits(table.relation(), table.attachment());
+    boolean afresh =
+        !PendingTable.written(pending.lanes())
+            && pending.lanes().stream().anyMatch(lane -> lane.freshSeq() != 0);
+    // Under another name, its own keys may await their deletes.
+    boolean ownsItsKeys =
+        admitted
+            && !table.attachment().catchAll()
+            && !placements.hadOtherName(table.relation(), table.name());
+    if (!placement.family() || pending.record().awaitsItsEpoch() || (ownsItsKeys && !afresh)) {
       return false;
     }
     if (!sightings.isReported(table, placement.shards())) {
@@ -76,9 +99,10 @@ final class FamilyBarrier {
     List<Long> positions = placement.shards().stream().map(progress::pos).toList();
     Debts owed =
         debts.computeIfAbsent(List.of(placement.topic(), positions), _ -> debts(placement));
-    return owed.unseen()
-        || owed.departed()
-        || (!admitted && owed.lagging().stream().anyMatch(other -> !other.equals(table.name())));
+    Predicate<TableName> isOther = other -> !other.equals(table.name());
+    return (!ownsItsKeys && owed.departed())
+        || (!admitted && owed.lagging().stream().anyMatch(isOther))
+        || ((!admitted || afresh) && owed.forgetful().stream().anyMatch(isOther));
   }
 
   private Debts debts(Placement family) {
@@ -90,13 +114,31 @@ final class FamilyBarrier {
             .filter(lane -> lane.placement().topic().equals(family.topic()))
             .toList();
     List<LaneProgress> owing = lanes.stream().filter(Departures::mayDelete).toList();
+    Stream<TableName> unstarted =
+        placements.records().stream()
+            .filter(record ->
+                record.awaitsItsEpoch() && record.placement().topic().equals(family.topic()))
+            .filter(record -> sightings.isIncluded(record.name()))
+            .filter(record ->
+                progress.lanes(record.placement()).stream()
+                    .noneMatch(lane -> lane.state() == TableState.FAILED))
+            .map(TableRecord::name);
     return new Debts(
-        sight.isBehind(lanes),
-        owing.stream().anyMatch(lane -> !departures.isMember(lane.placement())),
-        owing.stream()
-            .filter(lane -> !isCurrent(lane) && departures.isCatchAll(lane.placement().table()))
-            .map(lane -> lane.placement().table())
-            .toList());
+        sight.isBehind(lanes)
+            || owing.stream().anyMatch(lane -> !departures.isMember(lane.placement())),
+        names(
+                owing.stream()
+                    .filter(lane ->
+                        !isCurrent(lane) && departures.isCatchAll(lane.placement().table())))
+            .collect(toSet()),
+        Stream.concat(
+                unstarted,
+                names(owing.stream().filter(lane -> lane.retracting() && lane.freshSeq() != 0)))
+            .collect(toSet()));
+  }
+
+  private static Stream<TableName> names(Stream<LaneProgress> lanes) {
+    return lanes.map(lane -> lane.placement().table());
   }
 
   private static boolean isCurrent(LaneProgress lane) {

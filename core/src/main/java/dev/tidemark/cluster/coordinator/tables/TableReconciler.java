@@ -304,7 +304,7 @@ public final class TableReconciler implements AutoCloseable {
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
 
     Families families = families();
-    FamilyBarrier barrier = new FamilyBarrier(departures, progress, sightings, sight);
+    FamilyBarrier barrier = new FamilyBarrier(placements, departures, progress, sightings, sight);
     return batch.stream()
         .map(table -> {
           Description description =

@@ -1,0 +1,158 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.LaneKey;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.TableRecord.Admission;
+import dev.tidemark.model.table.TableRecord.Leaving;
+import dev.tidemark.source.Session.Listing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Where a table belongs, for the cases that come of an edited config or of an earlier release. */
+class MovePlannerTest {
+  private static final int SHARDS = 8;
+  private static final TableName ROOT = new TableName("public", "orders");
+  private static final String TOPIC = "n.public.orders";
+  private static final Attachment ATTACHED = new Attachment(100, "a", false, true);
+  private static final String NEW_TOPIC = "tables.'public.orders'.topic = 'fresh'";
+
+  private final List<TableRecord> records = new ArrayList<>();
+
+  @Test
+  void leavesThatAreSwitchedToDebeziumMoveToTheSameShards() {
+    List<Placement> moved = new ArrayList<>();
+    for (int shard = 0; shard < 3; shard++) {
+      TableRecord leaf = started(leaf("day" + shard, shard));
+      moved.add(destination("", leaf).orElseThrow());
+    }
+    moved.add(families("").place(name("later"), List.of(ROOT), List.of(5)));
+    assertThat(moved).allMatch(Placement::family).extracting(Placement::topic).containsOnly(TOPIC);
+    assertThat(moved.stream().map(Placement::shards).distinct()).hasSize(1);
+  }
+
+  @Test
+  void aNewLeafJoinsThoseThatHaveRowsAndTakesTheirKey() {
+    LaneKey key = new LaneKey(List.of("id", "day"), List.of(), false);
+    started(leaf("json", 1));
+    started(leaf("old", 3).inFamily(List.of(3), key));
+    Placement later = families("").place(name("later"), List.of(ROOT), List.of(5));
+    assertThat(later.shards()).containsExactly(3);
+    assertThat(later.laneKey()).isEqualTo(key);
+  }
+
+  @Test
+  void leavesWithRowsOnDifferentShardsStopUntilTheConfigGivesThemAnotherTopic() {
+    TableRecord one = started(leaf("one", 1).inFamily(List.of(1), null));
+    TableRecord other = started(leaf("other", 2).inFamily(List.of(2), null));
+    assertThat(families("").misfit(one.placement()))
+        .get()
+        .asString()
+        .contains(TOPIC, "another topic");
+    assertThat(destination("", other)).isEmpty();
+
+    Placement first = destination(NEW_TOPIC, one).orElseThrow();
+    Placement second = destination(NEW_TOPIC, other).orElseThrow();
+    assertThat(first.topic()).isEqualTo(second.topic()).isEqualTo("fresh");
+    assertThat(first.shards()).isEqualTo(second.shards());
+    assertThat(planner(NEW_TOPIC).moved(one, listing(one), first, 0).leaving())
+        .isEqualTo(Leaving.KEEP);
+  }
+
+  @Test
+  void soDoesATableWhoseEqualNumbersAreInDifferentLanes() {
+    LaneKey key = new LaneKey(List.of("id"), List.of("id"), true);
+    TableRecord table = started(leaf("rates", 1).inFamily(List.of(1), key));
+    assertThat(families("").misfit(table.placement())).isPresent();
+    assertThat(families("output.decimal_strings = true").misfit(table.placement())).isEmpty();
+    assertThat(destination(NEW_TOPIC, table).orElseThrow().laneKey()).isNull();
+  }
+
+  @Test
+  void theConfigAloneMovesNoOtherTable() {
+    assertThat(destination(NEW_TOPIC, started(leaf("one", 1).inFamily(List.of(1), null))))
+        .isEmpty();
+  }
+
+  @Test
+  void aLeafStaysIfItsRootIsRenamedTogetherWithItsSection() {
+    TableRecord leaf = started(leaf("one", 1).inFamily(List.of(1), null));
+    Listing renamed = listing(leaf, List.of(name("sales")), ATTACHED);
+    assertThat(
+            planner("tables.'public.sales'.topic = '" + TOPIC + "'")
+                .destination(leaf, renamed, false))
+        .isEmpty();
+    assertThat(planner("").destination(leaf, renamed, false).orElseThrow().topic())
+        .isEqualTo("n.public.sales");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"archive, 200, KEEP", "renamed, 100, DELETE", "orders, 100, DELETE"})
+  void rowsAreKeptOnlyOfALeafThatHasLeftItsRoot(String root, long relation, Leaving expected) {
+    TableRecord leaf = started(leaf("one", 1).inFamily(List.of(1), null));
+    Listing now = listing(leaf, List.of(name(root)), new Attachment(relation, "b", false, true));
+    MovePlanner planner = planner("tables.'public.orders'.on_drop = 'keep'");
+    TableRecord moved =
+        planner.moved(leaf, now, planner.destination(leaf, now, false).orElseThrow(), 0);
+    assertThat(moved.leaving()).isEqualTo(expected);
+    assertThat(moved.placements()).extracting(Placement::version).containsExactly(0, 1);
+  }
+
+  private Optional<Placement> destination(String config, TableRecord record) {
+    return planner(config).destination(record, listing(record), false);
+  }
+
+  private MovePlanner planner(String more) {
+    return new MovePlanner(config(more), SHARDS, families(more), new FakeWorld(), _ -> true);
+  }
+
+  private Families families(String more) {
+    return new Families(config(more), SHARDS, records);
+  }
+
+  private TableRecord started(Placement placement) {
+    records.add(
+        TableRecord.of(placement, false)
+            .withRelation(7)
+            .with(new Admission(7, ATTACHED, List.of())));
+    return records.getLast();
+  }
+
+  private static Listing listing(TableRecord record) {
+    return listing(record, record.parents(), ATTACHED);
+  }
+
+  private static Listing listing(
+      TableRecord record, List<TableName> parents, Attachment attachment) {
+    return new Listing(record.name(), 7, 1, 1, 0, false, parents, attachment);
+  }
+
+  private static Placement leaf(String table, int shard) {
+    return new Placement(name(table), TOPIC, true, List.of(shard), List.of(ROOT));
+  }
+
+  private static TableName name(String table) {
+    return new TableName("public", table);
+  }
+
+  private static Config config(String more) {
+    return Config.parse(
+        """
+        name = 'n'
+        kafka.bootstrap = 'k:1'
+        source.url = 'store://s:1'
+        output.format = 'debezium'
+        output.topic = 'n.{root}'
+        """
+            + more);
+  }
+}
