@@ -1,4 +1,5 @@
 package dev.tidemark.follow.relay;
+import dev.tidemark.follow.journal.BatchParser;
 
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
@@ -88,14 +89,8 @@ public final class Relay implements AutoCloseable {
       Catalog.Binding accepted = history.accept(binding, tail);
       epoch = accepted.epoch();
       List<Batch.Lineage> lineages = history.lineages(binding, tail);
-      tail.gates()
-          .open(
-              gates,
-              new LogStretch(
-                  start,
-                  lineages.stream().mapToLong(Relay::sharedPos).max().orElseThrow(),
-                  lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow()));
-      batcher =
+      tail.gates().open(gates, stretch(journal, lineages, start), this::isOfPresentEpoch);
+batcher =
           new Batcher(outbox, lineages, start, splitBytes, () -> history.introduced(accepted));
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
@@ -116,6 +111,22 @@ public final class Relay implements AutoCloseable {
     flushedPos = start;
     roundPos = start;
     durablePos = start;
+  }
+
+  /** A predecessor may have gone on, and confirmed, between the look at the heads and the tail. */
+  private LogStretch stretch(JournalWriter journal, List<Batch.Lineage> lineages, long start) {
+    long shared = lineages.stream().mapToLong(Relay::sharedPos).max().orElseThrow();
+    for (int shard = 0; shard < journal.shards() && shared < start; shard++) {
+      Batch last = journal.last(shard).flatMap(BatchParser::parseIfIntact).orElse(null);
+      if (last != null && last.lineage().epoch() == epoch && last.lineage().boot() == tail.boot()) {
+        shared = Math.max(shared, last.to().pos());
+      }
+    }
+    return new LogStretch(start, shared, lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow());
+  }
+
+  private boolean isOfPresentEpoch() {
+    return catalog.binding().filter(bound -> bound.epoch() == epoch).isPresent();
   }
 
   /** How far a shard's journal has come in the log that the source has now. */

@@ -17,8 +17,17 @@ import org.jspecify.annotations.Nullable;
 public record GateHistory(
     long relation, int version, TableName name, long boot, List<Step> steps, long purgeBelow) {
 
-  /** The gate that the transaction at {@code pos} has left; null for a table that had none. */
-  public record Step(long pos, @Nullable Gate gate) {}
+  /**
+   * What the transaction at {@code pos} has left.
+   *
+   * @param gate null before the table's first
+   * @param open whether its rows passed whole until then
+   */
+  public record Step(long pos, @Nullable Gate gate, boolean open) {
+    public Step(long pos, Gate gate) {
+      this(pos, gate, false);
+    }
+  }
 
   public static GateHistory blank(long relation, TableName name) {
     return new GateHistory(relation, 0, name, 0, List.of(), 0);
@@ -44,8 +53,8 @@ public record GateHistory(
   }
 
   /** With another step, and without those that the slot has left behind at {@code confirmedPos}. */
-  public List<Step> stepsWith(Step next, long confirmedPos) {
-    List<Step> earlier = steps.isEmpty() ? List.of(new Step(0, null)) : steps;
+  public List<Step> stepsWith(Step next, long confirmedPos, boolean wasOpen) {
+    List<Step> earlier = steps.isEmpty() ? List.of(new Step(0, null, wasOpen)) : steps;
     long passed = earlier.stream().filter(step -> step.pos <= confirmedPos).count();
     return Stream.concat(earlier.stream().skip(Math.max(0, passed - 1)), Stream.of(next)).toList();
   }
@@ -69,7 +78,7 @@ public record GateHistory(
         version,
         name,
         0,
-        steps.isEmpty() ? steps : List.of(new Step(0, latest())),
+        steps.isEmpty() ? steps : List.of(new Step(0, latest(), false)),
         purgeBelow == 0 ? 0 : Long.MAX_VALUE);
   }
 }

@@ -29,7 +29,8 @@ final class GateTransaction {
   private final long pos;
   private final long journaledPos;
   private final Map<Long, Optional<Gate>> before = new TreeMap<>();
-  private final Set<Long> shutOut = new HashSet<>();
+  private final Set<Long> open = new HashSet<>();
+ private final Set<Long> shutOut = new HashSet<>();
   private final Set<Long> deniesMore = new HashSet<>();
   private final Map<Long, Refusal> hidden = new TreeMap<>();
   private final Map<Long, Refusal> refusals = new TreeMap<>();
@@ -55,7 +56,10 @@ final class GateTransaction {
     if (old == null ? !needsGate(table, occasion, routed) : staysShut(old, occasion)) {
       return old;
     }
-    Gate next = asDecided(relation, keepingLosses(relation, rules.next(table, occasion), occasion));
+    if (old == null && (!rules.excludesAny() || routed.getAsBoolean())) {
+ open.add(relation);
+ }
+ Gate next = asDecided(relation, keepingLosses(relation, rules.next(table, occasion), occasion));
     if (next != null && rules.deniesMore(old, next, table, occasion)) {
       deniesMore.add(relation);
     }
@@ -137,7 +141,7 @@ final class GateTransaction {
       records.add(
           history.next(
               boot,
-              history.stepsWith(new Step(pos, gate), confirmedPos),
+              history.stepsWith(new Step(pos, gate), confirmedPos, open.contains(relation)),
               owed || deniesMore.contains(relation) ? pos : history.purgeBelow()));
     });
     return records;

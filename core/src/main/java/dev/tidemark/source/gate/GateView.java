@@ -54,6 +54,12 @@ public final class GateView {
     return gates.isEmpty() && former.isEmpty();
   }
 
+  /** False if its rows were held back until its first gate, and only then got their route. */
+  boolean wasOpen(long relation) {
+    GateHistory history = histories.get(relation);
+    return history == null || history.steps().isEmpty() || history.steps().getFirst().open();
+  }
+
   /** Those of this epoch. */
   public Collection<GateHistory> histories() {
     return histories.values();

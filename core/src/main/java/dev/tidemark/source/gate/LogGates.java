@@ -1,4 +1,5 @@
 package dev.tidemark.source.gate;
+import java.util.function.BooleanSupplier;
 
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Gate;
@@ -33,7 +34,8 @@ public final class LogGates {
   private @Nullable GateRules rules;
   private @Nullable Map<Long, Set<TableName>> routed;
   private @Nullable GateTransaction changes;
-  private long pos;
+  private BooleanSupplier inEpoch = () -> true;
+ private long pos;
   private long pastPos;
   private long journaledPos;
   private long confirmedPos;
@@ -50,9 +52,11 @@ public final class LogGates {
    * Shuts the gates that the log may have passed unseen, before anything is journaled.
    *
    * @param stored as read before the tail opened, so that a relay which was held up changes nothing
+   * @param inEpoch whether the catalog still has the epoch of this tail
    */
-  public void open(List<GateHistory> stored, LogStretch stretch) {
-    skims = false;
+  public void open(List<GateHistory> stored, LogStretch stretch, BooleanSupplier inEpoch) {
+ this.inEpoch = inEpoch;
+ skims = false;
     changes = null;
     followsGap = stretch.followsGap();
     journaledPos = stretch.sharedPos();
@@ -154,7 +158,7 @@ public final class LogGates {
     Gate gate = rules().view().gate(relation);
     if (gate == null) {
       // An exclusion holds from its edit, and only for a table that was captured before it.
-      return !rules().excludesAny() || isRouted(relation, name)
+      return !rules().excludesAny() || (isRouted(relation, name) && rules().view().wasOpen(relation))
           ? Passage.WHOLE
           : Passage.refused(Objections.unseen(name));
     }
@@ -177,7 +181,7 @@ public final class LogGates {
     }
     GateTransaction open = changes();
     Gate old = rules().view().gate(table.relation());
-    Gate next = open.define(table, occasion, () -> routed().containsKey(table.relation()));
+    Gate next = open.define(table, occasion, () -> routed().containsKey(table.relation()) && rules().view().wasOpen(table.relation()));
     revision++;
     return next == null
         ? Passage.WHOLE
@@ -261,8 +265,15 @@ public final class LogGates {
 
   private GateRules rules() {
     if (rules == null) {
-      rules =
-          new GateRules(gates.lists(), new GateView(gates.store().gates(), pastPos, gates.lists()));
+      if (!gates.lists().all().isEmpty()) {
+        // A new table's route is stored after its gate, so it must not be seen without it.
+        var _ = routed();
+      }
+      GateRules read = new GateRules(gates.lists(), new GateView(gates.store().gates(), pastPos, gates.lists()));
+      if (read.excludesAny() && !inEpoch.getAsBoolean()) {
+        throw new GatesChangedException();
+      }
+      rules = read;
     }
     return rules;
   }

@@ -142,6 +142,18 @@ class LogGatesTest {
   }
 
   @Test
+  void rowsFromBeforeAFirstGateStayOutWhenTheyAreReadAgain() {
+    long start = log.pos;
+    TableColumns late = table(8, "cards 1:id 2:pan");
+    assertThat(log.write(late)).startsWith("refused");
+    log.start(late);
+
+    log.open(new LogStretch(start, log.pos, log.pos));
+
+    assertThat(log.write(late)).startsWith("refused");
+  }
+
+  @Test
   void aRelayThatAnotherHasOvertakenRestarts() {
     TableColumns wider = table(7, "cards 1:id 2:note 3:pan 4:cvv");
     LogGates slow = log.gates;

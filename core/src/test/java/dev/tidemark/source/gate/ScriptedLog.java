@@ -43,7 +43,7 @@ final class ScriptedLog implements GateStore {
 
   void open(LogStretch stretch) {
     gates = all().inLog(boot);
-    gates.open(gates(), stretch);
+    gates.open(gates(), stretch, () -> true);
     pos = stretch.startPos();
   }
 
