@@ -1,7 +1,7 @@
 package dev.tidemark.follow.relay;
-import dev.tidemark.follow.journal.BatchParser;
 
 import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.model.table.GateHistory;
@@ -90,7 +90,7 @@ public final class Relay implements AutoCloseable {
       epoch = accepted.epoch();
       List<Batch.Lineage> lineages = history.lineages(binding, tail);
       tail.gates().open(gates, stretch(journal, lineages, start), this::isOfPresentEpoch);
-batcher =
+      batcher =
           new Batcher(outbox, lineages, start, splitBytes, () -> history.introduced(accepted));
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
@@ -122,7 +122,8 @@ batcher =
         shared = Math.max(shared, last.to().pos());
       }
     }
-    return new LogStretch(start, shared, lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow());
+    return new LogStretch(
+        start, shared, lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow());
   }
 
   private boolean isOfPresentEpoch() {

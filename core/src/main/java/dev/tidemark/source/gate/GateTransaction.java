@@ -30,7 +30,7 @@ final class GateTransaction {
   private final long journaledPos;
   private final Map<Long, Optional<Gate>> before = new TreeMap<>();
   private final Set<Long> open = new HashSet<>();
- private final Set<Long> shutOut = new HashSet<>();
+  private final Set<Long> shutOut = new HashSet<>();
   private final Set<Long> deniesMore = new HashSet<>();
   private final Map<Long, Refusal> hidden = new TreeMap<>();
   private final Map<Long, Refusal> refusals = new TreeMap<>();
@@ -57,9 +57,9 @@ final class GateTransaction {
       return old;
     }
     if (old == null && (!rules.excludesAny() || routed.getAsBoolean())) {
- open.add(relation);
- }
- Gate next = asDecided(relation, keepingLosses(relation, rules.next(table, occasion), occasion));
+      open.add(relation);
+    }
+    Gate next = asDecided(relation, keepingLosses(relation, rules.next(table, occasion), occasion));
     if (next != null && rules.deniesMore(old, next, table, occasion)) {
       deniesMore.add(relation);
     }

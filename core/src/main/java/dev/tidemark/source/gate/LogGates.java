@@ -1,5 +1,4 @@
 package dev.tidemark.source.gate;
-import java.util.function.BooleanSupplier;
 
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Gate;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ public final class LogGates {
   private @Nullable Map<Long, Set<TableName>> routed;
   private @Nullable GateTransaction changes;
   private BooleanSupplier inEpoch = () -> true;
- private long pos;
+  private long pos;
   private long pastPos;
   private long journaledPos;
   private long confirmedPos;
@@ -55,8 +55,8 @@ public final class LogGates {
    * @param inEpoch whether the catalog still has the epoch of this tail
    */
   public void open(List<GateHistory> stored, LogStretch stretch, BooleanSupplier inEpoch) {
- this.inEpoch = inEpoch;
- skims = false;
+    this.inEpoch = inEpoch;
+    skims = false;
     changes = null;
     followsGap = stretch.followsGap();
     journaledPos = stretch.sharedPos();
@@ -158,7 +158,8 @@ public final class LogGates {
     Gate gate = rules().view().gate(relation);
     if (gate == null) {
       // An exclusion holds from its edit, and only for a table that was captured before it.
-      return !rules().excludesAny() || (isRouted(relation, name) && rules().view().wasOpen(relation))
+      return !rules().excludesAny()
+              || (isRouted(relation, name) && rules().view().wasOpen(relation))
           ? Passage.WHOLE
           : Passage.refused(Objections.unseen(name));
     }
@@ -181,7 +182,12 @@ public final class LogGates {
     }
     GateTransaction open = changes();
     Gate old = rules().view().gate(table.relation());
-    Gate next = open.define(table, occasion, () -> routed().containsKey(table.relation()) && rules().view().wasOpen(table.relation()));
+    Gate next =
+        open.define(
+            table,
+            occasion,
+            () ->
+                routed().containsKey(table.relation()) && rules().view().wasOpen(table.relation()));
     revision++;
     return next == null
         ? Passage.WHOLE
@@ -269,7 +275,8 @@ public final class LogGates {
         // A new table's route is stored after its gate, so it must not be seen without it.
         var _ = routed();
       }
-      GateRules read = new GateRules(gates.lists(), new GateView(gates.store().gates(), pastPos, gates.lists()));
+      GateRules read =
+          new GateRules(gates.lists(), new GateView(gates.store().gates(), pastPos, gates.lists()));
       if (read.excludesAny() && !inEpoch.getAsBoolean()) {
         throw new GatesChangedException();
       }

@@ -147,7 +147,7 @@ class ConnectionLimitIT {
     Source neighbour =
         database.source(SERVER.url(database.name).replace("postgres@", role + "@"), "neighbour");
     assertThat(raised.admin().check().toString())
-        .contains("may open only 5", "CONNECTION LIMIT 8", "fatal=false");
+        .contains("may open only 6", "CONNECTION LIMIT 9", "fatal=false");
     database.closeLater(neighbour.connect("node"));
 
     assertThat(database.closeLater(raised.connect("node")).protection().places().borrowed())
@@ -171,7 +171,7 @@ class ConnectionLimitIT {
 
   @Test
   void theScriptLimitsNoRoleThatAnApplicationMayUse() {
-    assertThat(source.admin().setUpScript()).contains("CONNECTION LIMIT 5", "CONNECTION LIMIT -1");
+    assertThat(source.admin().setUpScript()).contains("CONNECTION LIMIT 6", "CONNECTION LIMIT -1");
     database.execute("CREATE TABLE t (id int)", "GRANT INSERT ON t TO " + role);
     assertThat(source.admin().setUpScript()).doesNotContain("CONNECTION LIMIT");
     assertThat(database.source().admin().setUpScript()).doesNotContain("CONNECTION LIMIT");
