@@ -144,6 +144,7 @@ final class SimulatedSender {
       if (host.name.startsWith(Operator.NAME)) {
         topics.report = progress;
         topics.lanes.clear();
+        progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().table(), lane));
         broker.oracle.blanked(progress);
       } else if (progress != null) {
         topics.report = progress;
