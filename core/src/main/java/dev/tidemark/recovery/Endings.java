@@ -24,9 +24,9 @@ import java.util.stream.Stream;
  * @param shapes as consumers were last told
  */
 record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shape> shapes) {
+  /** A present table has it too, as that may be dropped before it starts. */
   private static final String ERROR =
-      "it was gone or left out when its history was lost, so its topic may lack its last changes,"
-          + " and this report its last records";
+      "its history was lost, so unless it is copied again, its topic may lack its last changes";
 
   /**
    * One for every table of these shards, by which a namesake knows that it must begin above the
@@ -72,7 +72,10 @@ record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shap
     LaneProgress last =
         lane.state() == TableState.RETIRED
             ? lane
-            : lane.cutOff(report.pos(), present.contains(name) ? null : ERROR);
+            : lane.cutOff(
+                report.pos(),
+                present.contains(name) ? TableState.PENDING : TableState.RETIRED,
+                ERROR);
     return new Lane(
             new Capture(shape, lane.placement(), requireNonNull(lane.settings()), List.of()),
             lane.lane(),

@@ -108,6 +108,12 @@ final class Broker {
     return binding;
   }
 
+  long reach() {
+    return bound() == null
+        ? 0
+        : ((long) binding.epoch() << Integer.SIZE) + (binding.history().isNew() ? 0 : 1);
+  }
+
   Catalog.Binding bind(Catalog.Binding next) {
     if (bound() == null || next.supersedes(binding)) {
       world.trace(next);

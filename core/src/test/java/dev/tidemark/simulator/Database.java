@@ -60,6 +60,7 @@ final class Database {
       long txid,
       long confirmed,
       long confirmedByTail,
+      long catalogReach,
       Timeline timeline,
       NavigableMap<Long, Integer> ancestry) {}
 
@@ -113,6 +114,9 @@ final class Database {
 
   long downUntil;
   int crashes;
+
+  /** As {@code Session#noteCatalogReach}. */
+  long catalogReach;
 
   /** How many restores were no promotion of a standby of the present primary. */
   int partings;
@@ -274,6 +278,7 @@ final class Database {
         nextTxid,
         confirmed,
         confirmedByTail,
+        catalogReach,
         timeline,
         ancestries.getLast());
   }
@@ -295,6 +300,7 @@ final class Database {
     nextTxid = backup.txid();
     confirmed = backup.confirmed();
     confirmedByTail = backup.confirmedByTail();
+    catalogReach = backup.catalogReach();
     doubt();
     timeline = backup.timeline();
     if (promoted) {

@@ -33,6 +33,25 @@ record SimulatedPipeline(Broker broker, Host host)
   }
 
   @Override
+  public long reach() {
+    return broker.call(host, broker::reach);
+  }
+
+  @Override
+  public void expect(long reach) {
+    broker.call(
+        host,
+        () -> {
+          if (broker.reach() < reach) {
+            broker.world.count("catalog gone back");
+            broker.catalogLost = true;
+            broker.oracle.excuses.loseCatalog();
+          }
+          return broker.bound();
+        });
+  }
+
+  @Override
   public Binding bind(Binding binding) {
     return broker.call(host, () -> broker.bind(binding));
   }

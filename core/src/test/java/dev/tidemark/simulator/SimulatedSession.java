@@ -54,6 +54,11 @@ final class SimulatedSession implements Session, Protection {
   }
 
   @Override
+  public long noteCatalogReach(long reach) {
+    return connection.call(() -> database.catalogReach = Math.max(database.catalogReach, reach));
+  }
+
+  @Override
   public void setUp() {
     connection.check();
   }

@@ -43,6 +43,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     private final String identity;
     private final long start;
     private final long confirmedBefore;
+    private final long catalogReach;
     private final long end;
     private final long boot;
     private final Timeline timeline;
@@ -61,6 +62,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
       database.confirmedByTail = database.confirmed < 0 ? 0 : confirmedBefore;
       database.confirmed = database.confirmed < 0 ? database.pos : database.confirmed;
       identity = database.identity;
+      catalogReach = database.catalogReach;
       start = database.confirmed;
       end = database.pos;
       boot = 1L + database.crashes;
@@ -97,6 +99,11 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     @Override
     public long confirmedBefore() {
       return confirmedBefore;
+    }
+
+    @Override
+    public long catalogReach() {
+      return catalogReach;
     }
 
     @Override

@@ -154,12 +154,20 @@ public final class Simulation {
               : lanes.stream()
                   .allMatch(lane ->
                       lane.state() == TableState.RETIRED
-                          && (lane.digest().rows() == 0 || lane.keepsOnDrop()));
+                          && (lane.digest().rows() == 0
+                              || lane.keepsOnDrop()
+                              || endedWithItsHistory(lane)));
       if (!settled) {
         return false;
       }
     }
     return true;
+  }
+
+  /** It was gone before it could start again. */
+  private boolean endedWithItsHistory(LaneProgress lane) {
+    return (lane.settings() == null || lane.error() != null)
+        && broker.oracle.excuses.hasBeenBlank(lane.placement().shards().get(lane.lane()));
   }
 
   private void startNode() {

@@ -242,7 +242,7 @@ public interface Catalog extends GateStore {
     public boolean supersedes(Binding other) {
       return revision == 0
           ? epoch > other.epoch
-          : epoch >= other.epoch && revision > other.revision;
+          : epoch >= other.epoch && revision == other.revision + 1;
     }
 
     public Primary primary() {

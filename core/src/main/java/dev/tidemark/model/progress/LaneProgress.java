@@ -120,12 +120,12 @@ public record LaneProgress(
         null);
   }
 
-  /** With no word of what came after {@code pos}: pending, or with a reason, retired. */
-  public LaneProgress cutOff(long pos, @Nullable String why) {
+  /** In this state and with this error, and with no word of what came after {@code pos}. */
+  public LaneProgress cutOff(long pos, TableState last, String why) {
     return new LaneProgress(
         placement,
         lane,
-        why == null ? TableState.PENDING : TableState.RETIRED,
+        last,
         relation,
         layout,
         settings,
