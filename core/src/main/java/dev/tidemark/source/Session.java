@@ -37,8 +37,8 @@ public interface Session extends AutoCloseable {
   List<Description> capture(List<TableName> tables);
 
   /**
-   * The shapes that those of these relations which can be captured have now, under this session's
-   * options. It changes nothing.
+   * The shapes that those of these relations which can be captured, if only once published, have
+   * now, under this session's options. It changes nothing.
    */
   default List<Shape> shapes(List<Long> relations) {
     return List.of();

@@ -60,6 +60,7 @@ final class Broker {
   GateHistories gates = new GateHistories();
   Catalog.Binding binding;
   boolean catalogLost;
+  long stagings;
   long describedSeq;
   long downUntil;
 

@@ -91,7 +91,8 @@ record SimulatedPipeline(Broker broker, Host host)
   public List<Staged> stage(Placement placement, List<List<Segment>> lanes) {
     List<Staged> staged = new ArrayList<>();
     for (int lane = 0; lane < lanes.size(); lane++) {
-      long hash = StagingCodec.hash(Slice.of(StagingCodec.encode(lanes.get(lane))));
+      long salt = ++broker.stagings;
+      long hash = StagingCodec.hash(Slice.of(StagingCodec.encode(lanes.get(lane), salt)));
       Broker.StagedRows rows = new Broker.StagedRows(hash, List.copyOf(lanes.get(lane)));
       Partition<Broker.StagedRows> staging = topics(placement.shards().get(lane)).staging;
       staged.add(

@@ -111,6 +111,11 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
       return end;
     }
 
+    @Override
+    public void growTowards(long pos) {
+      database.pos = Math.max(database.pos, pos);
+    }
+
     /** What has arrived is delivered even if the connection has ended since. */
     @Override
     public void poll(LogListener listener, int waitMillis) {

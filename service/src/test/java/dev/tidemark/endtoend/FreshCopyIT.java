@@ -2,6 +2,7 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
@@ -9,6 +10,7 @@ import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 class FreshCopyIT {
   private Rig rig;
   private PostgresServer server;
+  private List<JsonNode> emptiedOf = List.of();
 
   @BeforeEach
   void copyATable() {
@@ -71,17 +74,28 @@ class FreshCopyIT {
   }
 
   @Test
-  void soItDoesIfAColumnHasChangedToo() {
+  void ifAColumnHasChangedTooItStopsUntilTheSinkIsEmptied() {
+    List<JsonNode> before = records();
+
     copyAfreshAfterALoss("DELETE FROM cards WHERE id > 2; ALTER TABLE cards ALTER id TYPE text");
 
+    CommandResult status = rig.run("status", "--wait-live=120");
+    assertThat(status.code()).isOne();
+    assertThat(status.err()).contains("resnapshot --fresh --emptied");
+    assertThat(records()).isEqualTo(before);
+    rig.run("resnapshot", "--fresh", "--emptied", "public.cards").succeeded();
+    emptiedOf = before;
     assertSinkHas(1, 2);
   }
 
   @Test
-  void aTableThatWasDroppedMeanwhileLosesItsRows() {
+  void aTableThatWasDroppedMeanwhileGetsNoRecord() {
+    List<JsonNode> before = records();
+
     copyAfreshAfterALoss("DROP TABLE cards");
 
-    assertSinkHas();
+    awaitLive();
+    assertThat(records()).isEqualTo(before);
   }
 
   private void deleteUnseenAndCopyAfresh() {
@@ -98,6 +112,10 @@ class FreshCopyIT {
     Recovery.beginNewEpoch(rig, "checkpoints");
   }
 
+  private List<JsonNode> records() {
+    return new TopicAccess(rig).read("rig.public.cards");
+  }
+
   private void awaitLive() {
     rig.run("status", "--wait-live=120").succeeded();
   }
@@ -105,7 +123,7 @@ class FreshCopyIT {
   private void assertSinkHas(Integer... ids) {
     awaitLive();
     Set<Integer> sink = new HashSet<>();
-    for (JsonNode record : new TopicAccess(rig).read("rig.public.cards")) {
+    for (JsonNode record : records().stream().filter(each -> !emptiedOf.contains(each)).toList()) {
       if (record.get("after").isNull()) {
         assertThat(sink.remove(record.at("/before/id").asInt())).isTrue();
       } else {

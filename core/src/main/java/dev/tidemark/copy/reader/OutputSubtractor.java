@@ -20,6 +20,9 @@ final class OutputSubtractor {
   /** A commit shows in the progress topic a moment before it shows in every other. */
   private static final long PATIENCE_MILLIS = 1_000;
 
+  /** Stands for a row that has other columns than the table has now. No image is like it. */
+  private static final Slice UNREADABLE = Slice.utf8("\u007fa row of former columns");
+
   private final JobContext context;
   private final RowMultiset multiset;
   private final Deque<Repair.Records> left;
@@ -100,7 +103,7 @@ final class OutputSubtractor {
                   rows.put(
                       abandoned != null ? DebeziumCodec.bareKey(key) : key,
                       record.offset(),
-                      row == null ? null : row.after()));
+                      row == null ? unreadable(record.value()) : row.after()));
       context
           .ports()
           .emitted()
@@ -116,14 +119,24 @@ final class OutputSubtractor {
                 beat();
               });
       rows.forEach(key -> {
-        subtract(key.row(), 1);
+        if (UNREADABLE.equals(key.row())) {
+          missing = true;
+        } else {
+          subtract(key.row(), 1);
+        }
         beat();
       });
     }
-    missing =
+    missing |=
         abandoned != null
             && !lane.capture().isCompacted()
             && lacksKeys(lane, abandoned, oldestSeq[0]);
+  }
+
+  /** A lane that starts blank cannot tell whether the columns have changed, except in this way. */
+  private @Nullable Slice unreadable(@Nullable Slice value) {
+    boolean blank = abandoned != null && abandoned.neededSeq() == null;
+    return blank && value != null && DebeziumCodec.leavesRow(value) ? UNREADABLE : null;
   }
 
   /** Whether consumers may hold keys whose records have expired. */

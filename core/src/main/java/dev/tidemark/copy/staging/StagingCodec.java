@@ -17,26 +17,42 @@ import java.util.List;
  * One lane's rows of a chunk as one record, inside an {@link Envelope}.
  *
  * <pre>
- * body    = segment*
+ * body    = salt: 8 bytes | segment*
  * segment = varint entries | varint copies | digest: 3 x 8 bytes | last hash: 8 bytes
  *           | block length: 4 bytes | rows as a {@link RowBlock}
  * </pre>
  *
- * In version 1 the rows are an LZ4 block, and its length follows a varint of their plain length.
+ * Version 2 has no salt. In version 1 the rows are an LZ4 block, and its length follows a varint of
+ * their plain length.
  */
 public final class StagingCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int UNSALTED = 2;
 
   private StagingCodec() {}
 
   public static byte[] encode(List<Segment> segments) {
+    return encode(segments, 0);
+  }
+
+  /**
+   * The salt gives the same rows another hash each time that they are staged. A chunk that a merger
+   * has passed over as lost could otherwise come back, in a partition that begins again. Zero is
+   * none.
+   */
+  public static byte[] encode(List<Segment> segments, long salt) {
     try (RowBlock blocks = new RowBlock()) {
-      return encode(segments, blocks);
+      return encode(segments, salt, blocks);
     }
   }
 
-  private static byte[] encode(List<Segment> segments, RowBlock blocks) {
-    Slice[] parts = new Slice[2 * segments.size()];
+  private static byte[] encode(List<Segment> segments, long salt, RowBlock blocks) {
+    Slice[] parts = new Slice[1 + 2 * segments.size()];
+    ByteWriter first = new ByteWriter(Long.BYTES);
+    if (salt != 0) {
+      first.writeLong(salt);
+    }
+    parts[0] = first.slice();
     ByteWriter scratch = new ByteWriter(0);
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);
@@ -50,17 +66,18 @@ public final class StagingCodec {
       head.writeLong(segment.digest().low());
       head.writeLong(segment.lastHash());
       head.writeInt(scratch.length());
-      parts[2 * index] = head.slice();
+      parts[2 * index + 1] = head.slice();
       boolean large = LargeRowLock.isLarge(scratch.length());
-      parts[2 * index + 1] = large ? scratch.slice() : Slice.of(scratch.toArray());
+      parts[2 * index + 2] = large ? scratch.slice() : Slice.of(scratch.toArray());
       scratch = large ? new ByteWriter(0) : scratch;
     }
-    return Envelope.seal(VERSION, parts);
+    return Envelope.seal(salt == 0 ? UNSALTED : VERSION, parts);
   }
 
   public static List<Segment> decode(Slice record) {
     ByteReader in = new ByteReader(Envelope.open("a staged chunk", VERSION, record));
-    boolean isLz4 = new ByteReader(record).readByte() == 1;
+    boolean isLz4 = Envelope.version(record) == 1;
+    in.read(Envelope.version(record) > UNSALTED ? Long.BYTES : 0);
     List<Segment> segments = new ArrayList<>();
     while (in.hasMore()) {
       int entries = (int) in.readVarLong();

@@ -129,6 +129,23 @@ public final class DebeziumCodec implements Codec {
     return image -> keyOf(image, cells);
   }
 
+  /** Whether the value is an envelope, of any columns, that leaves a row under its key. */
+  public static boolean leavesRow(Slice value) {
+    try {
+      JsonScanner in = new JsonScanner(value);
+      if (in.take(EnvelopeFields.SCHEMA)) {
+        in.any();
+        in.expect(EnvelopeFields.PAYLOAD);
+      }
+      in.expect(EnvelopeFields.BEFORE);
+      in.any();
+      in.expect(EnvelopeFields.AFTER);
+      return !in.take(JsonText.NULL);
+    } catch (DamagedDataException e) {
+      return false;
+    }
+  }
+
   /** A Kafka key without its schema. */
   public static Slice bareKey(Slice key) {
     if (!new JsonScanner(key).take(WRAPPED)) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ public final class KafkaStaging implements StagingWriter {
 
   @Override
   public List<List<Staged>> stage(List<Rows> chunks) {
+    long salt = ThreadLocalRandom.current().nextLong();
     Map<TopicPartition, List<Slice>> parts = new HashMap<>();
     List<List<@Nullable Part>> encoded = new ArrayList<>();
     for (Rows chunk : chunks) {
@@ -69,7 +71,7 @@ public final class KafkaStaging implements StagingWriter {
       for (int lane = 0; lane < chunk.lanes().size(); lane++) {
         Part part = null;
         if (!chunk.lanes().get(lane).isEmpty()) {
-          Slice bytes = Slice.of(StagingCodec.encode(chunk.lanes().get(lane)));
+          Slice bytes = Slice.of(StagingCodec.encode(chunk.lanes().get(lane), salt));
           part =
               new Part(
                   partition(chunk.placement().shards().get(lane)),

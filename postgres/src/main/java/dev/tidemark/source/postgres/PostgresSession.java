@@ -167,8 +167,7 @@ final class PostgresSession implements Session {
   public List<Shape> shapes(List<Long> relations) {
     Function<TableColumns, Set<String>> denied = options.gates().denied();
     return definitions(relations).stream()
-        .flatMap(
-            table -> table.describe(denied.apply(table.columns()), options).usableShape().stream())
+        .flatMap(table -> table.prospect(denied.apply(table.columns()), options).stream())
         .toList();
   }
 

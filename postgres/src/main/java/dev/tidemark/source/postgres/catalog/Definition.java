@@ -113,8 +113,17 @@ public record Definition(
 
   public Description describe(Set<String> denied, SourceOptions options) {
     return obstacle(denied, options)
+        .or(() ->
+            published
+                ? Optional.empty()
+                : Optional.of(CaptureProblems.reason(CaptureProblems.unpublished(name()))))
         .<Description>map(reason -> new Description.Refused(name(), reason))
         .orElseGet(() -> new Description.Usable(shape(denied)));
+  }
+
+  /** Empty if it would be refused even once it is published. */
+  public Optional<Shape> prospect(Set<String> denied, SourceOptions options) {
+    return obstacle(denied, options).isPresent() ? Optional.empty() : Optional.of(shape(denied));
   }
 
   public Shape shape(Set<String> denied) {
@@ -172,7 +181,6 @@ public record Definition(
         .or(() ->
             firstCaptured(denied, Attribute::unsettled)
                 .map(column -> CaptureProblems.unsettledType(name(), column)))
-        .or(() -> published ? Optional.empty() : Optional.of(CaptureProblems.unpublished(name())))
         .map(CaptureProblems::reason);
   }
 }
