@@ -39,3 +39,5 @@ A cut-off leader cannot acknowledge it, as its in-sync replicas include the one 
 
 The review also wanted the vote in `TopicMetadata` deleted. It stays, for want of a write: commands only read, and nothing of Tidemark's can be put into a table's partition to test its leader. A marker can, but markers fill holes, which is what the check is looking for.
 Without the vote, one cut-off broker would show old ends and stop tables, and that fault must heal. So the vote now only prevents false stops, and it begins at the broker that has acknowledged the process's last write.
+
+The script `history/history-run` set `"auto"` by default. Its copy has `"always"`, and judges the same.

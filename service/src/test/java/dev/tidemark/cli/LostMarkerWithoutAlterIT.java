@@ -22,8 +22,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -42,7 +40,8 @@ class LostMarkerWithoutAlterIT {
       pipeline.createTopics(List.of(TABLE));
       try (ShardLog committing = begin(pipeline, 0);
           ShardLog aborting = begin(pipeline, 1)) {
-        moveToTheLastBroker(kafka);
+        // Only now, as an owner would give it its replicas back before its first write.
+        Observe.moveTo(kafka.admin, TABLE.topic(), 2, 2);
         leaveOpen(committing, 0);
         leaveOpen(aborting, 1);
         Programs.await("both have written", () -> isOpen(kafka, 0) && isOpen(kafka, 1));
@@ -91,25 +90,6 @@ class LostMarkerWithoutAlterIT {
     log.commit(new byte[1], new byte[1], null);
     Observe.await(() -> !Observe.committed(pipeline, TABLE.topic(), shard).isEmpty());
     return log;
-  }
-
-  /** Only once it has been written to, as an owner would first give it its replicas back. */
-  private static void moveToTheLastBroker(GuardedKafka kafka) {
-    kafka.set(TABLE.topic(), "min.insync.replicas", "1");
-    var last = Optional.of(new NewPartitionReassignment(List.of(2)));
-    get(
-        kafka
-            .admin
-            .alterPartitionReassignments(
-                Map.of(
-                    new TopicPartition(TABLE.topic(), 0),
-                    last,
-                    new TopicPartition(TABLE.topic(), 1),
-                    last))
-            .all());
-    Programs.await(
-        "it has moved",
-        () -> get(kafka.admin.listPartitionReassignments().reassignments()).isEmpty());
   }
 
   private static void leaveOpen(ShardLog log, int shard) {

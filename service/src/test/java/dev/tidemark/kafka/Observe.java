@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -13,14 +14,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** A stock consumer's view of topics, and waits. */
@@ -72,6 +80,23 @@ public final class Observe {
       log.poll(0);
       return pipeline.progress().pos(0) == pos;
     });
+  }
+
+  /** Leaves each of the topic's first partitions one replica, on this broker. */
+  public static void moveTo(Admin admin, String topic, int partitions, int broker) {
+    var inSync =
+        new AlterConfigOp(new ConfigEntry("min.insync.replicas", "1"), AlterConfigOp.OpType.SET);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Futures.await("alter", admin.incrementalAlterConfigs(Map.of(resource, List.of(inSync))).all());
+    Map<TopicPartition, Optional<NewPartitionReassignment>> moves = new HashMap<>();
+    for (int index = 0; index < partitions; index++) {
+      moves.put(
+          new TopicPartition(topic, index),
+          Optional.of(new NewPartitionReassignment(List.of(broker))));
+    }
+    Futures.await("move", admin.alterPartitionReassignments(moves).all());
+    await(
+        () -> Futures.await("look", admin.listPartitionReassignments().reassignments()).isEmpty());
   }
 
   /** A benchmark's trailing NAME=VALUE arguments. */

@@ -104,6 +104,7 @@ class ParkingIT extends OnOneBroker {
       second.recover();
       assertThat(second.takeOver(placements()).holes().tables()).containsExactly("public.large");
     }
+    assertThat(pipeline.destroy(false)).contains(name + "._parked", name + "._checkpoints");
   }
 
   private long parkedOffset(OffsetSpec which) {

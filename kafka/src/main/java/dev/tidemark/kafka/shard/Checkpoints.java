@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * A shard's saved state, place and {@link Offsets}, in its partition of the checkpoint topic. The
  * key says which a record is. The value of the first two is an envelope around the id of the
  * journal topic, 16 bytes, and the caller's bytes: offsets mean nothing in a journal that has been
- * created anew. Each owner first writes a claim, whose value is any bytes of its own.
+ * created anew. Each owner first writes a claim, whose value is an envelope around bytes of its
+ * own.
  */
 public final class Checkpoints {
   private static final int VERSION = 1;
@@ -57,6 +58,10 @@ public final class Checkpoints {
 
   static void writeOffsets(BatchBuilder batch, Offsets offsets) {
     batch.add(OFFSETS, Slice.of(offsets.encode()));
+  }
+
+  static Slice newClaim() {
+    return Slice.of(Envelope.seal(VERSION, Slice.utf8(Uuid.randomUuid().toString())));
   }
 
   static void writeClaim(BatchBuilder batch, Slice claim) {

@@ -53,7 +53,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** One owner's hold on a shard: its sender, and readers of its journal and staging. */
@@ -148,7 +147,7 @@ public final class KafkaShardLog implements ShardLog {
   public Optional<Saved> recover() {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     topics.id(checkpoints.topic()); // Makes the topic anew if it has been deleted.
-    Slice claim = Slice.utf8(Uuid.randomUuid().toString());
+    Slice claim = Checkpoints.newClaim();
     PendingBatch claiming = PendingBatch.uncompressed(checkpoints, clients.encoders());
     claiming.add(claim.length(), false, batch -> Checkpoints.writeClaim(batch, claim));
     transaction.commitAlone(claiming);

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Outlet.Item;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records of the topic {@code _parked}, and one read of them. A record may have been refused
  * for a limit that this topic has too, so its envelope is cut into pieces. All but the last of
- * those have a key.
+ * those have a key, and each has the header {@code pos}, by which Tidemark knows its own records.
  *
  * <pre>
  * body = sized topic | varint partition | {@link LooseRecord}
@@ -40,11 +41,13 @@ final class ParkedRecords {
     item.track().to().write(body);
     item.record().write(body);
     byte[] sealed = Envelope.seal(VERSION, body.slice());
+    var pos =
+        item.record().headers().stream().filter(one -> one.getKey().equals(Headers.POS)).toList();
     List<LooseRecord> pieces = new ArrayList<>();
     for (int from = 0; from < sealed.length; from += PIECE_BYTES) {
       int length = Math.min(PIECE_BYTES, sealed.length - from);
       Slice key = from + length < sealed.length ? GOES_ON : null;
-      pieces.add(new LooseRecord(key, new Slice(sealed, from, length), List.of()));
+      pieces.add(new LooseRecord(key, new Slice(sealed, from, length), pos));
     }
     return pieces;
   }

@@ -10,8 +10,7 @@ import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.TopicNames;
-import dev.tidemark.kafka.protocol.batch.BatchBuilder;
-import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -24,14 +23,11 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
@@ -55,10 +51,8 @@ class LostMarkersIT {
       pipeline.create();
       Placement placement = Samples.placement("p", "t", 0, 1, 2, 3, 4, 5);
       pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
-      Map<Integer, List<Integer>> onLastBroker = new HashMap<>();
-      placement.shards().forEach(lane -> onLastBroker.put(lane, List.of(2)));
-      NewTopic topic = new NewTopic(placement.topic(), onLastBroker);
-      clients.admin().createTopics(List.of(topic)).all().get();
+      pipeline.createTopics(List.of(placement));
+      Observe.moveTo(clients.admin(), placement.topic(), LANES, 2);
       // Each shard has a checkpoint that a successor could wrongly give up.
       for (int shard : placement.shards()) {
         try (ShardLog log = pipeline.openShard(shard, "first")) {
@@ -68,7 +62,7 @@ class LostMarkersIT {
       }
       List<TopicPartition> partitions =
           IntStream.range(0, LANES)
-              .mapToObj(lane -> new TopicPartition(topic.name(), lane))
+              .mapToObj(lane -> new TopicPartition(placement.topic(), lane))
               .toList();
       List<Transactions> owners =
           partitions.stream().map(partition -> begin(brokerClient, partition)).toList();
@@ -152,10 +146,7 @@ class LostMarkersIT {
         new Transactions(
             brokerClient, id, TIMEOUT_MILLIS, new ProducerFencer.Past(Set::of, Assertions::fail));
     owner.join(List.of(partition), () -> {});
-    BatchBuilder hung = new BatchBuilder(Compression.NONE, 0);
-    hung.header(Headers.POS, 1);
-    hung.add(null, Slice.utf8("hung"));
-    MemoryRecords batch = owner.number(partition, hung.build());
+    MemoryRecords batch = owner.number(partition, EncodedBatch.of(Slice.utf8("hung")));
     new Appends(brokerClient, id, () -> {}).append(Map.of(partition, batch));
     return owner;
   }
