@@ -1,8 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.model.row.Segment;
-import dev.tidemark.model.table.TableName;
-import java.util.function.Consumer;
+import dev.tidemark.model.table.Placement;
 
 /**
  * Takes one shard's records in order. They reach consumers by the time that the shard next commits.
@@ -29,20 +28,11 @@ public interface Output {
   /** The lane's records from {@code seq} on have this shape. */
   void schema(Lane lane, long seq, long pos);
 
-  /** No record from here on may be seen unless the next commit is made. */
-  default void withhold() {}
-
-  /** Gives up those of the table's records so far that their topics have refused. */
-  default void discard(TableName table) {}
+  /** Gives up those of the lane's records so far that their topics have refused. */
+  default void discard(Placement table, int lane) {}
 
   /** For records that an earlier owner of the shard has been given. None of them is written. */
   default Output muted() {
     return new MutedOutput();
   }
-
-  /**
-   * Hands over, in order, the lane's rows at this position that earlier owners have stored and not
-   * committed, as far as they can still be read.
-   */
-  default void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {}
 }

@@ -35,7 +35,7 @@ class DeliveryShortcutsTest {
     PASS_OVER_A_CHUNK_THAT_WAS_SENT(
         "LOSE_STAGING KILL RESNAPSHOT",
         "merge/shard/JournalReplayer",
-        "findings.aborted().lastPos()",
+        "findings.abortedPos()",
         "0");
 
     private final List<String> edits;

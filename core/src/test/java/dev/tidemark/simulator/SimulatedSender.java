@@ -5,10 +5,10 @@ import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Outlet;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.shard.Places;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,9 +66,9 @@ final class SimulatedSender {
     changed.fire();
   }
 
-  void discard(TableName table) {
+  void discard(Track track) {
     flush();
-    turns.add(() -> delivery.discard(table.toString()));
+    turns.add(() -> delivery.discard(track));
   }
 
   void commit(Commit commit) {

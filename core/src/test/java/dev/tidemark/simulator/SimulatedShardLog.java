@@ -2,11 +2,10 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
-import dev.tidemark.merge.delivery.Aborted;
-import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
@@ -15,7 +14,6 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Op;
@@ -28,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** One owner's hold on a simulated shard. */
 final class SimulatedShardLog implements ShardLog, Output {
@@ -42,7 +39,6 @@ final class SimulatedShardLog implements ShardLog, Output {
   private final int commitGapMillis;
   private final WindowStore windowStore;
   private final List<Runnable> afterCommit = new ArrayList<>();
-  private Findings findings = Findings.NONE;
   private Offsets savedOffsets;
   private long offset;
 
@@ -75,8 +71,7 @@ final class SimulatedShardLog implements ShardLog, Output {
   @Override
   public Findings takeOver(List<Placement> started) {
     producer.started = started;
-    findings = new Takeover(producer, sender.delivery()).run(savedOffsets);
-    return findings;
+    return new Takeover(producer, sender.delivery()).run(savedOffsets);
   }
 
   @Override
@@ -152,8 +147,9 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public void discard(TableName table) {
-    sender.discard(table);
+  public void discard(Placement table, int lane) {
+    sender.discard(
+        new Track(broker.destination(table.table(), false, shard), table.table().toString()));
   }
 
   @Override
@@ -233,27 +229,6 @@ final class SimulatedShardLog implements ShardLog, Output {
   @Override
   public void schema(Lane lane, long seq, long pos) {
     afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
-  }
-
-  @Override
-  public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {
-    Destination destination = broker.destination(lane.capture().name(), false, shard);
-    Aborted.Span span =
-        findings.aborted().spans().getOrDefault(destination, new Aborted.Span(0, 0));
-    broker.travel(host);
-    for (long at = span.from(); at < span.end(); at++) {
-      broker
-          .partition(destination)
-          .log
-          .get(at)
-          .map(OutputPartition.Stored::record)
-          .filter(
-              sent -> sent.id().table().equals(lane.capture().name()) && sent.row().pos() == pos)
-          .ifPresent(sent -> {
-            broker.world.count("aborted row read back");
-            sink.accept(sent.row());
-          });
-    }
   }
 
   private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending) {

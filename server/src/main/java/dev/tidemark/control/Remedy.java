@@ -35,6 +35,11 @@ public enum Remedy {
       long base = failed ? Bases.seq(lanes, 0, System.currentTimeMillis()) : 0;
       return Bases.freshCopy(table, lanes, base, this == EMPTIED);
     }
+    if (lanes.stream().anyMatch(lane -> lane.parked() != null)) {
+      throw new IllegalStateException(
+          table.table()
+              + " has records that its topic refuses; mend that as status says, or add --fresh to give them up");
+    }
     if (asksFor(lanes, "--fresh")) {
       throw new IllegalStateException(
           table.table() + " cannot be repaired from its topic; add --fresh");

@@ -18,7 +18,6 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,7 +30,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A successor needs its predecessor's aborted records once a staged chunk is lost. */
+/**
+ * A successor must know how far its predecessor's aborted records came, if a staged chunk is lost.
+ */
 class AbortedRowsIT {
   private static Broker broker;
 
@@ -47,7 +48,7 @@ class AbortedRowsIT {
 
   @ParameterizedTest
   @EnumSource
-  void theyAreReadBackThoughItsOwnTransactionIsOpen(Format format) {
+  void theirLastPositionIsFound(Format format) {
     String name = format.name().toLowerCase(Locale.ROOT);
     try (Pipeline pipeline = Observe.create(broker.bootstrap(), name, Map.of());
         Admin admin = Admin.create(pipeline.clientProperties());
@@ -64,13 +65,7 @@ class AbortedRowsIT {
 
       try (ShardLog second = pipeline.openShard(0, "second")) {
         second.recover();
-        assertThat(second.takeOver(List.of(table)).aborted().lastPos()).isEqualTo(20);
-        store(second, admin, lane, rows);
-        List<Slice> found = new ArrayList<>();
-        second.output().readAborted(lane, 20, row -> found.add(row.after()));
-        second.output().readAborted(lane, 10, row -> found.add(row.after()));
-
-        assertThat(found).isEqualTo(rows);
+        assertThat(second.takeOver(List.of(table)).abortedPos()).isEqualTo(20);
       }
     }
   }

@@ -82,7 +82,7 @@ class ParkingIT extends OnOneBroker {
       write(log, large, 1, 10);
       write(log, large, 2, 1_000_000);
       write(log, large, 3, 10);
-      log.output().discard(large.capture().name());
+      log.output().discard(large.capture().placement(), 0);
       write(log, large, 100, 10);
       commit(pipeline, log, ++pos);
       assertThat(log.parkedTables()).isEmpty();

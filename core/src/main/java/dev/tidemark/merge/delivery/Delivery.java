@@ -77,9 +77,13 @@ public final class Delivery<R> {
     }
   }
 
-  /** Gives the table's parked records up, as of the next commit. Call it between turns. */
-  public void discard(String table) {
-    parking.discard(table);
+  /**
+   * Gives up what is parked of this track and of its table's early changes, as of the next commit.
+   * Call it between turns.
+   */
+  public void discard(Track track) {
+    parking.discard(track);
+    parking.discard(new Track(outlet.early(), track.table()));
   }
 
   /** The report that consumers are to get for the merger's. For any thread, during a commit. */

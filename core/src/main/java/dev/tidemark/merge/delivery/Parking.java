@@ -143,9 +143,8 @@ final class Parking<R> {
     }
   }
 
-  /** Gives the table's parked records up. */
-  void discard(String table) {
-    backlogs.keySet().removeIf(track -> track.table().equals(table));
+  void discard(Track track) {
+    backlogs.remove(track);
   }
 
   /** Call after a commit. Until then a successor needs what has been drained. */

@@ -83,7 +83,7 @@ public final class Takeover {
       }
     }
     partitions.read(scans);
-    Aborted aborted = saved == null ? Aborted.UNKNOWN : aborted(all, counted, ends);
+    long abortedPos = saved == null ? Long.MAX_VALUE : abortedPos(all, counted, ends);
     Set<String> overtaken = new TreeSet<>();
     scans.forEach((one, scan) -> {
       if (scan.wentBack()) {
@@ -110,7 +110,7 @@ public final class Takeover {
     delivery.goOnFrom(
         new Offsets(counted, kept), hidden, ends.getOrDefault(parked, Offsets.Next.START).offset());
     return new Findings(
-        holes.equals(Holes.NONE) ? aborted : Aborted.UNKNOWN,
+        holes.equals(Holes.NONE) ? abortedPos : Long.MAX_VALUE,
         holes,
         overtaken,
         partitions.journalEnd());
@@ -126,12 +126,11 @@ public final class Takeover {
     return now.topicId() != 0 && !scan.wentBack() && !scan.isOvertaken();
   }
 
-  private Aborted aborted(
+  private long abortedPos(
       Set<Destination> all,
       Map<Destination, Offsets.Next> counted,
       Map<Destination, Offsets.Next> ends) {
     long lastPos = 0;
-    Map<Destination, Aborted.Span> spans = new TreeMap<>();
     for (Destination one : all) {
       Offsets.Next end = ends.get(one);
       CommitScan scan = scans.get(one);
@@ -140,12 +139,8 @@ public final class Takeover {
       } else if (end == null || end.offset() > 0 || counted.containsKey(one)) {
         lastPos = Long.MAX_VALUE;
       }
-      if (end != null) {
-        long from = counted.getOrDefault(one, Offsets.Next.START).offset();
-        spans.put(one, new Aborted.Span(from, end.offset()));
-      }
     }
-    return new Aborted(lastPos, spans);
+    return lastPos;
   }
 
   /** A partition of the same topic ends before this, however it is filled. */

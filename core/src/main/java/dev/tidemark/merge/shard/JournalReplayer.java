@@ -197,7 +197,7 @@ final class JournalReplayer implements AutoCloseable {
 
   /** As far as the topics show, no earlier owner has stored a record above this position. */
   private long sentPos() {
-    return committed.isFurthest() ? findings.aborted().lastPos() : Long.MAX_VALUE;
+    return committed.isFurthest() ? findings.abortedPos() : Long.MAX_VALUE;
   }
 
   /**

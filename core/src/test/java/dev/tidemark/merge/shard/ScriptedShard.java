@@ -6,7 +6,6 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
-import dev.tidemark.merge.delivery.Aborted;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.CopyView;
@@ -24,9 +23,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
-import dev.tidemark.output.Op;
 import dev.tidemark.output.Output;
-import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
@@ -129,11 +126,6 @@ final class ScriptedShard implements ShardLog, Output {
   void insertWithoutCommit(String value) {
     long number = cursor.betweenTransactions() ? 1 : cursor.entries() + 1;
     append(new Cursor(cursor.pos() + (number == 1 ? 1 : 0), number), row(number, value));
-  }
-
-  /** One batch with a whole transaction and the first row of another. */
-  void insertAndOpenAnother(String value) {
-    commitAndOpenAnother(row(1, value), value);
   }
 
   /** As above, where the whole transaction has these entries. */
@@ -240,10 +232,6 @@ final class ScriptedShard implements ShardLog, Output {
     start = journal.size();
   }
 
-  void loseOldestBatches(int count) {
-    start += count;
-  }
-
   /** The shard's other topics still show that it has run. */
   void loseReports() {
     hasRun = true;
@@ -323,7 +311,7 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   Findings found(long abortedPos, Holes holes) {
-    return new Findings(new Aborted(abortedPos, Map.of()), holes, Set.of(), journalEnd());
+    return new Findings(abortedPos, holes, Set.of(), journalEnd());
   }
 
   @Override
@@ -436,16 +424,6 @@ final class ScriptedShard implements ShardLog, Output {
   @Override
   public void schema(Lane lane, long seq, long pos) {
     described.add(lane);
-  }
-
-  @Override
-  public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {
-    for (Sent row : readable) {
-      if (row.pos() == pos) {
-        Slice image = Image.of(List.of(row.what()));
-        sink.accept(new OutputRow(row.seq(), pos, Op.READ, 1, null, image, 0, 0, null));
-      }
-    }
   }
 
   private void send(Sent record) {

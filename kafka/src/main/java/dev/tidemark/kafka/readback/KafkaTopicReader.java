@@ -41,14 +41,6 @@ public final class KafkaTopicReader implements TopicReader {
     }
   }
 
-  /** Visits the records between these offsets, whether they were committed or aborted. */
-  public void readSettled(
-      TopicPartition partition, long from, long end, Predicate<Stored> visitor) {
-    if (from < end && topics.exists(partition.topic())) {
-      reads.settled(partition, from, end, record -> visitor.test(stored(record)));
-    }
-  }
-
   /** The topic's partitions from this one on that have a committed record. */
   public List<Integer> filledFrom(String topic, int first) {
     var found = topics.maker().describe(List.of(topic)).get(topic);

@@ -1,15 +1,12 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.LargeRowLock;
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.Headers;
-import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
-import dev.tidemark.kafka.readback.KafkaTopicReader;
-import dev.tidemark.merge.delivery.Aborted;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
@@ -20,7 +17,6 @@ import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
-import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.encoding.Codecs;
@@ -32,7 +28,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /** Sorts one shard's records into pending batches for their partitions. Encoding comes later. */
 final class KafkaOutput implements Output {
@@ -44,7 +39,7 @@ final class KafkaOutput implements Output {
   private final PendingBatches pendingBatches;
   private final TopicPartition early;
   private final TopicPartition schemas;
-  private final Consumer<String> discard;
+  private final Consumer<Track> discard;
   private final Set<OutputSplitter> holding = new HashSet<>();
 
   /** Also read by the sender's thread, when a topic has gone missing. */
@@ -55,8 +50,6 @@ final class KafkaOutput implements Output {
   /** While a chunk's rows are being added, its position. Zero otherwise. */
   private long chunkPos;
 
-  private Aborted aborted = Aborted.UNKNOWN;
-  private @Nullable KafkaTopicReader reader;
   private boolean muted;
   private long schemasOffset;
   private long schemaRecords;
@@ -64,12 +57,12 @@ final class KafkaOutput implements Output {
   private record Writer(
       Lane lane, Headers.Fixed headers, OutputSplitter splitter, Codec earlyCodec) {}
 
-  /** {@code discard} is given a table's name on the sender's thread, between two turns. */
+  /** {@code discard} is given a lane's track on the sender's thread, between two turns. */
   KafkaOutput(
       PendingBatches pendingBatches,
       TopicPartition early,
       TopicPartition schemas,
-      Consumer<String> discard) {
+      Consumer<Track> discard) {
     this.discard = discard;
     this.pendingBatches = pendingBatches;
     this.early = early;
@@ -84,35 +77,6 @@ final class KafkaOutput implements Output {
 
   ProgressJson.Schemas schemaCount() {
     return new ProgressJson.Schemas(schemasOffset, schemaRecords);
-  }
-
-  void readBackFrom(Aborted earlier, KafkaTopicReader topicReader) {
-    aborted = earlier;
-    reader = topicReader;
-  }
-
-  @Override
-  public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {
-    Aborted.Span span = aborted.spans().get(Destinations.of(partition(lane)));
-    if (span == null || reader == null) {
-      return;
-    }
-    Slice table = Slice.utf8(lane.capture().name().toString());
-    Consumer<Slice> decoder = Codecs.of(lane.capture()).decoder(sink);
-    try {
-      reader.readSettled(
-          partition(lane),
-          span.from(),
-          span.end(),
-          record -> {
-            if (record.pos() == pos && table.equals(record.table()) && record.value() != null) {
-              decoder.accept(record.value());
-            }
-            return true;
-          });
-    } catch (DamagedDataException e) {
-      // The caller finds that rows are missing.
-    }
   }
 
   long storedPos() {
@@ -168,8 +132,10 @@ final class KafkaOutput implements Output {
   }
 
   @Override
-  public void discard(TableName table) {
-    pendingBatches.interpose(() -> discard.accept(table.toString()));
+  public void discard(Placement table, int lane) {
+    Track track =
+        new Track(new Destination(table.topic(), table.partition(lane)), table.table().toString());
+    pendingBatches.interpose(() -> discard.accept(track));
   }
 
   /** An arrow record's rows wait for one another, and a commit inside a transaction leaves some. */

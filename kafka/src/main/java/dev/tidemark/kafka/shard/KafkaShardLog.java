@@ -20,7 +20,6 @@ import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.kafka.protocol.send.ProducerFencer;
 import dev.tidemark.kafka.protocol.send.Sender;
 import dev.tidemark.kafka.protocol.send.Transactions;
-import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.staging.KafkaWindowStore;
 import dev.tidemark.kafka.staging.Prefetcher;
@@ -184,7 +183,6 @@ public final class KafkaShardLog implements ShardLog {
               save);
       Findings findings =
           new Takeover(partitions, delivery).run(last == null ? null : last.offsets());
-      output.readBackFrom(findings.aborted(), new KafkaTopicReader(reads, topics));
       TopicPartition schemas = partition(Topic.SCHEMAS);
       output.countSchemasFrom(topics.exists(schemas.topic()) ? topics.extent(schemas).end() : 0);
       return findings;

@@ -280,10 +280,11 @@ public final class TableReconciler implements AutoCloseable {
       CatalogSight sight,
       Runnable betweenBatches,
       long nowMillis) {
-    // Until a relay has bound the source, nothing reads its log.
+    // Until the journal has begun its epoch, mergers pass over the log. The source is told of that
+    // beginning before any start, so a Kafka that goes back to before it cannot pass for new.
     Optional<Catalog.Binding> binding =
         pendingTables.isEmpty() ? Optional.empty() : catalog.binding();
-    if (binding.isEmpty()) {
+    if (binding.isEmpty() || binding.get().history().isNew()) {
       return;
     }
     for (int from = 0; from < pendingTables.size(); from += BATCH_TABLES) {

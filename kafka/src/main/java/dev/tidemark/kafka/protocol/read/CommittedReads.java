@@ -59,7 +59,7 @@ public final class CommittedReads {
       TopicPartition partition,
       long fromOffset,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    read(partition, fromOffset, Long.MAX_VALUE, false, visitor);
+    read(partition, fromOffset, Long.MAX_VALUE, visitor);
   }
 
   /**
@@ -68,16 +68,7 @@ public final class CommittedReads {
    */
   public void stable(TopicPartition partition, Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
     long end = topics.fromLeader(partition, fetches -> fetches.stable(partition));
-    read(partition, 0, end, false, visitor);
-  }
-
-  /** As {@link #committed}, with aborted records too. No transaction below {@code end} is open. */
-  public void settled(
-      TopicPartition partition,
-      long fromOffset,
-      long end,
-      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    read(partition, fromOffset, end, true, record -> record.offset() < end && visitor.test(record));
+    read(partition, 0, end, visitor);
   }
 
   /**
@@ -96,7 +87,6 @@ public final class CommittedReads {
           new Topics.Extent(from, end),
           from,
           end,
-          false,
           record -> record.offset() < end && visitor.test(record));
     }
   }
@@ -105,9 +95,8 @@ public final class CommittedReads {
       TopicPartition partition,
       long fromOffset,
       long end,
-      boolean withAborted,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    read(partition, topics.extent(partition), fromOffset, end, withAborted, visitor);
+    read(partition, topics.extent(partition), fromOffset, end, visitor);
   }
 
   private void read(
@@ -115,7 +104,6 @@ public final class CommittedReads {
       Topics.Extent extent,
       long fromOffset,
       long end,
-      boolean withAborted,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
     long next = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
     long movedNanos = System.nanoTime();
@@ -125,9 +113,6 @@ public final class CommittedReads {
       if (answer == null) {
         next = startBeyond(partition, next);
         continue;
-      }
-      if (withAborted) {
-        answer.setAbortedTransactions(List.of());
       }
       long reached = visit(partition, answer, next, visitor);
       LargeRowLock.release();
