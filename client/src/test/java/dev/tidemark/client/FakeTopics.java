@@ -53,6 +53,17 @@ final class FakeTopics {
     log(partition).add(record);
   }
 
+  void append(TopicPartition partition, String key, String value) {
+    log(partition)
+        .add(
+            new ConsumerRecord<>(
+                partition.topic(),
+                partition.partition(),
+                end(partition),
+                key.getBytes(UTF_8),
+                value.getBytes(UTF_8)));
+  }
+
   long end(TopicPartition partition) {
     return log(partition).size();
   }

@@ -257,7 +257,8 @@ public record Config(
         gates(),
         new MissedExclusions(source.include(), source.exclude()),
         new SourceOptions.Patterns(source.include().patterns(), source.exclude().patterns()),
-        () -> MarkKey.OF_THIS_PROCESS);
+        () -> MarkKey.OF_THIS_PROCESS,
+        _ -> {});
   }
 
   /** By section, for those that exclude any. */

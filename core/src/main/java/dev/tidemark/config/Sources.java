@@ -1,10 +1,12 @@
 package dev.tidemark.config;
 
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.model.row.Blob;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.SourceProvider;
 import java.util.ServiceLoader;
+import java.util.function.Consumer;
 
 /** Picks the source by its URL. */
 public final class Sources {
@@ -15,12 +17,17 @@ public final class Sources {
     return open(config.sourceOptions());
   }
 
+  /** For a process that stores no rows. */
+  public static Source open(Config config, Catalog catalog) {
+    return open(config, catalog, _ -> {});
+  }
+
   /**
    * For reading rows and writing marks. A column stays out wherever its gate says that it is
    * withheld.
    */
-  public static Source open(Config config, Catalog catalog) {
-    return open(config.sourceOptions().with(config.gates().in(catalog), catalog::markKey));
+  public static Source open(Config config, Catalog catalog, Consumer<Blob.Piece> blobs) {
+    return open(config.sourceOptions().with(config.gates().in(catalog), catalog::markKey, blobs));
   }
 
   private static Source open(SourceOptions options) {

@@ -1,5 +1,6 @@
 package dev.tidemark.source;
 
+import dev.tidemark.model.row.Blob;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.gate.GateHistories;
@@ -7,6 +8,7 @@ import dev.tidemark.source.gate.Gates;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -18,6 +20,7 @@ import java.util.function.Supplier;
  * @param included whether a table is captured
  * @param maxConnections for the whole cluster
  * @param gates the columns to keep out of a table's shape and images
+ * @param blobs is given each blob's pieces before any image that refers to it is handed over
  * @param acceptedRisks names of the unsafe server settings that the user accepts
  */
 public record SourceOptions(
@@ -31,7 +34,8 @@ public record SourceOptions(
     Gates gates,
     ExclusionCheck exclusionCheck,
     Patterns patterns,
-    Supplier<MarkKey> markKey) {
+    Supplier<MarkKey> markKey,
+    Consumer<Blob.Piece> blobs) {
 
   /**
    * Which tables are captured, for a source that must decide while no node runs. A {@code *} stands
@@ -59,14 +63,15 @@ public record SourceOptions(
         new Gates(lists, included, new GateHistories()),
         ExclusionCheck.NONE,
         new Patterns(List.of("*"), List.of()),
-        () -> MarkKey.OF_THIS_PROCESS);
+        () -> MarkKey.OF_THIS_PROCESS,
+        _ -> {});
   }
 
   public SourceOptions with(Gates others) {
-    return with(others, markKey);
+    return with(others, markKey, blobs);
   }
 
-  public SourceOptions with(Gates others, Supplier<MarkKey> key) {
+  public SourceOptions with(Gates others, Supplier<MarkKey> key, Consumer<Blob.Piece> pieces) {
     return new SourceOptions(
         url,
         replicas,
@@ -78,7 +83,8 @@ public record SourceOptions(
         others,
         exclusionCheck,
         patterns,
-        key);
+        key,
+        pieces);
   }
 
   /** Leaves out the URL, which may hold a password. */

@@ -76,6 +76,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   private final KafkaProgress progress;
   private final KafkaTopicReader topicReader;
   private final RunStore runs;
+  private final Blobs blobs;
 
   private Pipeline(KafkaOptions options) {
     this.options = options;
@@ -89,6 +90,7 @@ public final class Pipeline implements Remains, AutoCloseable {
     progress = new KafkaProgress(clients, topics);
     topicReader = new KafkaTopicReader(reads, topics);
     runs = new KafkaRuns(clients, topics);
+    blobs = new Blobs(clients, topics, reads);
   }
 
   public static Pipeline open(KafkaOptions options) {
@@ -315,6 +317,10 @@ public final class Pipeline implements Remains, AutoCloseable {
     return topics.trimRefusal();
   }
 
+  public Blobs blobs() {
+    return blobs;
+  }
+
   public RunStore runs() {
     return runs;
   }
@@ -344,7 +350,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   public Purge purge() {
-    return new Purge(clients, topics, tables, new OldRecords(topics, reads));
+    return new Purge(clients, topics, tables, new OldRecords(topics, reads), blobs);
   }
 
   /** A fresh copy of what any client needs to connect. */

@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
@@ -15,7 +17,9 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,9 +41,12 @@ public final class Purge {
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
 
   private final OldRecords old;
+  private final Blobs blobs;
   private boolean leavesStaged;
+  private List<String> losingBlobs = List.of();
 
-  Purge(Clients clients, Topics topics, TableTopicSet tables, OldRecords old) {
+  Purge(Clients clients, Topics topics, TableTopicSet tables, OldRecords old, Blobs blobs) {
+    this.blobs = blobs;
     this.old = old;
     this.tables = tables;
     this.clients = clients;
@@ -64,6 +71,27 @@ public final class Purge {
     if (cut > 0) {
       cuts.put(topics.names().partition(Topic.EARLY, shard), cut);
     }
+  }
+
+  /** Adds all of these tables' blobs, as nothing says which column one is of. */
+  public void includeBlobs(Set<String> names) {
+    Map<String, LongSummaryStatistics> offsets = blobs.offsets();
+    long last =
+        names.stream()
+            .filter(offsets::containsKey)
+            .mapToLong(name -> requireNonNull(offsets.get(name)).getMax())
+            .max()
+            .orElse(-1);
+    offsets.values().removeIf(own -> own.getMin() > last);
+    losingBlobs = List.copyOf(offsets.keySet());
+    if (last >= 0) {
+      cuts.put(new TopicPartition(topics.names().blobs(), 0), last + 1);
+    }
+  }
+
+  /** The tables whose blobs a read must store again. */
+  public List<String> losingBlobs() {
+    return losingBlobs;
   }
 
   /** Whether records of the shard wait for a topic that has refused them. */

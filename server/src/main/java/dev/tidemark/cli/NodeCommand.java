@@ -36,7 +36,11 @@ final class NodeCommand implements Runnable {
     try (StatusServer server = new StatusServer(address);
         Pipeline pipeline = Pipeline.open(config);
         Node node =
-            new Node(config, pipeline, Sources.open(config, pipeline.catalog()), server.url())) {
+            new Node(
+                config,
+                pipeline,
+                Sources.open(config, pipeline.catalog(), pipeline.blobs()::store),
+                server.url())) {
       server.serve(config.name(), node::health, new OnDemandStatus(config));
       LoggerFactory.getLogger(NodeCommand.class).info("the status page is at {}", server.url());
       Thread.setDefaultUncaughtExceptionHandler((_, bug) -> node.fail(bug));

@@ -93,6 +93,12 @@ final class PurgeCommand implements Runnable {
     }
     out.println(delete ? "Deleted:" : "To be deleted:");
     purge.plan().forEach(line -> out.println("  " + line));
+    if (!purge.losingBlobs().isEmpty()) {
+      out.println(
+          Units.printable(
+              "Afterwards, store the blobs of present rows again, with tidemark resnapshot "
+                  + String.join(" ", purge.losingBlobs())));
+    }
     if (!delete) {
       laggingConsumers.forEach(line -> out.println("In the way: " + line + "."));
       out.println("Nothing was changed. Once every consumer is past these, add --yes.");

@@ -31,7 +31,7 @@ final class UpCommand implements Runnable {
   @Option(
       names = "--heap-mb",
       paramLabel = "MB",
-      description = "Each node's heap. Default: a share of the machine's memory, 256 to 4096.")
+      description = "Each node's heap. Default: a share of the machine's memory, 512 to 8192.")
   private int heapMegabytes;
 
   @Option(names = "--jvm-option", paramLabel = "OPTION", description = "For each node's JVM.")

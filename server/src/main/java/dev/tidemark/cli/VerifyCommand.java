@@ -5,6 +5,7 @@ import dev.tidemark.control.Control;
 import dev.tidemark.copy.reader.RateCap;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.status.Units;
+import dev.tidemark.verify.BlobAudit;
 import dev.tidemark.verify.CapShare;
 import dev.tidemark.verify.Finding;
 import dev.tidemark.verify.Verifier;
@@ -32,7 +33,8 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() {
     Config config = configOption.loadRunning();
     List<Finding> findings;
-    try (Control control = new Control(config)) {
+    BlobAudit blobs = new BlobAudit();
+    try (Control control = new Control(config, blobs)) {
       // Verifying needs running nodes. Waiting for one mark to pass finds out early if there are
       // none.
       control.apply(List.of(), request.timeout());
@@ -55,6 +57,7 @@ final class VerifyCommand implements Callable<Integer> {
           request.tables().isEmpty()
               ? verifier.verifyAll(config::includes)
               : verifier.verify(control.tables(request.tables()));
+      findings = blobs.amend(findings, pipeline.blobs()::missing);
     }
     PrintWriter out = spec.commandLine().getOut();
     long exact = 0;

@@ -12,6 +12,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Blob;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Writes marks on the source's spare connection, and sees them through. */
@@ -34,9 +36,14 @@ public final class Control implements AutoCloseable {
   private final Source source;
 
   public Control(Config config) {
+    this(config, _ -> {});
+  }
+
+  /** {@code blobs} is given those of the rows that are read. */
+  public Control(Config config, Consumer<Blob.Piece> blobs) {
     this.config = config;
     this.reader = new StatusReader(config);
-    this.source = Sources.open(config, reader.pipeline().catalog());
+    this.source = Sources.open(config, reader.pipeline().catalog(), blobs);
   }
 
   /** The captured tables with these names; all of them if there are no names. */

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -108,6 +109,12 @@ public final class PurgePlan {
           "records are parked, as a topic refuses them; see tidemark status, and mend that first");
     }
     early.keySet().forEach(shard -> purge.includeStaged(shard, () -> isCopying(shard)));
+    if (!early.isEmpty()) {
+      purge.includeBlobs(
+          early.values().stream()
+              .flatMap(own -> own.keySet().stream())
+              .collect(Collectors.toSet()));
+    }
     return purge;
   }
 

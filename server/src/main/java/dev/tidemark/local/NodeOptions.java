@@ -67,11 +67,14 @@ record NodeOptions(int nodes, int heapMegabytes) {
     return crowded() ? Map.of("MALLOC_ARENA_MAX", "1") : Map.of();
   }
 
-  /** Any node may become a merger, so even in a crowd its heap must be free to grow to 256 MB. */
+  /**
+   * Any node may become a merger, so even in a crowd its heap must be free to grow to what any
+   * change needs.
+   */
   private int fairHeapMegabytes() {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
             .getTotalMemorySize();
-    return Math.clamp((machineBytes >> 20) / 3 / nodes, 256, 8192);
+    return Math.clamp((machineBytes >> 20) / 3 / nodes, 512, 8192);
   }
 }

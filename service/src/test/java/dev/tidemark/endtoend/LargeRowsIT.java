@@ -3,73 +3,150 @@ package dev.tidemark.endtoend;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.row.Blob;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeRowsIT {
-  /** An update that fits the heap is an event. One that does not costs a repair, and no node. */
   @ParameterizedTest
-  @CsvSource({"1024, 32, 0", "256, 12, 0", "256, 20, 1"})
-  void anUpdateOfALargeRowArrives(int heapMegabytes, int rowMegabytes, int repairs) {
+  @CsvSource({"512, 32", "256, 20"})
+  void anUpdateOfALargeRowIsAnEvent(int heapMegabytes, int rowMegabytes) {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(heapMegabytes).build()) {
-      PostgresServer server = ((TestPostgres) rig.source()).server();
-      rig.checker()
-          .rebase(() ->
-              server.execute(
-                  """
-                  CREATE TABLE t (id int, note text); ALTER TABLE t REPLICA IDENTITY FULL;
-                  ALTER TABLE t ALTER note SET STORAGE EXTERNAL;
-                  INSERT INTO t SELECT 1, string_agg(md5(n::text), '') FROM generate_series(2, %d) n
-                  """
-                      .formatted(rowMegabytes << 15)));
-      rig.startNodes();
-      rig.assertExact();
-      server.execute("UPDATE t SET id = 2");
-      assertThat(rig.assertExact().recopies()).isEqualTo(repairs);
+      copyAndUpdate(rig, rowMegabytes);
+
+      assertThat(rig.assertExact().recopies()).isZero();
     }
   }
 
   @Test
-  @KnownIssue("a change that takes over a tenth of the relay's heap has no event")
-  void anUpdateWithinTheRowLimitIsAnEventOnASmallHeapToo() {
-    anUpdateOfALargeRowArrives(256, 20, 0);
+  void anUpdateThatIsTooLargeForTheHeapWaitsForALargerOne() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).build()) {
+      copyAndUpdate(rig, 32);
+      rig.watch()
+          .await(
+              "status names the cure", () -> rig.run("status").out().contains("a heap of 512 MB"));
+
+      rig.killNodes();
+      rig.nodes().getFirst().setEnvironment(Map.of("_JAVA_OPTIONS", "-Xmx512m"));
+      rig.startNodes();
+
+      assertThat(rig.assertExact().recopies()).isZero();
+    }
+  }
+
+  private static void copyAndUpdate(Rig rig, int rowMegabytes) {
+    PostgresServer server = ((TestPostgres) rig.source()).server();
+    rig.checker()
+        .rebase(() ->
+            server.execute(
+                """
+                CREATE TABLE t (id int, note text); ALTER TABLE t REPLICA IDENTITY FULL;
+                ALTER TABLE t ALTER note SET STORAGE EXTERNAL;
+                INSERT INTO t SELECT 1, string_agg(md5(n::text), '') FROM generate_series(2, %d) n
+                """
+                    .formatted(rowMegabytes << 15)));
+    rig.startNodes();
+    rig.assertExact();
+    server.execute("UPDATE t SET id = 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "debezium", "arrow"})
+  void aRowOverTheLimitHasBlobsThatVerifyLooksFor(String format) throws Exception {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).set("output.format", format).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      String values =
+          "repeat('x', 17000000)::bytea, repeat('y', 2000000), array_fill(7, '{600000}')";
+      rig.checker()
+          .rebase(() ->
+              server.execute(
+                  "CREATE TABLE t (id int PRIMARY KEY, bytes bytea, note text, list int[]); ALTER TABLE t REPLICA IDENTITY FULL;"
+                      + "INSERT INTO t VALUES (1, %s)".formatted(values)));
+      rig.startNodes();
+      rig.assertExact();
+
+      server.execute(
+          "INSERT INTO t VALUES (2, %s); UPDATE t SET note = note || id; UPDATE t SET bytes = NULL WHERE id = 1"
+              .formatted(values));
+
+      assertThat(rig.assertExact().recopies()).isZero();
+      assertThat(rig.run("verify").code()).isZero();
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", rig.bootstrap()))) {
+        admin.deleteTopics(List.of(Rig.NAME + "._blobs")).all().get();
+      }
+      assertThat(rig.run("verify").out()).contains("public.t differs", "the topic of blobs lacks");
+      assertThat(rig.run("resnapshot", "public.t").code()).isZero();
+      assertThat(rig.run("verify").code()).isZero();
+    }
+  }
+
+  @Test
+  void purgeDeletesTheBlobsOfAColumnThatIsExcludedLater() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute(
+          "CREATE TABLE t (id int, secret text, note text); ALTER TABLE t REPLICA IDENTITY FULL;"
+              + "INSERT INTO t VALUES (1, repeat('s', 2000000), repeat('n', 34000000))");
+      rig.startNodes();
+      assertThat(rig.run("status", "--wait-live=60").code()).isZero();
+      rig.set("tables.\"public.t\".exclude_columns", List.of("secret"));
+      rig.restartNodesInTurn();
+      rig.watch()
+          .await("it can be purged", () -> rig.run("purge").out().contains("._blobs partition 0"));
+      assertThat(rig.run("status", "--wait-live=60").code()).isZero();
+
+      assertThat(rig.run("purge", "--yes").out()).contains("tidemark resnapshot public.t");
+
+      assertThat(rig.run("resnapshot", "public.t").code()).isZero();
+      assertThat(rig.run("verify").code()).isZero();
+      try (Pipeline pipeline = Pipeline.open(rig.config())) {
+        Blob secret =
+            new Blob(
+                server.query("SELECT encode(sha256(convert_to(secret, 'UTF8')), 'hex') FROM t"),
+                2_000_000);
+        assertThat(pipeline.blobs().missing(Set.of(secret))).containsExactly(secret);
+      }
+    }
   }
 
   /**
    * Every shard and every reader gets large rows at the same moment, and so does one transaction.
    */
   @ParameterizedTest
-  @CsvSource({"json, 256, 12, 0"})
-  void manyLargeRowsAtOnceFitASmallHeap(
-      String format, int heapMegabytes, int rowMegabytes, int repairs) {
-    manyLargeRows(format, heapMegabytes, rowMegabytes, repairs);
+  @CsvSource({"json, 256, 20"})
+  void manyLargeRowsAtOnceFitASmallHeap(String format, int heapMegabytes, int rowMegabytes) {
+    manyLargeRows(format, heapMegabytes, rowMegabytes);
   }
 
   @Tag("long")
   @ParameterizedTest
   @CsvSource({
-    "json, 256, 3, 0",
-    "arrow, 256, 12, 0",
-    "debezium, 256, 12, 0",
-    "json, 256, 32, 8",
-    "arrow, 256, 32, 8",
-    "debezium, 256, 32, 8"
+    "json, 256, 3",
+    "arrow, 256, 20",
+    "debezium, 256, 20",
+    "json, 512, 32",
+    "arrow, 512, 32",
+    "debezium, 512, 32"
   })
-  void soDoTheyUpToTheLimitInEveryFormat(
-      String format, int heapMegabytes, int rowMegabytes, int repairs) {
-    manyLargeRows(format, heapMegabytes, rowMegabytes, repairs);
+  void soDoTheyUpToTheLimitInEveryFormat(String format, int heapMegabytes, int rowMegabytes) {
+    manyLargeRows(format, heapMegabytes, rowMegabytes);
   }
 
-  private static void manyLargeRows(
-      String format, int heapMegabytes, int rowMegabytes, int repairs) {
+  private static void manyLargeRows(String format, int heapMegabytes, int rowMegabytes) {
     try (Rig rig =
         Rig.on(Kind.POSTGRES)
             .nodes(1)
@@ -93,7 +170,7 @@ class LargeRowsIT {
       rig.startNodes();
       rig.assertExact();
       server.execute(forEachTable("UPDATE t# SET id = 3 WHERE id = 1;"));
-      assertThat(rig.assertExact().recopies()).isEqualTo(repairs);
+      assertThat(rig.assertExact().recopies()).isZero();
     }
   }
 

@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +57,11 @@ final class DecodedLine {
       if (line.startsWith(": TRUNCATE:", at)) {
         sink.write(table.name(), RowIdentity.NONE, RowIdentity.NONE);
       } else if (skip(": INSERT:")) {
-        sink.write(table.name(), RowIdentity.NONE, row(table, new HashMap<>()));
+        sink.write(table.name(), RowIdentity.NONE, row(table, new LinkedHashMap<>()));
       } else if (skip(": DELETE:")) {
-        sink.write(table.name(), row(table, new HashMap<>()), RowIdentity.NONE);
+        sink.write(table.name(), row(table, new LinkedHashMap<>()), RowIdentity.NONE);
       } else if (skip(": UPDATE: old-key:")) {
-        Map<String, Long> oldCells = new HashMap<>();
+        Map<String, @Nullable String> oldCells = new LinkedHashMap<>();
         long before = row(table, oldCells);
         skip(" new-tuple:");
         sink.write(table.name(), before, row(table, oldCells));
@@ -72,20 +72,20 @@ final class DecodedLine {
   }
 
   /** {@code cells} remembers the old row's, for the values that an update left out. */
-  private long row(Scope.Captured table, Map<String, Long> cells) {
+  private long row(Scope.Captured table, Map<String, @Nullable String> cells) {
     if (skip(" (no-tuple-data)")) {
       throw new IllegalStateException(table.name() + " logs no full row images");
     }
-    long sum = 0;
+    Map<String, @Nullable String> values = new LinkedHashMap<>();
     while (!line.startsWith(" new-tuple:", at) && skip(" ")) {
       String column = identifier();
       until("]:");
       if (!skip(UNCHANGED)) {
-        cells.put(column, table.cell(column, value()));
+        cells.put(column, value());
       }
-      sum += cells.getOrDefault(column, 0L);
+      values.put(column, cells.get(column));
     }
-    return RowIdentity.row(sum);
+    return table.row(values);
   }
 
   private @Nullable String value() {

@@ -7,7 +7,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -15,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Reads whole tables over several connections that share one snapshot. */
 final class PostgresBaseline {
@@ -76,11 +79,11 @@ final class PostgresBaseline {
       long[] batch = new long[BATCH_ROWS];
       int filled = 0;
       while (result.next()) {
-        long sum = 0;
+        Map<String, @Nullable String> values = new LinkedHashMap<>();
         for (int index = 0; index < columns.size(); index++) {
-          sum += piece.table().cell(columns.get(index), result.getString(index + 1));
+          values.put(columns.get(index), result.getString(index + 1));
         }
-        batch[filled++] = RowIdentity.row(sum);
+        batch[filled++] = piece.table().row(values);
         if (filled == BATCH_ROWS) {
           handOver(piece.table().name(), batch, filled);
           filled = 0;

@@ -2,6 +2,8 @@ package dev.tidemark.checker.source;
 
 import dev.tidemark.checker.evidence.Columns;
 import dev.tidemark.checker.evidence.RowIdentity;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +16,18 @@ public interface Scope {
   @Nullable Captured table(String schema, String table);
 
   record Captured(String name, Set<String> excluded) {
-    /** What a value adds to its row's identity. */
-    long cell(String column, @Nullable String text) {
-      return text == null || excluded.contains(column)
-          ? 0
-          : RowIdentity.cell(RowIdentity.column(column), text);
+    /** The identity of the row with these values, which are in the order of their columns. */
+    long row(Map<String, @Nullable String> values) {
+      Map<String, @Nullable String> captured = new LinkedHashMap<>(values);
+      captured.keySet().removeAll(excluded);
+      Iterator<@Nullable String> shown =
+          LargeValues.shown(new ArrayList<>(captured.values())).iterator();
+      long sum = 0;
+      for (String column : captured.keySet()) {
+        String text = shown.next();
+        sum += text == null ? 0 : RowIdentity.cell(RowIdentity.column(column), text);
+      }
+      return RowIdentity.row(sum);
     }
 
     /** Leaves the excluded columns out. A key that is partly excluded is no key. */

@@ -70,7 +70,7 @@ final class RestoreDetector {
     }
   }
 
-  /** The latest primary on record. A binding of 0.4.0 has none, but its journal has a timeline. */
+  /** The latest primary on record. Where the binding has none, the journal has a timeline. */
   Optional<Primary> primary() {
     int relayed = heads.stream().mapToInt(Head::timeline).max().orElse(0);
     return bound.map(binding ->

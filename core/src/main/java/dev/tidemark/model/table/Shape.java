@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param key the primary key; empty if there is none, if part of it is excluded, or if two rows may
  *     share it between one change and the next
  * @param indexes the leading columns of each index that can serve a range of values
- * @param omitted the names of the columns that are left out; empty in what 0.4.0 and earlier stored
+ * @param omitted the names of the columns that are left out
  * @param priorColumns where the log tells of DDL, how many of the columns the table had before it.
  *     Null elsewhere, and if the source does not say.
- * @param attachment null if the source does not say, as in what 0.5.0 and earlier stored
+ * @param attachment null if the source does not say
  */
 public record Shape(
     TableName name,

@@ -25,6 +25,11 @@ public record TopicNames(String pipeline) {
     return internal("chunks");
   }
 
+  /** It is made when it is first needed. */
+  public String blobs() {
+    return internal("blobs");
+  }
+
   public String shared() {
     return pipeline + ".tables";
   }
@@ -35,7 +40,10 @@ public record TopicNames(String pipeline) {
 
   /** The topics that hold no table. Another with the same prefix is someone else's. */
   public List<String> fixed() {
-    return Stream.concat(Arrays.stream(Topic.values()).map(this::of), expiring().stream()).toList();
+    return Stream.of(
+            Arrays.stream(Topic.values()).map(this::of), expiring().stream(), Stream.of(blobs()))
+        .flatMap(names -> names)
+        .toList();
   }
 
   /** The fixed topics that need not be durable by their own settings. */

@@ -118,6 +118,15 @@ public final class Topics {
     makers.put(name, () -> create(name, partitions, settings));
   }
 
+  /** Blobs last as long as the records that refer to them, so they get the settings of early. */
+  public void createBlobs() {
+    NewTopic early = fixed(Topic.EARLY, layout());
+    ensure(
+        List.of(
+            new NewTopic(names.blobs(), 1, early.replicationFactor()).configs(early.configs())));
+    makers.put(names.blobs(), this::createBlobs);
+  }
+
   /**
    * For records whose writers make copies of their own. Returns false, and makes nothing, if the
    * user forbids it, or there are too few brokers for it to be safe.

@@ -276,7 +276,7 @@ final class PostgresSession implements Session {
 
   private Copier copier() {
     if (copier == null) {
-      copier = new Copier(database, watchdog);
+      copier = new Copier(database, watchdog, options);
     }
     return copier;
   }

@@ -47,7 +47,8 @@ final class StandbyRate {
                 Gates.none(),
                 ExclusionCheck.NONE,
                 new SourceOptions.Patterns(List.of("*"), List.of()),
-                () -> MarkKey.OF_THIS_PROCESS));
+                () -> MarkKey.OF_THIS_PROCESS,
+                _ -> {}));
     Shape shape;
     try (Session session = source.connect("rate")) {
       Session.Listing largest =

@@ -41,7 +41,6 @@ class LargeWritesIT {
   }
 
   @Test
-  @KnownIssue("one row over 32 MiB of text fails its table")
   void aRowOfAnySizeIsAnEvent() {
     database.execute("CREATE TABLE t (document bytea)");
     database.capture("t");

@@ -84,7 +84,8 @@ final class TestDatabase implements AutoCloseable {
             new Gates(new ColumnLists(this::sectionOf, listed), _ -> true, gates),
             ExclusionCheck.NONE,
             patterns,
-            () -> markKey));
+            () -> markKey,
+            _ -> {}));
   }
 
   /** Sets the table's list. Its gate follows at its next capture or DDL. */

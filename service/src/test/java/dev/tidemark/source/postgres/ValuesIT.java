@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -11,7 +12,6 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
-import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.testing.PostgresServer;
@@ -138,10 +138,9 @@ class ValuesIT {
   }
 
   @Test
-  void aRowAtTheLimitArrivesAndOnePastItFailsItsTableAlone() {
-    database.execute("CREATE TABLE t (big text, id int)", "CREATE TABLE other (id int)");
+  void aRowAtTheLimitArrivesWholeAndOnePastItWithABlob() {
+    database.execute("CREATE TABLE t (big text, id int)");
     Shape shape = database.capture("t");
-    Shape other = database.capture("other");
     int longest = Image.MAX_BYTES - 6;
     database.execute(
         "INSERT INTO t VALUES (repeat(E'\\\\', " + longest + "), 1)", "UPDATE t SET id = 2");
@@ -149,16 +148,41 @@ class ValuesIT {
     assertThat(database.replay(shape)).isEqualTo(rows);
     assertThat(rows.keySet()).extracting(Slice::length).containsExactly(Image.MAX_BYTES);
 
-    database.execute("UPDATE t SET id = 22; INSERT INTO other VALUES (1)");
+    database.execute("UPDATE t SET id = 22");
 
-    List<LogRecorder.Event> events = database.events();
-    assertThat(((Description.Refused) ((Altered) events.getFirst()).now()).reason())
-        .contains("public.t", "32 MiB");
-    assertThat(events.getLast()).isInstanceOf(LogRecorder.Changed.class);
-    assertThatThrownBy(() -> database.read(shape))
-        .isInstanceOf(TableException.class)
-        .hasMessageContainingAll("public.t", "32 MiB");
-    assertThat(database.read(other)).hasSize(1);
+    Slice blob = database.read(shape).keySet().iterator().next();
+    assertThat(Image.values(blob, 2).getFirst()).matches("\0blob:[0-9a-f]{64}:" + longest);
+    database.execute("UPDATE t SET id = 2");
+    assertThat(database.events())
+        .map(event -> ((LogRecorder.Changed) event).after())
+        .containsExactly(blob, rows.keySet().iterator().next());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF8, c3a9", "SQL_ASCII, e282ac", "WIN1252, 80"})
+  void theLogAndAReadGiveARowTheSameBlobs(String encoding, String character) {
+    try (TestDatabase any = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING " + encoding)) {
+      String columns =
+          IntStream.range(0, 40).mapToObj(index -> "c" + index + " text").collect(joining(", "));
+      any.execute("CREATE TABLE t (big text, empty text, " + columns + ")");
+      Shape shape = any.capture("t");
+      String letter = "convert_from('\\x%s', getdatabaseencoding())".formatted(character);
+      String manyValues = ", repeat('v', 900000)".repeat(39);
+
+      any.execute(
+          "INSERT INTO t (big, empty, c1, c2) VALUES (repeat(%s || E'\\tN', 9000000), '', E'\\\\N', repeat('v', 900000))"
+              .formatted(letter),
+          "INSERT INTO t VALUES (NULL, ''" + manyValues + ")");
+
+      Map<Slice, Long> rows = any.read(shape);
+      assertThat(any.replay(shape)).isEqualTo(rows);
+      assertThat(rows.keySet())
+          .map(row ->
+              Image.values(row, 42).stream()
+                  .filter(cell -> cell != null && cell.startsWith("\0"))
+                  .count())
+          .containsExactlyInAnyOrder(1L, 39L);
+    }
   }
 
   @Test
@@ -260,7 +284,7 @@ class ValuesIT {
     database.execute("CREATE TABLE t (c bytea)");
     Shape shape = database.capture("t");
     database.execute("INSERT INTO t VALUES (repeat(repeat('x', 1000), 540000)::bytea)");
-    assertPassedOver(database, shape, "t has a row over the limit");
+    assertPassedOver(database, shape, "t has a row of over 1 GB");
   }
 
   private static void assertPassedOver(TestDatabase database, Shape shape, String reason) {

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param labels null unless the base is an enum
  * @param bytewise whether its collation, if it has one, orders by bytes
  * @param generated {@code s} for stored, {@code v} for virtual, else empty
- * @param inputs the columns that it is generated from; null in what 0.3.0 logged
+ * @param inputs the columns that it is generated from; null if a message does not say
  * @param delimiter what separates its items, if it is an array and that is no comma
  * @param filled whether rows older than the column read as its default
- * @param number its {@code attnum}; zero in what 0.4.0 and earlier logged
+ * @param number its {@code attnum}; zero if a message does not say
  * @param ungranted whether Tidemark's role may not select it
  * @param recent whether the announced command has added it, or may have dropped its expression
  * @param parts the built-in types that its values are made of, if it is made of others

@@ -1,6 +1,5 @@
 package dev.tidemark.source.postgres.catalog;
 
-import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.gate.Objections;
@@ -207,15 +206,8 @@ public final class CaptureProblems {
 
   public static Problem rowTooLarge(TableName name) {
     return problem(
-        "%s has a row over the limit of %d MiB of text".formatted(name, Image.MAX_BYTES >> 20),
+        name + " has a row of over 1 GB of text, which PostgreSQL cannot send",
         "shorten the row, or put its large column in exclude_columns");
-  }
-
-  public static Problem changeTooLarge(TableName name, long limitBytes) {
-    return problem(
-        "a change of %s has over %d MiB of text, a tenth of the relay's heap"
-            .formatted(name, limitBytes >> 20),
-        "the table is repaired by itself; give nodes more heap to get such changes as events");
   }
 
   public static String reason(Problem problem) {

@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param closed whether Tidemark's role may not use its schema
  * @param oddMoney whether the describing session's currency lacks two decimals
  * @param parents the tables that it is a partition of, the nearest first
- * @param attachments by relation, for partitions; null in what 0.5.0 and earlier logged
+ * @param attachments by relation, for partitions; null if a message does not say
  */
 public record Definition(
     long relation,

@@ -23,9 +23,6 @@ import java.util.stream.IntStream;
  * <p>{@code ALTER COLUMN … USING} leaves a new file and a new version of the column's catalog row.
  * {@code VACUUM FULL}, {@code CLUSTER} and {@code TRUNCATE} leave a new file too, but keep the
  * TOAST table.
- *
- * <p>Releases up to 0.3.0 took a deferrable key for a key, and a comma for every array's delimiter.
- * Just those tables get another fingerprint now, which has them copied again after an upgrade.
  */
 public record Fingerprints(Database database, Names names, SourceOptions options) {
   /** Types below id 16384 are built in. */

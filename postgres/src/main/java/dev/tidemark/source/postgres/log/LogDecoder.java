@@ -40,7 +40,7 @@ final class LogDecoder implements AutoCloseable {
     Relations relations = new Relations(gates);
     this.wire = wire;
     this.messages = messages;
-    rows = new RowDecoder(wire, text, relations);
+    rows = new RowDecoder(wire, text, relations, options.spillDirectory());
     transaction = new TransactionBuffer(relations, gates, options);
     txid = recentTxid;
   }

@@ -19,9 +19,9 @@ import tools.jackson.core.JacksonException;
  * </pre>
  *
  * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link TriggerMessage},
- * which up to 0.3.0 was {@code A}; {@code E}, edits of gates; {@code U}, which says that a right
- * was taken from the role; {@code S}, which says that a table has joined a spare publication; and
- * {@code G}, which says that the event triggers no longer match the guard in its payload.
+ * as is {@code A}; {@code E}, edits of gates; {@code U}, which says that a right was taken from the
+ * role; {@code S}, which says that a table has joined a spare publication; and {@code G}, which
+ * says that the event triggers no longer match the guard in its payload.
  */
 public final class Messages {
   public static final int MAX_PAYLOAD_BYTES = 16 << 20;

@@ -1,45 +1,34 @@
 package dev.tidemark.source.postgres.log;
 
-import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Wire;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns {@code pgoutput}'s tuples into images as they come off the socket. */
 final class RowDecoder {
-  private static final int USUAL_BYTES = 64 << 10;
-
-  /**
-   * A change is held several times over on its way. One that does not fit would end every relay.
-   */
-  private static final long CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 10;
+  /** A change is held several times over on its way, so it may take only a share of the heap. */
+  private static final long MAX_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
   private final Wire wire;
   private final LogText text;
   private final Relations relations;
 
-  private ByteWriter before = new ByteWriter(USUAL_BYTES);
-  private ByteWriter after = new ByteWriter(USUAL_BYTES);
+  private final TupleImage before;
+  private final TupleImage after;
 
-  /** Where each column's cell starts in {@link #before}, and where the last one ends. */
-  private int[] cellStarts = new int[0];
-
-  private boolean tooLarge;
-  private boolean incomplete;
-  private boolean badText;
-
-  RowDecoder(Wire wire, LogText text, Relations relations) {
+  RowDecoder(Wire wire, LogText text, Relations relations, Path spillDirectory) {
     this.text = text;
     this.wire = wire;
     this.relations = relations;
+    before = new TupleImage(wire, text, spillDirectory);
+    after = new TupleImage(wire, text, spillDirectory);
   }
 
   void readRelation() {
@@ -52,9 +41,6 @@ final class RowDecoder {
       fields.add(new Relation.Field(readName(), wire.readInt(), wire.readInt()));
     }
     relations.describe(id, name, fields);
-    if (cellStarts.length <= fields.size()) {
-      cellStarts = new int[fields.size() + 1];
-    }
   }
 
   /** Reads an insert, update or delete. One that cannot be delivered whole refuses its table. */
@@ -68,32 +54,43 @@ final class RowDecoder {
       transaction.addRefusal(id, relation.name(), relation.refusal());
       return;
     }
-    tooLarge = false;
-    badText = false;
-    incomplete = type != 'I' && wire.readByte() != 'O';
-    Slice oldRow = type == 'I' || incomplete ? null : readTuple(relation, before, false);
-    Slice newRow = null;
-    if (type != 'D' && !incomplete && !tooLarge) {
-      wire.skip(1);
-      newRow = readTuple(relation, after, oldRow != null);
-    }
-    if (badText) {
-      transaction.addRefusal(
-          id, relation.name(), CaptureProblems.reason(CaptureProblems.badText(relation.name())));
-    } else if (tooLarge || incomplete) {
+    boolean hasOld = type != 'I';
+    boolean hasNew = type != 'D';
+    try (before;
+        after) {
+      boolean whole = !hasOld || (wire.readByte() == 'O' && readTuple(relation, before, null));
+      if (whole && hasNew) {
+        wire.skip(1);
+        whole = readTuple(relation, after, hasOld ? before : null);
+      }
       TableName name = relation.name();
-      SourceAdmin.Problem why =
-          tooLarge ? CaptureProblems.rowTooLarge(name) : CaptureProblems.partialIdentity(name);
-      transaction.addRefusal(id, name, CaptureProblems.reason(why));
-    } else if (length(oldRow) + length(newRow) > CHANGE_BYTES) {
-      SourceAdmin.Problem why = CaptureProblems.changeTooLarge(relation.name(), CHANGE_BYTES);
-      transaction.addRefusal(id, relation.name(), CaptureProblems.reason(why));
-    } else {
-      transaction.addChange(id, relation.layout(), oldRow, newRow);
+      if (before.hasBadText() || after.hasBadText()) {
+        transaction.addRefusal(id, name, CaptureProblems.reason(CaptureProblems.badText(name)));
+      } else if (!whole) {
+        transaction.addRefusal(
+            id, name, CaptureProblems.reason(CaptureProblems.partialIdentity(name)));
+      } else {
+        Slice oldRow = hasOld ? image(id, relation, before, transaction) : null;
+        Slice newRow = hasNew ? image(id, relation, after, transaction) : null;
+        requireRoom(name, length(oldRow) + length(newRow));
+        transaction.addChange(id, relation.layout(), oldRow, newRow);
+      }
     }
-    if (before.array().length + after.array().length > 16 * USUAL_BYTES) {
-      before = new ByteWriter(USUAL_BYTES);
-      after = new ByteWriter(USUAL_BYTES);
+  }
+
+  private static Slice image(
+      int id, Relation relation, TupleImage row, TransactionBuffer transaction) {
+    return row.isLarge()
+        ? row.image(relation.name(), piece -> transaction.addPiece(id, piece))
+        : row.image();
+  }
+
+  /** The source keeps the change until a relay has room for it. */
+  private static void requireRoom(TableName table, int changeBytes) {
+    if (changeBytes > MAX_CHANGE_BYTES) {
+      throw new SourceException(
+          "a change of %s has over %d MiB of text, a sixth of this node's heap; restart the nodes with a heap of 512 MB, which takes any change"
+              .formatted(table, MAX_CHANGE_BYTES >> 20));
     }
   }
 
@@ -101,53 +98,36 @@ final class RowDecoder {
     return text.name(wire.readTerminated());
   }
 
-  private void readValue(int length, ByteWriter image) {
-    if (text instanceof LogText.Converted) {
-      image.writeVarLong(length + 1L);
-      wire.copy(length, image);
-    } else {
-      Slice value = text.toUtf8(wire.read(length));
-      badText |= value == null;
-      image.writeSized(value);
-    }
-  }
-
   private static int length(@Nullable Slice image) {
     return image == null ? 0 : image.length();
   }
 
-  private Slice readTuple(Relation relation, ByteWriter image, boolean hasBefore) {
+  /** Returns whether it has every captured value. */
+  private boolean readTuple(Relation relation, TupleImage row, @Nullable TupleImage old) {
     boolean[] captured = relation.captured();
     if (wire.readShort() != captured.length) {
       throw new SourceException("pgoutput sent a row that does not fit " + relation.name());
     }
-    image.setLength(0);
-    int kept = 0;
-    for (int column = 0; column < captured.length && !tooLarge; column++) {
+    int cell = 0;
+    for (boolean isCaptured : captured) {
       int kind = wire.readByte();
       int length = kind == 't' ? wire.readInt() : 0;
-      if (!captured[column]) {
+      if (!isCaptured) {
         wire.skip(length);
-      } else if (kind == 'n') {
-        image.writeByte(0);
-      } else if (kind == 't' && length <= Image.MAX_BYTES - image.length()) {
-        readValue(length, image);
-        kept = image.length();
+        continue;
+      }
+      if (kind == 'n') {
+        row.addNull();
       } else if (kind == 't') {
-        tooLarge = true;
-      } else if (hasBefore) {
+        row.read(length);
+      } else if (old != null) {
         // An out-of-line value that the update did not touch is sent in the old row only.
-        int from = cellStarts[column];
-        image.write(before.array(), from, cellStarts[column + 1] - from);
-        kept = image.length();
+        row.addCellOf(old, cell);
       } else {
-        incomplete = true;
+        return false;
       }
-      tooLarge |= kept > Image.MAX_BYTES;
-      if (!hasBefore) {
-        cellStarts[column + 1] = image.length();
-      }
+      cell++;
     }
-    return new Slice(image.array(), 0, kept);
+    return true;
   }
 }

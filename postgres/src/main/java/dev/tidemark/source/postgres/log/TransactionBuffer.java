@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.Blob;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
@@ -35,6 +36,7 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int MARK = 2;
   private static final int ALTERATION = 3;
   private static final int REFUSAL = 4;
+  private static final int PIECE = 5;
 
   private final SourceOptions options;
   private final Relations relations;
@@ -55,6 +57,8 @@ final class TransactionBuffer implements AutoCloseable {
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
 
+  private record PieceOf(TableName table, Blob blob) {}
+
   private record Refusal(TableName name, String reason) {}
 
   TransactionBuffer(Relations relations, LogGates gates, SourceOptions options) {
@@ -66,6 +70,17 @@ final class TransactionBuffer implements AutoCloseable {
 
   void addChange(int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
     add(CHANGE, relation, layout, before, after);
+  }
+
+  /** It is stored only at the commit, which may yet refuse its change. */
+  void addPiece(int relation, Blob.Piece piece) {
+    PieceOf whose = new PieceOf(piece.table(), piece.blob());
+    add(
+        PIECE,
+        relation,
+        piece.index(),
+        Slice.of(Definition.JSON.writeValueAsBytes(whose)),
+        piece.bytes());
   }
 
   void addTruncate(int relation) {
@@ -177,6 +192,15 @@ final class TransactionBuffer implements AutoCloseable {
           }
         }
 
+        case PIECE -> {
+          if (!ungranted.containsKey(relation)) {
+            PieceOf whose = Definition.JSON.readValue(requireNonNull(first).text(), PieceOf.class);
+            options
+                .blobs()
+                .accept(
+                    new Blob.Piece(whose.table(), whose.blob(), layout, requireNonNull(second)));
+          }
+        }
         case TRUNCATE -> listener.truncate(relation);
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {

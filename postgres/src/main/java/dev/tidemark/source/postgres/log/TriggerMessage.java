@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * One message of the event triggers. It stands for any number of tables that differ only in their
  * ids and names, as partitions do.
  *
- * @param relation the only table, in messages up to 0.3.0, which have no {@code relations}
+ * @param relation the only table, in a message that has no {@code relations}
  * @param definition the first table's; null if the tables were dropped, or the cause is unknown
  * @param names by relation, without the schema
- * @param parents of a new partition, in messages up to 0.5.0, whose definitions have none
+ * @param parents of a new partition, in a message whose definition has none
  * @param attachments in place of the definition's, if there are several tables
  */
 record TriggerMessage(

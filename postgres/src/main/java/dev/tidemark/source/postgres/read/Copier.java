@@ -1,9 +1,10 @@
 package dev.tidemark.source.postgres.read;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.LargeRow;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.Database;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a query through COPY and gives its rows as images. */
 public final class Copier {
-  /** Escapes can double a row's text. */
-  private static final int MAX_LINE_BYTES = 2 * Image.MAX_BYTES + (64 << 10);
-
   /** An answer of this size is likely to go on, and is then fetched in bulk. */
   private static final int STREAM_BYTES = 64 << 10;
 
@@ -28,9 +26,11 @@ public final class Copier {
   private final Database database;
   private final Wire wire;
   private final Watchdog watchdog;
+  private final SourceOptions options;
   private long copiedBytes;
 
-  public Copier(Database database, Watchdog watchdog) {
+  public Copier(Database database, Watchdog watchdog, SourceOptions options) {
+    this.options = options;
     this.watchdog = watchdog;
     this.database = database;
     wire = database.wire();
@@ -86,12 +86,10 @@ public final class Copier {
     for (int type = wire.next(); type != 'c'; type = wire.next()) {
       if (type == 'd') {
         int length = wire.bodyBytesLeft();
-        Slice image = length > MAX_LINE_BYTES ? null : text.image(wire.read(length));
-        if (image == null || image.length() > Image.MAX_BYTES) {
-          throw new TableException(
-              CaptureProblems.reason(CaptureProblems.rowTooLarge(answer.table())));
-        }
-        answer.images().accept(image);
+        answer
+            .images()
+            .accept(
+                length < LongLine.LEAST_BYTES ? text.image(wire.read(length)) : largeImage(answer));
         copiedBytes += length;
       } else if (type == 'E') {
         return wire.readError();
@@ -99,6 +97,13 @@ public final class Copier {
     }
     answer.end().run();
     return null;
+  }
+
+  private Slice largeImage(Answer answer) {
+    try (LargeRow row = new LargeRow(options.spillDirectory(), Slice.utf8(""))) {
+      LongLine.read(wire, row);
+      return row.image(answer.table(), options.blobs());
+    }
   }
 
   private static RuntimeException blame(SourceException error, TableName table) {

@@ -76,7 +76,7 @@ public final class CopyText {
     return (word - ONES) & ~word & (ONES << 7);
   }
 
-  private static byte unescape(byte escaped) {
+  static byte unescape(byte escaped) {
     return switch (escaped) {
       case 'b' -> '\b';
       case 'f' -> '\f';

@@ -23,7 +23,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
   public String lack(Database database) {
     long version = version(database);
     return version > 0 && version < InstallationScript.VERSION
-        ? "Tidemark's objects in the database are those of an earlier release"
+        ? "Tidemark's objects in the database are those of an earlier release (run tidemark upgrade before you replace them)"
         : "Tidemark's event triggers or publication are missing";
   }
 

@@ -17,9 +17,7 @@ import java.util.List;
 
 /** The SQL that makes a pipeline's objects, or brings those of an earlier release up to date. */
 final class InstallationScript {
-  /**
-   * Rises whenever nodes need something that earlier scripts did not make. Up to 0.3.0 it was 1.
-   */
+  /** Rises whenever nodes need something that earlier scripts did not make. */
   static final int VERSION = 6;
 
   private static final List<String> PARTS =

@@ -53,7 +53,11 @@ final class StandbyConnection implements AutoCloseable {
     snapshots =
         database.orClose(() ->
             new Snapshots(
-                database, new Copier(database, watchdog), names, options, new HashSet<>()));
+                database,
+                new Copier(database, watchdog, options),
+                names,
+                options,
+                new HashSet<>()));
   }
 
   /** Begins a read that sees every commit from before the stamp. */

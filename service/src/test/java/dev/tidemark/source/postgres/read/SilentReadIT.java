@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.TcpProxy;
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -51,7 +55,11 @@ class SilentReadIT {
 
   private static Map<Slice, Long> read(Database database, String query) {
     Watchdog watchdog = new Watchdog(database, NAMES, () -> open(SERVER.url()));
-    Copier copier = new Copier(database, watchdog);
+    Copier copier =
+        new Copier(
+            database,
+            watchdog,
+            new SourceOptions("", "p", _ -> true, ColumnLists.NONE, Set.of(), Path.of(""), 1));
     watchdog.ensure();
     database.setSilenceMillis(1_000);
     return LogRecorder.count(images -> copier.copy(query, new TableName("public", "t"), 1, images));

@@ -1,0 +1,105 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.protocol.batch.BatchBuilder;
+import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.read.CommittedReads;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.model.row.Blob;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * The topic of blobs, which is made when the first is met. A piece is stored before any record can
+ * refer to it. Its key says what it holds, so it does no harm if it is stored again, or for
+ * nothing. Safe to share between threads.
+ */
+public final class Blobs {
+  private final Clients clients;
+  private final Topics topics;
+  private final CommittedReads reads;
+  private final TopicPartition partition;
+  private volatile boolean made;
+
+  Blobs(Clients clients, Topics topics, CommittedReads reads) {
+    this.clients = clients;
+    this.topics = topics;
+    this.reads = reads.skippingDeleted();
+    partition = new TopicPartition(topics.names().blobs(), 0);
+  }
+
+  /** Those of which the topic does not have every piece, in order. */
+  public Set<Blob> missing(Set<Blob> wanted) {
+    Map<String, Blob> awaited = new HashMap<>();
+    wanted.forEach(blob -> awaited.put(key(blob, 0), blob));
+    if (!wanted.isEmpty()) {
+      forEach(record -> {
+        String key = record.key() == null ? "" : Slice.of(record.key()).text();
+        Blob blob = awaited.remove(key);
+        if (blob != null) {
+          int next = Integer.parseInt(key.substring(key.indexOf(':') + 1)) + 1;
+          if (next < blob.pieces()) {
+            awaited.put(key(blob, next), blob);
+          }
+        }
+      });
+    }
+    return awaited.values().stream().collect(Collectors.toSet());
+  }
+
+  /** By table, the offsets of its first and its last piece. */
+  Map<String, LongSummaryStatistics> offsets() {
+    Map<String, LongSummaryStatistics> offsets = new TreeMap<>();
+    forEach(record -> {
+      for (Header table : record.headers().headers(Headers.TABLE.text())) {
+        offsets
+            .computeIfAbsent(Slice.of(table.value()).text(), _ -> new LongSummaryStatistics())
+            .accept(record.offset());
+      }
+    });
+    return offsets;
+  }
+
+  private void forEach(Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
+    if (topics.exists(partition.topic())) {
+      reads.committed(
+          partition,
+          0,
+          record -> {
+            visitor.accept(record);
+            return true;
+          });
+    }
+  }
+
+  /** Returns once Kafka has it. */
+  public void store(Blob.Piece piece) {
+    if (!made) {
+      topics.createBlobs();
+      made = true;
+    }
+    BatchBuilder batch = new BatchBuilder(clients.settings().compression(), piece.bytes().length());
+    batch.header(Headers.TABLE, Slice.utf8(piece.table().toString()));
+    // It belongs to no position, but this header is what marks a record as Tidemark's.
+    batch.header(Headers.POS, 0);
+    batch.add(Slice.utf8(key(piece.blob(), piece.index())), piece.bytes());
+    var batches = Map.of(partition, batch.build());
+    clients
+        .brokerClients()
+        .use(on -> new Appends(on, null, topics::createBlobs).appendUnnumbered(batches));
+  }
+
+  private static String key(Blob blob, int index) {
+    return blob.sha256() + ":" + index;
+  }
+}
