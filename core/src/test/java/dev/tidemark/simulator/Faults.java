@@ -87,8 +87,9 @@ final class Faults {
     simulation.mayRestoreKafka = kinds.contains(Kind.RESTORE_KAFKA);
     // Once Kafka has lost the gates, only the config's names are left.
     if (database.hasSecrets && !kinds.contains(Kind.LOSE_BINDING) && !simulation.mayRestoreKafka) {
-      moveSecrets();
-    }
+      simulation.secrets.disguises = !kinds.contains(Kind.RESTORE);
+ moveSecrets();
+ }
     backup = database.backUp();
   }
 

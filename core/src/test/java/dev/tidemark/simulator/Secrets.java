@@ -33,8 +33,8 @@ final class Secrets {
   private final Broker broker;
   private final Application application;
 
-  /** An unseen disguise before a new epoch leaves nothing that any design could go by. */
-  private boolean disguises = true;
+  /** A disguise that is made or undone unseen, before a new epoch, leaves nothing to go by. */
+ boolean disguises = true;
 
   Secrets(Simulation simulation) {
     world = simulation.world;

@@ -2,7 +2,6 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Sources;
 import dev.tidemark.follow.journal.Catalog;
@@ -50,7 +49,7 @@ class KafkaGoesBackIT {
     secrets.createCards("payees");
     start();
     secrets.sql("ALTER TABLE payees RENAME pan TO pan_old; ALTER TABLE payees ADD pan text");
-    secrets.awaitLive();
+ secrets.await("payees", lane -> String.valueOf(lane.error()).contains("pan_old"));
     secrets.createCards("spare");
     secrets.await("spare", lane -> lane.error() != null);
     putBack();
@@ -68,7 +67,7 @@ class KafkaGoesBackIT {
     rig.nodes().forEach(TestNode::start);
     rig.run("new-epoch", "--yes").succeeded();
     Programs.await("payees is copied", () -> rig.run("tail", "payees").out().contains("visible"));
-    Programs.await("spare is held back", () -> rig.run("status").out().contains("may be a copy"));
+    Programs.await("spare is held back", () -> rig.run("status").out().contains("public.spare has the column"));
     assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
   }
 
@@ -138,15 +137,17 @@ class KafkaGoesBackIT {
   }
 
   @Test
-  @KnownIssue("nothing shows that Kafka was lost to a database that has lost Tidemark's schema")
-  void soDoExclusionsThatTheSourceHasForgottenToo() {
+  void aRenameStopsItsTableUntilTheConfigAloneWouldKeepTheColumnOut() {
     secrets.createCards("cards");
     secrets.exclude(Map.of("cards", List.of("pan")));
     withBrokerDown(() -> Programs.copy(disk, backup));
     start();
     String migration = "ALTER TABLE cards RENAME pan TO pan_old; ALTER TABLE cards ADD pan text";
     secrets.sql(migration);
-    secrets.awaitLive();
+ secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
+ secrets.exclude(Map.of("cards", List.of("pan", "pan_old")));
+ rig.restartNodesInTurn();
+ secrets.awaitLive();
     secrets.replaceSource();
     secrets.createCards("cards");
     secrets.sql(migration);

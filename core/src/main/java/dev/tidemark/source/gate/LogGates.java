@@ -34,6 +34,10 @@ public final class LogGates {
   private @Nullable GateRules rules;
   private @Nullable Map<Long, Set<TableName>> routed;
   private @Nullable GateTransaction changes;
+
+  /** The relations that were followed before this config's lists; null if it has none. */
+  private @Nullable Set<Long> openAtFirst;
+
   private BooleanSupplier inEpoch = () -> true;
   private long pos;
   private long pastPos;
@@ -72,7 +76,8 @@ public final class LogGates {
       }
     }
     store(revised);
-    if (stretch.followsGap() && gates.latest().excludesAny()) {
+ openAtFirst = gates.lists().all().isEmpty() ? null : Set.copyOf(routed().keySet());
+ if (stretch.followsGap() && gates.latest().excludesAny()) {
       GateView view = gates.latest().view();
       shut(
           routed().keySet().stream().filter(relation -> view.gate(relation) == null).toList(),
@@ -158,8 +163,7 @@ public final class LogGates {
     Gate gate = rules().view().gate(relation);
     if (gate == null) {
       // An exclusion holds from its edit, and only for a table that was captured before it.
-      return !rules().excludesAny()
-              || (isRouted(relation, name) && rules().view().wasOpen(relation))
+      return !rules().excludesAny() || (isRouted(relation, name) && wasOpen(relation, name))
           ? Passage.WHOLE
           : Passage.refused(Objections.unseen(name));
     }
@@ -187,7 +191,7 @@ public final class LogGates {
             table,
             occasion,
             () ->
-                routed().containsKey(table.relation()) && rules().view().wasOpen(table.relation()));
+                routed().containsKey(table.relation()) && wasOpen(table.relation(), table.name()));
     revision++;
     return next == null
         ? Passage.WHOLE
@@ -283,6 +287,12 @@ public final class LogGates {
       rules = read;
     }
     return rules;
+  }
+
+  /** A coordinator that was held up may add a route by a gate that a new epoch has voided. */
+  private boolean wasOpen(long relation, TableName name) {
+    return rules().view().wasOpen(relation, name)
+        && (openAtFirst == null || openAtFirst.contains(relation));
   }
 
   private boolean isRouted(long relation, TableName name) {
