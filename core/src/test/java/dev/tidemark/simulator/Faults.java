@@ -88,8 +88,8 @@ final class Faults {
     // Once Kafka has lost the gates, only the config's names are left.
     if (database.hasSecrets && !kinds.contains(Kind.LOSE_BINDING) && !simulation.mayRestoreKafka) {
       simulation.secrets.disguises = !kinds.contains(Kind.RESTORE);
- moveSecrets();
- }
+      moveSecrets();
+    }
     backup = database.backUp();
   }
 

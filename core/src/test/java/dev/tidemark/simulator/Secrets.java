@@ -34,7 +34,7 @@ final class Secrets {
   private final Application application;
 
   /** A disguise that is made or undone unseen, before a new epoch, leaves nothing to go by. */
- boolean disguises = true;
+  boolean disguises = true;
 
   Secrets(Simulation simulation) {
     world = simulation.world;

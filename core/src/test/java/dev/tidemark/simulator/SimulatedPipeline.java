@@ -83,8 +83,10 @@ record SimulatedPipeline(Broker broker, Host host)
         () -> {
           boolean stand = broker.gates.reviseGates(records);
           broker.world.trace(List.of("gates", stand, records));
-          records.stream().filter(record -> record.latest() != null && record.latest().shut()).forEach(record -> broker.oracle.excuses.gateShut(record.name()));
- return stand;
+          records.stream()
+              .filter(record -> record.latest() != null && record.latest().shut())
+              .forEach(record -> broker.oracle.excuses.gateShut(record.name()));
+          return stand;
         });
   }
 

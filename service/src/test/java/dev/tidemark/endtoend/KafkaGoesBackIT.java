@@ -49,7 +49,7 @@ class KafkaGoesBackIT {
     secrets.createCards("payees");
     start();
     secrets.sql("ALTER TABLE payees RENAME pan TO pan_old; ALTER TABLE payees ADD pan text");
- secrets.await("payees", lane -> String.valueOf(lane.error()).contains("pan_old"));
+    secrets.await("payees", lane -> String.valueOf(lane.error()).contains("pan_old"));
     secrets.createCards("spare");
     secrets.await("spare", lane -> lane.error() != null);
     putBack();
@@ -67,7 +67,9 @@ class KafkaGoesBackIT {
     rig.nodes().forEach(TestNode::start);
     rig.run("new-epoch", "--yes").succeeded();
     Programs.await("payees is copied", () -> rig.run("tail", "payees").out().contains("visible"));
-    Programs.await("spare is held back", () -> rig.run("status").out().contains("public.spare has the column"));
+    Programs.await(
+        "spare is held back",
+        () -> rig.run("status").out().contains("public.spare has the column"));
     assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
   }
 
@@ -144,10 +146,10 @@ class KafkaGoesBackIT {
     start();
     String migration = "ALTER TABLE cards RENAME pan TO pan_old; ALTER TABLE cards ADD pan text";
     secrets.sql(migration);
- secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
- secrets.exclude(Map.of("cards", List.of("pan", "pan_old")));
- rig.restartNodesInTurn();
- secrets.awaitLive();
+    secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
+    secrets.exclude(Map.of("cards", List.of("pan", "pan_old")));
+    rig.restartNodesInTurn();
+    secrets.awaitLive();
     secrets.replaceSource();
     secrets.createCards("cards");
     secrets.sql(migration);

@@ -76,8 +76,8 @@ public final class LogGates {
       }
     }
     store(revised);
- openAtFirst = gates.lists().all().isEmpty() ? null : Set.copyOf(routed().keySet());
- if (stretch.followsGap() && gates.latest().excludesAny()) {
+    openAtFirst = gates.lists().all().isEmpty() ? null : Set.copyOf(routed().keySet());
+    if (stretch.followsGap() && gates.latest().excludesAny()) {
       GateView view = gates.latest().view();
       shut(
           routed().keySet().stream().filter(relation -> view.gate(relation) == null).toList(),
