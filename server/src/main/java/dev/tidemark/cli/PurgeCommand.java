@@ -53,14 +53,17 @@ final class PurgeCommand implements Runnable {
       }
       if (!purge.plan().isEmpty()) {
         carryOut(purge, out);
-      } else if (plan.endedTopics().isEmpty()) {
+      } else if (plan.endedTopics().isEmpty() && plan.renamedAside().isEmpty()) {
         out.println(
             purge.leavesStaged()
                 ? "Only staged chunks are left."
                 : "No record holds an excluded column.");
       }
-      if (!plan.endedTopics().isEmpty()) {
-        out.flush();
+      out.flush();
+ if (!plan.renamedAside().isEmpty()) {
+ throw new IllegalStateException(String.join("; ", plan.renamedAside()));
+ }
+ if (!plan.endedTopics().isEmpty()) {
         throw new IllegalStateException(
             "the topics of ended tables may hold an excluded column under any name: %s; delete each topic, or name it with --keep"
                 .formatted(String.join(", ", plan.endedTopics())));

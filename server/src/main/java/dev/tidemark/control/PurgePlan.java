@@ -38,7 +38,8 @@ public final class PurgePlan {
   private final List<GateHistory> owed = new ArrayList<>();
   private final List<String> obstacles = new ArrayList<>();
   private final Set<TableName> exposed = new TreeSet<>();
-  private final Set<String> endedTopics = new TreeSet<>();
+  private final Set<String> renamedAside = new TreeSet<>();
+ private final Set<String> endedTopics = new TreeSet<>();
   private final Map<Integer, Map<String, Long>> early = new TreeMap<>();
 
   /** For the {@code chosen} tables under all their names. Topics that are {@code kept} stay. */
@@ -82,13 +83,15 @@ public final class PurgePlan {
         live(table, lanes, below.getOrDefault(table.table(), 0L), lists, gates);
       }
     }
+    gates.forEach((relation, gate) ->
+        names.getOrDefault(relation, Set.of()).forEach(name -> renamedAside(gate, name, lists)));
     long seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
     early.forEach((shard, tables) -> purge.includeEarly(shard, tables, seqBase));
   }
 
   /** For {@code check}. Until consumers have read those records, they are right to stay. */
   public List<String> notes() {
-    List<String> notes = new ArrayList<>();
+    List<String> notes = new ArrayList<>(renamedAside);
     exposed.forEach(table ->
         notes.add(
             "earlier records of %s may hold what is now excluded; see tidemark purge"
@@ -123,6 +126,11 @@ public final class PurgePlan {
     return endedTopics;
   }
 
+  /** A line for each table that has left a name before that name's list was written. */
+  public Set<String> renamedAside() {
+    return renamedAside;
+  }
+
   /** Records that nothing is left. A gate that has changed meanwhile is still owed its purge. */
   public void settle() {
     var _ =
@@ -130,6 +138,17 @@ public final class PurgePlan {
             owed.stream()
                 .map(history -> history.next(history.boot(), history.steps(), 0))
                 .toList());
+  }
+
+  private void renamedAside(Gate gate, TableName former, ColumnLists lists) {
+    Set<String> captured = lists.of(former, List.of());
+    captured.retainAll(gate.logged());
+    gate.denied().forEach(captured::remove);
+    if (!captured.isEmpty() && !lists.hasSection(gate.name(), gate.parents())) {
+      renamedAside.add(
+          "%s was once %s, and is captured with %s; give it a section with exclude_columns, which may be []"
+              .formatted(gate.name(), former, String.join(", ", captured)));
+    }
   }
 
   private void ended(Placement table) {

@@ -57,6 +57,10 @@ class PurgeAfterMigrationsIT {
       secrets.createCards("kept");
       rig.run("resnapshot", "stopped").succeeded();
       secrets.awaitLive();
+      assertThat(rig.run("purge").err()).contains("public.cards_old was once public.cards");
+      rig.set("tables.\"public.cards_old\".exclude_columns", List.of("pan"));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
 
       assertThat(topicsWithTheValue(rig))
           .contains("rig.early", "rig.public.cards_old", "rig.public.kept", "rig.public.twice");
