@@ -60,10 +60,10 @@ final class PurgeCommand implements Runnable {
                 : "No record holds an excluded column.");
       }
       out.flush();
- if (!plan.renamedAside().isEmpty()) {
- throw new IllegalStateException(String.join("; ", plan.renamedAside()));
- }
- if (!plan.endedTopics().isEmpty()) {
+      if (!plan.renamedAside().isEmpty()) {
+        throw new IllegalStateException(String.join("; ", plan.renamedAside()));
+      }
+      if (!plan.endedTopics().isEmpty()) {
         throw new IllegalStateException(
             "the topics of ended tables may hold an excluded column under any name: %s; delete each topic, or name it with --keep"
                 .formatted(String.join(", ", plan.endedTopics())));

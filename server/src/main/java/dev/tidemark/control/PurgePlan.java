@@ -39,7 +39,7 @@ public final class PurgePlan {
   private final List<String> obstacles = new ArrayList<>();
   private final Set<TableName> exposed = new TreeSet<>();
   private final Set<String> renamedAside = new TreeSet<>();
- private final Set<String> endedTopics = new TreeSet<>();
+  private final Set<String> endedTopics = new TreeSet<>();
   private final Map<Integer, Map<String, Long>> early = new TreeMap<>();
 
   /** For the {@code chosen} tables under all their names. Topics that are {@code kept} stay. */

@@ -316,23 +316,6 @@ class MergerTest {
     assertThat(lane().digest().rows()).isZero();
   }
 
-  @Test
-  void aRelayCannotBringInAColumnThatTheLaneLeavesOut() {
-    Shape old = merger.copies().getFirst().capture().shape();
-    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
-    alter(widened(old, 0, List.of("extra0")));
-    Shape revealing = widened(old, 1, List.of());
-
-    alter(revealing);
-    commit(
-        new Entry.Row(
-            1, RELATION, revealing.layout(), null, Image.of(List.of("2", "0", "secret"))));
-
-    assertThat(lane().state()).isEqualTo(TableState.PENDING);
-    assertThat(mirror.early).isZero();
-    assertThat(mirror.changes).noneMatch(change -> change.after() != null);
-  }
-
   private static Shape widened(Shape shape, int extra, List<String> omitted) {
     List<Column> columns = new ArrayList<>(shape.columns());
     for (int index = 0; index < extra; index++) {

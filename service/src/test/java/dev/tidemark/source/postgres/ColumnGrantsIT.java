@@ -392,6 +392,7 @@ class ColumnGrantsIT {
 
   private LogRecorder follow() {
     LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
+    log.events(session);
     database.route(session);
     return log;
   }
