@@ -91,6 +91,9 @@ final class Database {
   final Map<TableName, Long> alteredMicros = new HashMap<>();
   final Map<TableName, Long> truncatedMicros = new HashMap<>();
 
+  /** By table and generation, where its first scan was announced. */
+  final Map<List<Object>, Long> scannedAt = new HashMap<>();
+
   final Map<Long, Long> droppedAt = new HashMap<>();
   final Map<Long, TableName> droppedAs = new HashMap<>();
   final List<Wipe> wipes = new ArrayList<>();

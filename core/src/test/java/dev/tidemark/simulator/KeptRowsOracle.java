@@ -11,6 +11,7 @@ import dev.tidemark.output.OutputRow;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -39,11 +40,16 @@ final class KeptRowsOracle {
     return lane.error() != null && lane.error().endsWith("--keep-rows");
   }
 
-  /** Only a namesake's truncate may follow a drop, or one that finds no row to keep. */
+  /**
+   * Only a namesake's truncate may follow a drop, or one that finds no row to keep, or the rest of
+   * a repair whose scan was stored before it. {@link #wholeAt} judges where that one ends.
+   */
   void committed(Oracle.Sent sent, Oracle.Mirror reported, Oracle.Mirror present) {
     OutputRow row = sent.row();
     LaneProgress last = reported.progress;
-    if (row.origin() == Change.Origin.REPAIR && isKeptAt(last, reported.livePos, row.pos())) {
+    if (row.origin() == Change.Origin.REPAIR
+        && isKeptAt(last, reported.livePos, row.pos())
+        && !wasScannedBeforeItsDrop(last)) {
       long takenPos = database.takenAt.getOrDefault(sent.id().table(), 0L);
       long droppedPos = database.droppedAt.get(last.relation());
       Oracle.require(
@@ -54,6 +60,14 @@ final class KeptRowsOracle {
           "kept rows are taken back: %s",
           sent);
     }
+  }
+
+  private boolean wasScannedBeforeItsDrop(LaneProgress lane) {
+    long droppedPos = database.droppedAt.get(lane.relation());
+    return lane.state() == TableState.REPAIRING
+        && database.scannedAt.getOrDefault(
+                List.of(lane.placement().table(), lane.generation()), Long.MAX_VALUE)
+            < droppedPos;
   }
 
   /** Whether the source deleted all of the lane's rows between these positions. */
@@ -121,7 +135,6 @@ final class KeptRowsOracle {
     if (lane.state() != TableState.RETIRED
         || !lane.keepsOnDrop()
         || lane.error() != null
-        || !lane.settings().format().hasTruncate()
         || !lane.placement().table().equals(database.droppedAs.get(lane.relation()))
         || database.histories.size() > 1
         || excuses.hasEverLost(lane.placement().shards().get(lane.lane()))) {

@@ -148,8 +148,11 @@ final class SimulatedSession implements Session, Protection {
     return connection.call(() -> {
       long pos = commit(entries);
       marks.forEach(mark -> noteStop(Mark.decode(Slice.of(mark))));
-      if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan && scan.byKey()) {
-        database.world.count("scan by key");
+      if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan) {
+        database.scannedAt.putIfAbsent(List.of(scan.placement().table(), scan.generation()), pos);
+        if (scan.byKey()) {
+          database.world.count("scan by key");
+        }
       }
       database.world.trace(new Logged(pos, marks));
       return pos;

@@ -114,8 +114,7 @@ class CompactionIT extends OnGuardedKafka {
     assertThat(latest(records)).isEqualTo(rows("few"));
 
     kafka.delete(topic("few"));
-    assertThat(operator.run("resnapshot", "--fresh", "few").code()).isOne();
-    operator.ok("resnapshot", "--fresh", "--emptied", "few");
+    operator.ok("resnapshot", "--fresh", "few");
     operator.ok("status", "--wait-live=60");
     assertThat(late("few")).isEqualTo(rows("few"));
     assertThat(kafka.setting(topic("few"), "cleanup.policy")).isEqualTo("compact");

@@ -61,7 +61,8 @@ class LogsIT {
       await(1, "public.t is live after its repair, with 4 rows");
 
       assertThat(lines("public.t is live")).hasSize(4);
-      assertThat(lines("its output is truncated, as its schema changed")).hasSize(1);
+      assertThat(lines("will be read again, as its schema changed")).hasSize(1);
+      assertThat(lines("is being copied, and its output is truncated")).hasSize(1);
       assertThat(lines("public.t has failed")).hasSize(1);
       assertThat(lines("the source's log lacks the changes from")).hasSize(1);
       assertThat(operator.ok("status", "--wait-live=60"))
