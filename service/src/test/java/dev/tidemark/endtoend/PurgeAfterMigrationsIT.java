@@ -187,6 +187,7 @@ class PurgeAfterMigrationsIT {
       rig.startNodes();
       secrets.awaitLive();
       secrets.replaceSource();
+      rig.set("on_lost_history", "restart");
       // So that the table gets another id than it had.
       secrets.sql("CREATE TABLE other (); DROP TABLE other");
       secrets.createCards("cards");
@@ -211,6 +212,7 @@ class PurgeAfterMigrationsIT {
       secrets.sql("ALTER TABLE cards RENAME TO pay");
       secrets.awaitLive();
       secrets.replaceSource();
+      rig.set("on_lost_history", "restart");
       secrets.createCards("pay");
       secrets.exclude(Map.of("pay", List.of("pan")));
       rig.startNodes();

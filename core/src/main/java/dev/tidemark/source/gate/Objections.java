@@ -61,7 +61,7 @@ public final class Objections {
     }
     List<String> listed = suspects.stream().filter(lists.all()::contains).toList();
     return Optional.of(
-        ("%s has the column %s, which may hold what another table excludes; give it a section with"
+        ("%s has the column %s, and may be a copy of what another table excludes; give it a section with"
                 + " exclude_columns, which may be [], or run tidemark allow %1$s")
             .formatted(table, String.join(" and ", listed.isEmpty() ? suspects : listed)));
   }
