@@ -99,8 +99,7 @@ record LaneReport(
         sameRows ? later.error.or(this::error).or(ended::error) : later.error);
   }
 
-  /** A gap of a former history may end above all of this one's, and so would hide them. */
-  LaneReport withGapUpTo(long pos) {
+  LaneReport withGap(long pos) {
     return new LaneReport(
         id,
         partition,
@@ -115,7 +114,7 @@ record LaneReport(
         stateSincePos,
         settledSeq,
         settledEarlySeq,
-        Math.min(gapPos, pos),
+        pos,
         readable,
         rowsAreRetired,
         error);

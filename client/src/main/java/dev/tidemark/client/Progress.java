@@ -51,6 +51,7 @@ final class Progress {
     long pos;
     long commitMicros;
     long epochSeenMicros;
+    long gapPos;
     RollCall rollCall = new RollCall(0, 0, List.of());
     SchemaTally.Claim schemas = SchemaTally.Claim.NONE;
   }
@@ -83,6 +84,7 @@ final class Progress {
     }
     shard.pos = report.number("pos");
     shard.commitMicros = report.number("ts");
+    shard.gapPos = report.has("gap") ? report.object("gap").number("to") : 0;
     shard.rollCall = RollCall.of(report);
     shard.schemas = SchemaTally.Claim.of(report);
     Map<LaneId, LaneReport> earlier = opensEpoch ? Map.of() : shard.laneReports;
@@ -126,7 +128,12 @@ final class Progress {
       if (end.compareTo(new SourcePosition(shard.epoch, shard.pos)) <= 0) {
         boolean settled = end.compareTo(new SourcePosition(shard.epoch, shard.epochSeenPos)) <= 0;
         long pos = settled ? shard.epochSeenPos : end.pos();
-        LaneReport last = ending.at(pos, settled).withGapUpTo(settled ? pos : Long.MAX_VALUE);
+        LaneReport last = ending.at(pos, settled);
+        // A gap of a former history may end above all of this one's, and so would hide them.
+        long own = settled ? Math.min(last.gapPos(), pos) : last.gapPos();
+        // The table may have come back in a later gap, when it had no lane to say so.
+        boolean missed = end.compareTo(new SourcePosition(shard.epoch, shard.gapPos)) < 0;
+        last = last.withGap(missed ? Math.max(own, shard.gapPos) : own);
         shard.laneReports.merge(last.id(), last, LaneReport::with);
       }
     }

@@ -192,6 +192,24 @@ class EventsTest {
   }
 
   @Test
+  void aForgottenTableHasItsShardsLaterGapsAndNoEarlierOne() {
+    script.table("s.t");
+    script.shardGapPos = 5;
+    script.table("s.dropped").forget();
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    assertThat(script.position("s.dropped").gapPos()).isEmpty();
+
+    script.pos = 50;
+    script.shardGapPos = 50;
+    script.report();
+    script.drain();
+
+    assertThat(script.position("s.dropped").gapPos()).hasValue(50);
+  }
+
+  @Test
   void aNamesakeHidesNoGapOfAForgottenTable() {
     script.table("s.t");
     Table dropped = script.table("s.dropped");

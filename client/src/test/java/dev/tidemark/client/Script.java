@@ -22,6 +22,7 @@ final class Script {
   int largestBatch;
   int epoch = 1;
   long pos = 10;
+  long shardGapPos;
   boolean shared;
 
   /** Where the schemas topic ended when the present merger took the shard. */
@@ -229,9 +230,10 @@ final class Script {
     topics.append(
         new TopicPartition("p.progress", 0),
         json(
-            "{'version':1,'epoch':%d,'pos':%d,'ts':0,'full':true,'schemas':{'offset':%d,'records':%d},'roll_call':{'pos':%d,'ts':0,'absent':[%s]},'lanes':[%s]}",
+            "{'version':1,'epoch':%d,'pos':%d,'ts':0,'full':true,'gap':{'to':%d},'schemas':{'offset':%d,'records':%d},'roll_call':{'pos':%d,'ts':0,'absent':[%s]},'lanes':[%s]}",
             epoch,
             pos++,
+            shardGapPos,
             takeoverOffset,
             topics.end(new TopicPartition("p.schemas", 0)) - takeoverOffset,
             rollCallPos,

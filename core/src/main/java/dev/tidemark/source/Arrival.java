@@ -25,14 +25,6 @@ public record Arrival(Shape shape, List<TableName> parents, Past past, @Nullable
     UNLOGGED
   }
 
-  public Arrival(Shape shape, List<TableName> parents, boolean late, @Nullable String refusal) {
-    this(shape, parents, late ? Past.UNLOGGED : Past.NONE, refusal);
-  }
-
-  public boolean late() {
-    return past != Past.NONE;
-  }
-
   public Description description() {
     return refusal == null
         ? new Description.Usable(shape)

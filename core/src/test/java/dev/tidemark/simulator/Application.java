@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.source.Arrival;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
@@ -52,7 +53,10 @@ final class Application {
     }
     Relation relation =
         new Relation(database.newId(), name, world.chance(keyedRate), world.chance(0.75));
-    for (int count = world.random.nextInt(rows); count > 0; count--) {
+    // The first tables are older than the trigger, and now and then it fails.
+    boolean announced = database.anyStarted && world.chance(0.9);
+    boolean filled = !announced || world.chance(0.2);
+    for (int count = filled ? world.random.nextInt(rows) : 0; count > 0; count--) {
       long id = database.newId();
       relation.logged.put(id, randomRow(relation, id));
     }
@@ -61,8 +65,75 @@ final class Application {
     if (database.hasSecrets) {
       relation.secrets.add(Secrets.first());
     }
-    commit(List.of(Columns.of(relation).definedQuietly(Occasion.Logged.ARRIVAL)), name);
+    if (announced) {
+      migrate(relation);
+    } else {
+      commit(List.of(Columns.of(relation).definedQuietly(Occasion.Logged.ARRIVAL)), name);
+    }
     database.alteredMicros.computeIfPresent(name, (_, _) -> database.micros());
+  }
+
+  /** The rest of a transaction that has made a table, which may wait for its grant or be dropped. */
+  private void migrate(Relation relation) {
+    List<Consumer<LogListener>> entries = new ArrayList<>();
+    List<Database.Half> halves = new ArrayList<>();
+    relation.logged.values().forEach(row -> halves.add(new Database.Half(row, true)));
+    boolean whole = halves.isEmpty();
+    relation.usable = world.chance(0.8);
+    entries.add(ArrivalTrigger.fire(database, relation, past(relation)));
+    Map<Long, Slice> writes = new TreeMap<>();
+    for (int count = world.random.nextInt(4); count > 0; count--) {
+      halves.addAll(writeRow(relation, writes, entries));
+    }
+    apply(writes, relation.logged);
+    apply(writes, relation.visible);
+    relation.lockedRows.clear();
+    boolean dropped = world.stormy && world.chance(0.1);
+    if (dropped) {
+      database.relations.remove(relation);
+      entries.add(log -> log.altered(relation.id, new Description.Dropped(), true));
+    }
+    long txid = database.begin();
+    record(relation, database.log(txid, entries), txid, halves, whole && relation.published);
+    database.running.remove(txid);
+    if (dropped || !relation.usable) {
+      database.alteredMicros.put(relation.name, database.micros());
+    }
+    if (dropped) {
+      database.takenAt.put(relation.name, database.pos);
+      database.droppedAt.put(relation.id, database.pos);
+      database.droppedAs.put(relation.id, relation.name);
+      world.after(world.random.nextInt(500), () -> createInTheStorm(relation.name));
+    } else if (!relation.usable) {
+      world.after(world.random.nextInt(world.pick(List.of(5, 500))), () -> grant(relation));
+    }
+  }
+
+  /** The trigger leaves a table that is in use to the coordinator. */
+  private void grant(Relation relation) {
+    relation.usable = true;
+    if (database.relations.contains(relation)
+        && !relation.published
+        && !relation.everWritten
+        && world.stormy) {
+      commit(List.of(ArrivalTrigger.fire(database, relation, past(relation))), relation.name);
+    }
+  }
+
+  private static Arrival.Past past(Relation relation) {
+    relation.everWritten |= !relation.logged.isEmpty();
+    return relation.everWritten ? Arrival.Past.UNLOGGED : Arrival.Past.NONE;
+  }
+
+  private void record(
+      Relation relation, long pos, long txid, List<Database.Half> halves, boolean logged) {
+    database
+        .writes(database.histories.size() - 1, relation.name)
+        .put(pos, new Database.Write(txid, relation.shape().key(), halves));
+    database.recordTruth(relation.name);
+    if (logged && relation.announced && world.stormy) {
+      database.owed.add(new ArrivalOracle.Owed(relation.name, pos));
+    }
   }
 
   /** Makes one change of definition, unless a writer holds the table. */
@@ -166,6 +237,7 @@ final class Application {
   private void refuse(Relation relation) {
     relation.usable = false;
     relation.published = false;
+    relation.announced = false;
     commitDdl(List.of(altered(relation, false)), relation.name);
     world.after(world.random.nextInt(1000), this::repairAll);
   }
@@ -191,16 +263,20 @@ final class Application {
     Optional<Relation> other = database.find(to);
     if (!from.equals(to) && other.map(this::lock).orElse(true)) {
       List<Consumer<LogListener>> entries = new ArrayList<>();
-      relation.name = to;
-      entries.add(altered(relation, false));
-      if (other.isPresent()) {
-        other.get().name = from;
-        entries.add(altered(other.get(), false));
-      }
+      // As in PostgreSQL, each rename is a command of its own, and a swap needs a third name.
+      other.ifPresent(held -> rename(held, new TableName("public", "interim"), entries));
+      rename(relation, to, entries);
+      other.ifPresent(held -> rename(held, from, entries));
       commitDdl(entries, from, to);
       database.recordWipe(from, relation, true);
       other.ifPresent(swapped -> database.recordWipe(to, swapped, true));
     }
+  }
+
+  private void rename(Relation relation, TableName to, List<Consumer<LogListener>> entries) {
+    relation.name = to;
+    entries.add(altered(relation, false));
+    entries.add(ArrivalTrigger.fire(database, relation, Arrival.Past.ELSEWHERE));
   }
 
   /** Readers that hold the table are ended, as the coordinator's guard would end them. */
@@ -239,6 +315,7 @@ final class Application {
     Map<Long, Slice> writes = new TreeMap<>();
     List<Consumer<LogListener>> entries = new ArrayList<>();
     List<Database.Half> halves = new ArrayList<>();
+    boolean logged = relation.published;
     relation.writers++;
     for (int count =
             world.chance(0.05)
@@ -253,10 +330,7 @@ final class Application {
       return;
     }
     apply(writes, relation.logged);
-    database
-        .writes(database.histories.size() - 1, relation.name)
-        .put(database.log(txid, entries), new Database.Write(txid, relation.shape().key(), halves));
-    database.recordTruth(relation.name);
+    record(relation, database.log(txid, entries), txid, halves, logged);
     world.sleep(delay(slowRate));
     if (crashes == database.crashes) {
       apply(writes, relation.visible);
@@ -276,6 +350,7 @@ final class Application {
     Slice after = insert || world.chance(0.6) ? randomRow(relation, id) : null;
 
     relation.lockedRows.add(id);
+    relation.everWritten = true;
     writes.put(id, after);
     if (relation.published) {
       entries.add(Columns.of(relation).change(before, after));

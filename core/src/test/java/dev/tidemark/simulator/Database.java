@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import java.util.OptionalLong;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.TableName;
@@ -97,6 +98,8 @@ final class Database {
   final Map<Long, Long> droppedAt = new HashMap<>();
   final Map<Long, TableName> droppedAs = new HashMap<>();
   final List<Wipe> wipes = new ArrayList<>();
+  final List<ArrivalTrigger.Announced> arrivals = new ArrayList<>();
+  final List<ArrivalOracle.Owed> owed = new ArrayList<>();
   final List<Doubt> doubts = new ArrayList<>();
 
   /** The positions of wipes that no slot ever had, and of commits that no merger can get. */
@@ -233,6 +236,14 @@ final class Database {
           all.putAll(writes(maker, name).tailMap(fromPos, false));
         });
     return all;
+  }
+
+  /** The position before the first announcement of this name, if that is below {@code at}. */
+  OptionalLong firstArrival(TableName name, long at) {
+    return arrivals.stream()
+        .filter(arrival -> arrival.table().equals(name) && arrival.afterPos() < at)
+        .mapToLong(ArrivalTrigger.Announced::afterPos)
+        .findFirst();
   }
 
   boolean isLate(TableName name) {

@@ -1,5 +1,7 @@
 package dev.tidemark.simulator;
 
+import java.util.OptionalLong;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -106,7 +108,16 @@ final class EventOracle {
       if (lane.gap() != null && newGap) {
         account.gaps.add(lane.gap());
       }
-      if (account.settledPos < 0 && lane.state() == TableState.FAILED && lane.settings() == null) {
+      if (lane.settings() == null && report.gap() != null) {
+        // It stands for the tables that had no lane then.
+        account.gaps.add(report.gap());
+      }
+      OptionalLong arrivedAfter = database.firstArrival(id.table(), report.pos());
+      if (account.settledPos < 0 && arrivedAfter.isPresent()) {
+        // An earlier table of that name has come and gone unseen, if there was any.
+        account.settledPos = arrivedAfter.getAsLong();
+        account.firstPos = account.settledPos;
+      } else if (account.settledPos < 0 && lane.state() == TableState.FAILED && lane.settings() == null) {
         world.count("refused before its start");
         account.settledPos = 0;
       } else if (account.settledPos < 0 && lane.settings() != null) {
@@ -151,6 +162,16 @@ final class EventOracle {
         }
       }
     });
+  }
+
+  /** Whether every change of this commit of the first history has its event. */
+  boolean hasAll(TableName table, long pos, int lanes) {
+    List<Database.Half> told = new ArrayList<>();
+    for (int lane = 0; lane < lanes; lane++) {
+      told.addAll(
+          account(new Oracle.LaneId(table, lane)).events.getOrDefault(new Commit(0, pos), List.of()));
+    }
+    return without(database.writes(0, table).get(pos).halves(), told).isEmpty();
   }
 
   private boolean isUndone(Commit commit, int history) {

@@ -87,6 +87,7 @@ final class Oracle {
 
   private final Map<LaneId, Long> earlySeqs = new HashMap<>();
   private final EventOracle events;
+  private final ArrivalOracle arrivals;
   final KeptRowsOracle kept;
 
   /** For each shard, the history of its last report. */
@@ -98,6 +99,7 @@ final class Oracle {
     this.world = world;
     this.database = database;
     events = new EventOracle(world, database);
+    arrivals = new ArrivalOracle(world, database, events);
     excuses = new Excuses(database, canTruncate);
     kept = new KeptRowsOracle(world, database, excuses);
   }
@@ -212,6 +214,7 @@ final class Oracle {
     world.trace(report);
     int history = database.historyOf(report.commitMicros(), boot);
     events.reported(report, history);
+    arrivals.reported(report);
     histories.put(report.shard(), history);
     for (LaneProgress lane : report.lanes()) {
       LaneId id = new LaneId(lane.placement().table(), lane.lane());
@@ -295,7 +298,7 @@ final class Oracle {
               || lane.parked() != null
               || excuses.allowsDamage(report.shard())
               || (KeptRowsOracle.asksWhetherRowsStay(lane)
-                  && lane.eventsTo() != null
+                  && (lane.eventsTo() != null || lane.gap() != null)
                   && database.droppedAt.containsKey(lane.relation())),
           "a table failed: %s",
           lane.error());
@@ -337,6 +340,7 @@ final class Oracle {
   /** P2, once the faults are over and every table is live. */
   void healed() {
     events.healed();
+    arrivals.healed(excuses);
   }
 
   /**

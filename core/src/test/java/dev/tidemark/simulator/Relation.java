@@ -25,12 +25,16 @@ final class Relation {
   boolean published;
   boolean usable = true;
 
+  /** Whether a running pipeline was told of its name, and it has been logged since. */
+  boolean announced;
+
   /** What a read that began now would see, and what the log says. */
   final Map<Long, Slice> visible = new TreeMap<>();
 
   final Map<Long, Slice> logged = new TreeMap<>();
   final Set<Long> lockedRows = new HashSet<>();
   int writers;
+  boolean everWritten;
 
   /** They follow the other columns, and are in no image here. */
   final List<Column> secrets = new ArrayList<>();
@@ -51,6 +55,8 @@ final class Relation {
     copy.file = file;
     copy.published = published;
     copy.usable = usable;
+    copy.announced = announced;
+    copy.everWritten = everWritten;
     copy.visible.putAll(logged);
     copy.logged.putAll(logged);
     return copy;

@@ -73,7 +73,7 @@ class RereadCreationTest {
   void norFromARelayThatWasFrozenJustBeforeIt() {
     beforeReading =
         () -> {
-          placer(new Host("successor")).admit(List.of(new Arrival(TABLE, List.of(), false, null)));
+          placer(new Host("successor")).admit(List.of(new Arrival(TABLE, List.of(), Arrival.Past.NONE, null)));
           forget();
         };
     create();
@@ -100,7 +100,7 @@ class RereadCreationTest {
     commit(log -> {
       readings++;
       beforeReading.run();
-      log.arrived(new Arrival(TABLE, List.of(), false, null));
+      log.arrived(new Arrival(TABLE, List.of(), Arrival.Past.NONE, null));
     });
     relayOneRound();
   }

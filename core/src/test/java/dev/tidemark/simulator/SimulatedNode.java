@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.CoordinatorState;
@@ -208,7 +209,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     JournalWriter journal = new SimulatedJournalWriter(broker, host);
     Relay relay =
         new Relay(
-            source, self(), journal, pipeline, NewTableFilter.NONE, spills, setup.splitBytes());
+            source, self(), journal, pipeline, new NewTablePlacer(setup.config(), pipeline, broker.shards.size()), spills, setup.splitBytes());
     return new Run(
         nowMillis -> {
           // A node looks at the binding only now and then.

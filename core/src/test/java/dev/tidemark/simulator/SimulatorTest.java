@@ -20,12 +20,17 @@ class SimulatorTest {
   private static final List<String> RARE_BRANCHES =
       List.of(
           "append lost",
+          "arrival ELSEWHERE",
+          "arrival NONE",
+          "arrival refused",
+          "arrival UNLOGGED",
           "batch of tables",
           "BOUNDARY DELETE",
           "BOUNDARY INSERT",
           "change in a gap",
           "commit inside a transaction",
           "early",
+          "event of a new table",
           "fenced",
           "fresh copy of a damaged table",
           "gap",

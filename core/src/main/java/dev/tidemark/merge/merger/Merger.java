@@ -141,6 +141,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     if (!lanes.all().isEmpty()) {
       throw new IllegalStateException("no lane may cross into epoch " + epoch);
     }
+    if (shard.epoch != 0) {
+      // A name may go to a new table before its former one has had a lane here.
+      gaps.announce(0, pos);
+    }
     shard.epoch = epoch;
     shard.transaction = new Entry.Begin(pos, 0, shard.transaction.commitMicros());
     eventful = true;

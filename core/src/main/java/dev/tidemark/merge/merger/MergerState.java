@@ -28,6 +28,11 @@ public record MergerState(
     return new MergerState(epoch, new Entry.Begin(0, 0, 0), 0, 0, paused, null, List.of());
   }
 
+  /** A name may go to a new table before its former one has had a lane here again. */
+  public MergerState withGapUpTo(long pos) {
+    return new MergerState(epoch, transaction, changes, emitted, paused, new LaneProgress.Gap(0, pos), lanes);
+  }
+
   /** The tables that may have records in their topics. */
   public List<Placement> started() {
     return lanes.stream()

@@ -44,7 +44,8 @@ public final class BlankShard {
     long pos = present.getAsLong();
     long boot = pos == 0 ? Sequencer.UNKNOWN_BOOT : binding.boot();
     JournalPosition at = new JournalPosition(offset, binding.epoch(), boot, Cursor.after(pos));
-    MergerState state = MergerState.blank(binding.epoch(), last.paused());
+    MergerState blank = MergerState.blank(binding.epoch(), last.paused());
+    MergerState state = pos == 0 ? blank : blank.withGapUpTo(pos);
     List<LaneProgress> lanes = new ArrayList<>();
     for (Lane lane : ended) {
       ShardProgress own = requireNonNull(lane.lastReport());

@@ -356,6 +356,7 @@ final class ScriptedShard implements ShardLog, Output {
     commitPart(newPlace, newState);
     if (report != null) {
       progress.add(report);
+      Optional.ofNullable(report.gap()).ifPresent(gaps::add);
       report.lanes().stream().map(LaneProgress::gap).filter(Objects::nonNull).forEach(gaps::add);
     }
   }

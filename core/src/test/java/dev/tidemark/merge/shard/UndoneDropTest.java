@@ -37,7 +37,6 @@ class UndoneDropTest {
   }
 
   @Test
-  @KnownIssue("a forgotten table has no lane that could announce the gap")
   void soDoesAForgottenOne() {
     shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(PLACEMENT, List.of(1L)))));
     shard.settle();

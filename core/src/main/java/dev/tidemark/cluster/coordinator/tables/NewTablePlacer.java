@@ -53,9 +53,12 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     Map<Arrival, Mark> marks = new HashMap<>();
     for (int index = 0; index < included.size(); index++) {
       Arrival table = included.get(index);
-      Tombstone buried = tombstones.get(table.shape().name());
+      Placement placement = routes.get(index).placement();
+      // After a lost history, any name may have records in Kafka that the catalog does not know of.
+      Tombstone unknown = seqBase == 0 ? null : Tombstone.of(placement, List.of());
+      Tombstone buried = tombstones.getOrDefault(placement.table(), unknown);
       Tombstone namesake = buried == null ? null : buried.above(seqBase);
-      marks.put(table, mark(table, routes.get(index).placement(), objections.get(index), namesake));
+      marks.put(table, mark(table, placement, objections.get(index), namesake));
     }
     return marks;
   }
@@ -77,7 +80,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
             settings,
             List.of(),
             shape.key().isEmpty() ? null : RowHashes.choose(shape, placement, List.of())),
-        table.late(),
+        table.past() == Arrival.Past.UNLOGGED,
+ table.past() == Arrival.Past.ELSEWHERE,
         namesake);
   }
 

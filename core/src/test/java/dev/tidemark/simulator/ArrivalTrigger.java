@@ -1,0 +1,31 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Arrival;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The source's trigger for a table that takes a name. No writer may hold that table. */
+final class ArrivalTrigger {
+  /** The name has had a table since the first commit above {@code afterPos}. */
+  record Announced(TableName table, long afterPos) {}
+
+  private ArrivalTrigger() {}
+
+  /** Publishes the table if it can be, and returns what is to be logged in the next commit. */
+  static Consumer<LogListener> fire(Database database, Relation relation, Arrival.Past past) {
+    relation.published = relation.usable;
+    relation.announced = relation.published && database.anyStarted;
+    if (database.anyStarted) {
+      database.arrivals.add(new Announced(relation.name, database.pos));
+    }
+    String refusal =
+        relation.describe() instanceof Description.Refused refused ? refused.reason() : null;
+    Arrival arrival = new Arrival(relation.shape(), List.of(), past, refusal);
+    database.world.count("arrival " + (refusal == null ? past : "refused"));
+    database.world.trace("%s arrives as %d after %d: %s, %s".formatted(relation.name, relation.id, database.pos, past, refusal));
+    return log -> log.arrived(arrival);
+  }
+}
