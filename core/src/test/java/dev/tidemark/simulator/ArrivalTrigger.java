@@ -21,11 +21,8 @@ final class ArrivalTrigger {
     if (database.anyStarted) {
       database.arrivals.add(new Announced(relation.name, database.pos));
     }
-    String refusal =
-        relation.describe() instanceof Description.Refused refused ? refused.reason() : null;
-    Arrival arrival = new Arrival(relation.shape(), List.of(), past, refusal);
-    database.world.count("arrival " + (refusal == null ? past : "refused"));
-    database.world.trace("%s arrives as %d after %d: %s, %s".formatted(relation.name, relation.id, database.pos, past, refusal));
-    return log -> log.arrived(arrival);
+    database.world.count("arrival " + (relation.published ? past : "refused"));
+    database.world.trace("%s arrives as %d after %d".formatted(relation.name, relation.id, database.pos));
+    return Columns.of(relation).arrived(past);
   }
 }

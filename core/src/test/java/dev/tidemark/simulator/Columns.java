@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.source.Arrival;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Column;
@@ -77,6 +78,15 @@ record Columns(Shape wanted, Description description, List<Column> secrets) {
       Passage passage = gates.define(all(), occasion);
       Description now = passage.refusal() == null ? describe(passage.denied()) : refused(passage);
       return log -> log.altered(wanted.relation(), now, imagesChanged || passage.reshapes());
+    });
+  }
+
+  Consumer<LogListener> arrived(Arrival.Past past) {
+    return new Gated(gates -> {
+      Passage passage = gates.define(all(), Occasion.Logged.ARRIVAL);
+      String refusal =
+          description instanceof Description.Refused refused ? refused.reason() : passage.refusal();
+      return log -> log.arrived(new Arrival(shape(passage.denied()), List.of(), past, refusal));
     });
   }
 

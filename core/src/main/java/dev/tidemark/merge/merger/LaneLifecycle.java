@@ -103,7 +103,7 @@ final class LaneLifecycle {
   /** Whatever rows the lane holds stay until the start, and the new table's changes are early. */
   private static void created(LaneState lane, Mark.Created created) {
     long relation = created.capture().shape().relation();
-    takeName(lane, created.namesake());
+    takeName(lane, created.afterALoss(), created.namesake());
     if (lane.output.count() instanceof Count.Lost(String reason, long _)) {
       lane.note(new Events.Block(relation));
       lane.stop(reason);
@@ -121,14 +121,17 @@ final class LaneLifecycle {
   }
 
   private static void blocked(LaneState lane, Mark.Blocked blocked) {
-    takeName(lane, blocked.namesake());
+    takeName(lane, blocked.afterALoss(), blocked.namesake());
     lane.note(new Events.Block(blocked.relation()));
     if (!lane.work().awaitsOperator()) {
       lane.move(new Work.Failed(blocked.reason(), true, blocked.relation()));
     }
   }
 
-  private static void takeName(LaneState lane, @Nullable Tombstone namesake) {
+  private static void takeName(LaneState lane, boolean afterALoss, @Nullable Tombstone namesake) {
+    if (afterALoss && lane.events() instanceof Events.Unseen) {
+      lane.note(new Events.Break(0));
+    }
     lane.noteAltered();
     if (namesake != null) {
       Tombstones.revive(lane, namesake);

@@ -68,16 +68,19 @@ public sealed interface Mark {
    *
    * @param late whether it may have had changes under this name that the log lacks
    * @param renamed whether it comes from another name. With neither, it has never had a row.
+   * @param afterALoss whether the name had a table when a history was lost. A lane that has not
+   *     heard of that one may have missed its changes.
    * @param namesake what is left of an earlier table of this name
    */
   record Created(
       Capture capture,
       boolean late,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean afterALoss,
       @Nullable Tombstone namesake)
       implements ForTable {
     public Created(Capture capture, boolean late, @Nullable Tombstone namesake) {
-      this(capture, late, false, namesake);
+      this(capture, late, false, false, namesake);
     }
 
     @Override
@@ -87,7 +90,7 @@ public sealed interface Mark {
   }
 
   /** As {@link Created}, for a table that cannot be followed yet. Its lane has an open gap. */
-  record Blocked(Placement placement, long relation, String reason, @Nullable Tombstone namesake)
+  record Blocked(Placement placement, long relation, String reason, boolean afterALoss, @Nullable Tombstone namesake)
       implements ForTable {}
 
   /** A start will follow. It is void if the log shows DDL on this relation, or a gap, before it. */

@@ -54,11 +54,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     for (int index = 0; index < included.size(); index++) {
       Arrival table = included.get(index);
       Placement placement = routes.get(index).placement();
-      // After a lost history, any name may have records in Kafka that the catalog does not know of.
-      Tombstone unknown = seqBase == 0 ? null : Tombstone.of(placement, List.of());
-      Tombstone buried = tombstones.getOrDefault(placement.table(), unknown);
-      Tombstone namesake = buried == null ? null : buried.above(seqBase);
-      marks.put(table, mark(table, placement, objections.get(index), namesake));
+      Tombstone buried = tombstones.get(placement.table());
+      marks.put(table, mark(table, placement, objections.get(index), buried, seqBase));
     }
     return marks;
   }
@@ -67,10 +64,15 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
       Arrival table,
       Placement placement,
       Optional<String> objection,
-      @Nullable Tombstone namesake) {
+      @Nullable Tombstone buried,
+      long seqBase) {
     Shape shape = table.shape();
+    // After a lost history, any name may have records in Kafka that the catalog does not know of.
+    Tombstone last = buried == null ? Tombstone.of(placement, List.of()) : buried;
+    Tombstone namesake = buried == null && seqBase == 0 ? null : last.above(seqBase);
+    boolean afterALoss = buried != null && !buried.equals(namesake);
     if (objection.isPresent()) {
-      return new Mark.Blocked(placement, shape.relation(), objection.get(), namesake);
+      return new Mark.Blocked(placement, shape.relation(), objection.get(), afterALoss, namesake);
     }
     Settings settings = config.settings(shape.name(), table.parents(), List.of());
     return new Mark.Created(
@@ -82,6 +84,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
             shape.key().isEmpty() ? null : RowHashes.choose(shape, placement, List.of())),
         table.past() == Arrival.Past.UNLOGGED,
  table.past() == Arrival.Past.ELSEWHERE,
+        afterALoss,
         namesake);
   }
 
