@@ -131,7 +131,8 @@ final class Application {
         .writes(database.histories.size() - 1, relation.name)
         .put(pos, new Database.Write(txid, relation.shape().key(), halves));
     database.recordTruth(relation.name);
-    if (logged && relation.announced && world.stormy) {
+    // A table may wait for an operator once a secret has left its name.
+    if (logged && relation.announced && world.stormy && !database.secretsMoved) {
       database.owed.add(new ArrivalOracle.Owed(relation.name, pos));
     }
   }

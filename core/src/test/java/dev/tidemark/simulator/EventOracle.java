@@ -119,7 +119,8 @@ final class EventOracle {
         account.firstPos = account.settledPos;
       } else if (account.settledPos < 0 && lane.state() == TableState.FAILED && lane.settings() == null) {
         world.count("refused before its start");
-        account.settledPos = 0;
+        // Nothing is owed of a first table that has left the name before it was started.
+        account.settledPos = database.isLate(id.table()) ? 0 : Objects.requireNonNullElse(lane.eventsTo(), 0L);
       } else if (account.settledPos < 0 && lane.settings() != null) {
         boolean late = database.isLate(lane.placement().table());
         world.count(late ? "late start" : "start on time");
