@@ -1,0 +1,81 @@
+# New tables and swaps (class N)
+
+**Invariant.** From its creating transaction on, every included table has a lane that takes its events or shows an open gap.
+
+## The problem, and how we knew
+
+Only a partition's birth was in the log. Any other table was found by the coordinator's list, failed for want of its replica identity, and had a gap from 0
+(known issue 37). One that came and went between two lists left no trace (22). A shadow table lost its events at the swap, or left the name empty
+(`year/swap-of-live-tables-loses-events`, `field/shadow-table-swap-empties-table`). Publishing from the trigger had been [built and undone](bugs/new-table-let-secrets-out.md),
+because the missing identity was all that held a copy of a secret back. The gates now do that.
+
+## The mechanism
+
+An **arrival** is a table taking a selected name. `arrivals.sql` fires at `CREATE TABLE` in each form, a rename, a move, a schema's rename, `SET LOGGED`, `ATTACH` and `GRANT`.
+It sets the identity, publishes the table if the role may read it, and announces it either way. It acts only under a lock that shuts writers out, so no transaction can hold
+unlogged writes, and the lane needs no joining phase. The relay turns the announcement into `Mark.Created` or `Mark.Blocked`. Events go to `early`, which exists already,
+so the relay never waits for a topic, and a table that is dropped at once never gets one.
+
+The announcement says what the table has been through: nothing, another name, or unlogged writes. *Wrong guess:* that one bit, "late", would do. A `GRANT` to an empty table
+must erase the open gap, and a rename is not late either. So a table that was blocked, written, and renamed away and back would have lost its gap.
+
+## Which tables was a GRANT for?
+
+PostgreSQL gives a trigger no object for `GRANT`.
+
+| option | verdict |
+|---|---|
+| Look at every unpublished table | Costs what `REVOKE` did in 0.5.0: 2.5 ms with 4,000 tables, 22 ms with 40,000. |
+| A list of waiting tables in a session setting | Misses a grant from another session, and is quadratic in a restore. |
+| Parse the command's text | Blind in functions. |
+| Publish at creation whatever the grant, and let the relay hold the rows | Has events even before the grant, but fails open. |
+| **The 500 newest relations, and further back while that finds any (chosen)** | 1 ms at either size, and no state. One `GRANT ON ALL TABLES` found all of 4,000. |
+
+`GRANT` locks nothing, so the trigger must take a lock of its own, which lasts to the commit. It does so only for a table that was never written or that this transaction made.
+Any other has a gap already, and a long migration must not hold up its writers. The coordinator publishes that one.
+
+## Default privileges
+
+The script runs `ALTER DEFAULT PRIVILEGES` where the patterns take a whole schema and no table there has column grants. That says for future tables what the script says for present ones.
+Elsewhere the line is a comment, as PostgreSQL cannot limit it to a pattern. Only offering it everywhere would have left the first new table of most pipelines failed. The trigger still grants
+nothing but a partition's copy of its table's grant.
+
+## Cost
+
+Medians of 40, in ms, on PostgreSQL 18 with no fsync, on a machine that eight others shared. One run each. The tables are published.
+
+| command | no triggers | 0.5.0: 4,000 | 40,000 | now: 4,000 | 40,000 |
+|---|---|---|---|---|---|
+| `CREATE TABLE`, readable | 1.4 | 2.0 | 2.2 | 7.4 | 6.6 |
+| the same, excluded | 1.1 | 1.5 | 1.3 | 2.5 | 2.3 |
+| the same, temporary | 0.3 | 0.8 | 0.6 | 1.2 | 0.9 |
+| `GRANT` that publishes | 0.2 | 0.3 | 0.2 | 4.8 | 4.6 |
+| other `GRANT` | 0.2 | 0.2 | 0.1 | 1.2 | 1.1 |
+| `ADD COLUMN` | 0.2 | 3.9 | 3.8 | 4.4 | 5.0 |
+| a swap by two renames | 0.3 | 4.3 | 3.7 | 10.6 | 10.3 |
+
+Within one transaction the cost is not flat: 1,000 tables took 13 s and 4,000 took 108 s, against 0.8 and 4.8 s with no triggers. The time was in the functions that have an exception block,
+as ending a subtransaction is slow once a transaction has touched many relations. @AFTER@ The rest belong to the nested `ALTER TABLE`, whose triggers cannot be skipped by any sign that a user could not forge.
+
+## What failed on the way
+
+- `selected()` tested `exclude` only through `pg_partition_ancestors`, which is empty for a plain table. Every excluded table was published. The first test found it.
+- The script's own grants fired the trigger, and each looked again at a hundred unpublished tables.
+- `ATTACH` set the full identity again on a table whose owner had just taken it off. It now acts only where there is a grant to copy, as before.
+- The simulator showed that a lane which has heard of no table cannot take its name for vacant after a lost history. The mark now says so (`afterALoss`), and carries the base for `seq`.
+  A shard that starts blank also reports a gap of its own.
+
+## What still polls, and why
+
+The roll call stays. The log does not have the tables of a first start, of a wider `include`, of a gap, of hidden DDL, or of the bench's store, and consumers of 0.5.0 rely on `roll_call` for all of those.
+A mark after each such cause would need a saved flag in every merger, which is no less code. `CatalogSight` matters more now, as a lane hears of a table before any list can show it.
+`StartMarkGuard` lost its guess at which tables were the first (42): the catalog's record says so.
+
+## What remains
+
+- **Of 37:** the rows of `CREATE TABLE AS` come in the copy and not as events, because PostgreSQL writes them before any trigger can publish the table; and a table that waits for a grant or
+  behind an exclusion has a gap, because it cannot be both held back and captured.
+- A `TRUNCATE` before the first start is a gap of one transaction. A `truncate` in `early` would be new to consumers of 0.5.0.
+- A table that is born within a gap has no lane until the next list, a second later. If it is dropped or renamed in that second, its changes after the gap's end lie in no gap. Holding the shard's gap open until
+  a roll call finds nothing absent would close that, and was not built.
+- 91 and 92 announce a gap that is not there. Neither fell out.
