@@ -55,7 +55,7 @@ Medians of 40, in ms, on PostgreSQL 18 with no fsync, on a machine that eight ot
 | a swap by two renames | 0.3 | 4.3 | 3.7 | 10.6 | 10.3 |
 
 Within one transaction the cost is not flat: 1,000 tables took 13 s and 4,000 took 108 s, against 0.8 and 4.8 s with no triggers. The time was in the functions that have an exception block,
-as ending a subtransaction is slow once a transaction has touched many relations. @AFTER@ The rest belong to the nested `ALTER TABLE`, whose triggers cannot be skipped by any sign that a user could not forge.
+as ending a subtransaction is slow once a transaction has touched many relations. Saving three of its eight subtransactions made no difference that one run on that machine could show. Most of the rest belong to the nested `ALTER TABLE`, whose triggers cannot be skipped by any sign that a user could not forge.
 
 ## What failed on the way
 

@@ -1,9 +1,9 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.source.Arrival;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.gate.Occasion;
@@ -73,7 +73,9 @@ final class Application {
     database.alteredMicros.computeIfPresent(name, (_, _) -> database.micros());
   }
 
-  /** The rest of a transaction that has made a table, which may wait for its grant or be dropped. */
+  /**
+   * The rest of a transaction that has made a table, which may wait for its grant or be dropped.
+   */
   private void migrate(Relation relation) {
     List<Consumer<LogListener>> entries = new ArrayList<>();
     List<Database.Half> halves = new ArrayList<>();

@@ -2,9 +2,7 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
-import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** The source's trigger for a table that takes a name. No writer may hold that table. */
@@ -22,7 +20,8 @@ final class ArrivalTrigger {
       database.arrivals.add(new Announced(relation.name, database.pos));
     }
     database.world.count("arrival " + (relation.published ? past : "refused"));
-    database.world.trace("%s arrives as %d after %d".formatted(relation.name, relation.id, database.pos));
+    database.world.trace(
+        "%s arrives as %d after %d".formatted(relation.name, relation.id, database.pos));
     return Columns.of(relation).arrived(past);
   }
 }

@@ -1,10 +1,10 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.source.Arrival;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.gate.LogGates;

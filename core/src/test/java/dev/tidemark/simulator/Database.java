@@ -1,6 +1,5 @@
 package dev.tidemark.simulator;
 
-import java.util.OptionalLong;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.TableName;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

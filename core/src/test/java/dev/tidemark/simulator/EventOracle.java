@@ -1,11 +1,10 @@
 package dev.tidemark.simulator;
 
-import java.util.OptionalLong;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * Checks the events of P2: each is a change to the table that had that name at the time, and each
@@ -117,10 +117,13 @@ final class EventOracle {
         // An earlier table of that name has come and gone unseen, if there was any.
         account.settledPos = arrivedAfter.getAsLong();
         account.firstPos = account.settledPos;
-      } else if (account.settledPos < 0 && lane.state() == TableState.FAILED && lane.settings() == null) {
+      } else if (account.settledPos < 0
+          && lane.state() == TableState.FAILED
+          && lane.settings() == null) {
         world.count("refused before its start");
         // Nothing is owed of a first table that has left the name before it was started.
-        account.settledPos = database.isLate(id.table()) ? 0 : Objects.requireNonNullElse(lane.eventsTo(), 0L);
+        account.settledPos =
+            database.isLate(id.table()) ? 0 : Objects.requireNonNullElse(lane.eventsTo(), 0L);
       } else if (account.settledPos < 0 && lane.settings() != null) {
         boolean late = database.isLate(lane.placement().table());
         world.count(late ? "late start" : "start on time");
@@ -170,7 +173,9 @@ final class EventOracle {
     List<Database.Half> told = new ArrayList<>();
     for (int lane = 0; lane < lanes; lane++) {
       told.addAll(
-          account(new Oracle.LaneId(table, lane)).events.getOrDefault(new Commit(0, pos), List.of()));
+          account(new Oracle.LaneId(table, lane))
+              .events
+              .getOrDefault(new Commit(0, pos), List.of()));
     }
     return without(database.writes(0, table).get(pos).halves(), told).isEmpty();
   }

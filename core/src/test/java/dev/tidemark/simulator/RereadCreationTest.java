@@ -73,7 +73,8 @@ class RereadCreationTest {
   void norFromARelayThatWasFrozenJustBeforeIt() {
     beforeReading =
         () -> {
-          placer(new Host("successor")).admit(List.of(new Arrival(TABLE, List.of(), Arrival.Past.NONE, null)));
+          placer(new Host("successor"))
+              .admit(List.of(new Arrival(TABLE, List.of(), Arrival.Past.NONE, null)));
           forget();
         };
     create();

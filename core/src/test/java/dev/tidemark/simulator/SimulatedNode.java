@@ -1,6 +1,5 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.CoordinatorState;
@@ -15,12 +14,12 @@ import dev.tidemark.cluster.coordinator.IdleDetector;
 import dev.tidemark.cluster.coordinator.RollCaller;
 import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.Strain;
+import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.cluster.coordinator.tables.TableTopics;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.journal.JournalWriter;
-import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardRunner;
@@ -209,7 +208,13 @@ final class SimulatedNode implements Mailbox, TableTopics {
     JournalWriter journal = new SimulatedJournalWriter(broker, host);
     Relay relay =
         new Relay(
-            source, self(), journal, pipeline, new NewTablePlacer(setup.config(), pipeline, broker.shards.size()), spills, setup.splitBytes());
+            source,
+            self(),
+            journal,
+            pipeline,
+            new NewTablePlacer(setup.config(), pipeline, broker.shards.size()),
+            spills,
+            setup.splitBytes());
     return new Run(
         nowMillis -> {
           // A node looks at the binding only now and then.

@@ -30,7 +30,8 @@ public record MergerState(
 
   /** A name may go to a new table before its former one has had a lane here again. */
   public MergerState withGapUpTo(long pos) {
-    return new MergerState(epoch, transaction, changes, emitted, paused, new LaneProgress.Gap(0, pos), lanes);
+    return new MergerState(
+        epoch, transaction, changes, emitted, paused, new LaneProgress.Gap(0, pos), lanes);
   }
 
   /** The tables that may have records in their topics. */

@@ -90,7 +90,12 @@ public sealed interface Mark {
   }
 
   /** As {@link Created}, for a table that cannot be followed yet. Its lane has an open gap. */
-  record Blocked(Placement placement, long relation, String reason, boolean afterALoss, @Nullable Tombstone namesake)
+  record Blocked(
+      Placement placement,
+      long relation,
+      String reason,
+      boolean afterALoss,
+      @Nullable Tombstone namesake)
       implements ForTable {}
 
   /** A start will follow. It is void if the log shows DDL on this relation, or a gap, before it. */

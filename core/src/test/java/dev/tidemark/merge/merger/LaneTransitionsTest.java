@@ -192,7 +192,8 @@ class LaneTransitionsTest {
       case GAP -> shard.merger.gap(shard.pos, shard.pos += 10);
       case DAMAGE -> shard.merger.damage(List.of(placement), "a hole", shard.pos);
       case CREATED -> shard.mark(new Mark.Created(other, false, null));
-      case BLOCKED -> shard.mark(new Mark.Blocked(placement, 3 - relation, "no grant", false, null));
+      case BLOCKED ->
+          shard.mark(new Mark.Blocked(placement, 3 - relation, "no grant", false, null));
       case WATCH -> shard.mark(new Mark.Watch(placement, relation));
       case REFUSE -> shard.mark(new Mark.Refuse(placement, shard.pos, "unfit", true, relation));
       case START -> shard.mark(shard.startOf(own));

@@ -3,7 +3,6 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.mark.Mark;

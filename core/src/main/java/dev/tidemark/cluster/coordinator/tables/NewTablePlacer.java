@@ -83,7 +83,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
             List.of(),
             shape.key().isEmpty() ? null : RowHashes.choose(shape, placement, List.of())),
         table.past() == Arrival.Past.UNLOGGED,
- table.past() == Arrival.Past.ELSEWHERE,
+        table.past() == Arrival.Past.ELSEWHERE,
         afterALoss,
         namesake);
   }

@@ -65,6 +65,12 @@ final class Placements {
     return records.isEmpty();
   }
 
+  /** Whether the pipeline found this name when it was new, and has never forgotten it. */
+  boolean isFirst(TableName table) {
+    TableRecord record = records.get(table);
+    return record != null && record.first() && record.tombstone() == null;
+  }
+
   /** The marks that let these tables go on from earlier ones of their names. */
   List<Mark> revivals(List<Placement> tables) {
     Map<TableName, Tombstone> tombstones = tables.isEmpty() ? Map.of() : catalog.tombstones();
@@ -109,9 +115,11 @@ final class Placements {
   /**
    * Places each of these tables that has no placement and fits the shards.
    *
+   * @param first whether the pipeline is new, so that no earlier change of theirs is owed
    * @param routed whether one's rows may reach the journal even before it is started
    */
-  void place(Collection<Listing> tables, Config config, Predicate<TableName> routed) {
+  void place(
+      Collection<Listing> tables, Config config, boolean first, Predicate<TableName> routed) {
     List<Listing> homeless = new ArrayList<>(tables);
     homeless.removeIf(table -> placed.containsKey(table.name()));
     homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
@@ -127,7 +135,7 @@ final class Placements {
       Placement placement = families.place(table.name(), table.parents(), lanes);
       added.add(new Route(routed.test(table.name()) ? table.relation() : 0, placement));
     }
-    route(added);
+    route(added, first);
   }
 
   /** Takes back the buried tables whose topics have lost records, so that an operator sees them. */
@@ -141,12 +149,13 @@ final class Placements {
             .filter(lane -> !placed.containsKey(lane.placement().table()))
             .map(lane -> new Route(0, lane.placement()))
             .distinct()
-            .toList());
+            .toList(),
+        false);
   }
 
-  private void route(List<Route> needed) {
+  private void route(List<Route> needed, boolean first) {
     if (!needed.isEmpty()) {
-      catalog.add(needed, isNew());
+      catalog.add(needed, first);
       remember(catalog.tables(), needed.stream().map(Route::table).toList());
     }
   }

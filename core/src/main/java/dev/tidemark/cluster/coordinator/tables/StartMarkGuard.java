@@ -4,21 +4,16 @@ import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,35 +29,14 @@ final class StartMarkGuard {
   private record Logged(long pos, long txid) {}
 
   private final Session session;
+  private final Predicate<TableName> isFirst;
   private final Map<TableName, Logged> waiting = new HashMap<>();
-  private @Nullable Set<TableName> onTime;
   private Token latest = new Token(0, List.of());
 
-  StartMarkGuard(Session session) {
+  /** {@code isFirst} tells the tables that a new pipeline has found. */
+  StartMarkGuard(Session session, Predicate<TableName> isFirst) {
     this.session = session;
-  }
-
-  /**
-   * The tables of a new pipeline start on time. Any other has had changes that consumers of the
-   * running pipeline could expect as events. To be called before new tables are placed.
-   */
-  void listed(Collection<TableName> tables, Collection<Placement> placed, ProgressView progress) {
-    if (onTime == null) {
-      // A predecessor may have placed the first tables, and died before it started them.
-      onTime =
-          placed.isEmpty()
-              ? Set.copyOf(tables)
-              : placed.stream().anyMatch(table -> hasStarted(table, progress))
-                  ? Set.of()
-                  : placed.stream().map(Placement::table).collect(Collectors.toSet());
-      onTime = new HashSet<>(onTime);
-    }
-    // A table that is forgotten has no lanes, so its namesake would pass for the first of its name.
-    for (Placement table : placed) {
-      if (onTime.contains(table.table()) && hasStarted(table, progress)) {
-        onTime.remove(table.table());
-      }
-    }
+    this.isFirst = isFirst;
   }
 
   /** Asks the source which transactions have ended, if a start waits for any. */
@@ -156,10 +130,6 @@ final class StartMarkGuard {
 
   /** Once any lane has moved, the start does not wait, so the others must announce a gap too. */
   private boolean isLate(Mark.Start start) {
-    return onTime == null || !onTime.contains(start.placement().table()) || start.basis() != 0;
-  }
-
-  private static boolean hasStarted(Placement table, ProgressView progress) {
-    return progress.lanes(table).stream().anyMatch(lane -> lane.generation() != 0);
+    return !isFirst.test(start.placement().table()) || start.basis() != 0;
   }
 }

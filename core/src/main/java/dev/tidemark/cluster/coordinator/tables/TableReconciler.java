@@ -60,6 +60,7 @@ public final class TableReconciler implements AutoCloseable {
   private Set<Long> existing = Set.of();
   private Set<Long> releasedRelations = Set.of();
   private List<TableName> names = List.of();
+  private boolean hasListed;
   private long nextListMillis = Long.MIN_VALUE;
   private long nextLookMillis = Long.MIN_VALUE;
 
@@ -82,7 +83,7 @@ public final class TableReconciler implements AutoCloseable {
     markChooser =
         new MarkChooser(config, placements::isRouted, relation -> existing.contains(relation));
     fingerprintScanner = new FingerprintScanner(session);
-    starts = new StartMarkGuard(session);
+    starts = new StartMarkGuard(session, placements::isFirst);
     this.shards = shards;
     sightings = new Sightings(session, progress);
     departures = new Departures(placements, progress, sightings);
@@ -134,10 +135,9 @@ public final class TableReconciler implements AutoCloseable {
         included.put(table.name(), table);
       }
     }
-    boolean firstTables = placements.isNew();
-    starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
-
-    placements.place(included.values(), config, this::isTrusted);
+    // A pipeline that began with no table is running by the time that one comes.
+    placements.place(included.values(), config, placements.isNew() && !hasListed, this::isTrusted);
+    hasListed = true;
     placements.exhume(progress);
     gateKeeper.step(listed, placements::isRouted, this::firstNames);
     move(listed, seqBase, nowMillis);

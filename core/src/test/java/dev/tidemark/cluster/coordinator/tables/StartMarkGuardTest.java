@@ -2,10 +2,8 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -22,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** DDL comes between a table's first description and the watch on it. */
 class StartMarkGuardTest {
   private final FakeWorld world = new FakeWorld();
-  private final StartMarkGuard guard = new StartMarkGuard(world);
+  private final StartMarkGuard guard = new StartMarkGuard(world, _ -> true);
   private final TableName name = world.create("t", 1);
   private final Shape now = ((Description.Usable) world.capture(List.of(name)).getFirst()).shape();
 
@@ -62,32 +60,6 @@ class StartMarkGuardTest {
     assertThat(((Mark.Start) confirm(now.relation(), now.key(), 5)).late()).isTrue();
   }
 
-  @Test
-  void theNamesakeOfAFirstTableIsLate() {
-    guard.listed(List.of(name), List.of(), world);
-    Mark.Start first = (Mark.Start) confirm(now.relation(), now.key());
-    world.mark(List.of(new Mark.Retire(first.placement(), 0, false, true).encode()));
-    world.merge();
-    guard.listed(List.of(), List.of(first.placement()), world);
-
-    assertThat(((Mark.Start) confirm(now.relation(), now.key())).late()).isTrue();
-  }
-
-  @Test
-  @KnownIssue("a successor cannot tell a first table from one that joined later")
-  void aFirstTableIsOnTimeThoughAPredecessorStartedAnother() {
-    TableName other = world.create("other", 1);
-    Shape shape = ((Description.Usable) world.capture(List.of(other)).getFirst()).shape();
-    Placement started = new Placement(other, "other", false, List.of(0));
-    Settings settings = new Settings(Format.JSON, false, false, false, false);
-    Capture capture = new Capture(shape, started, settings, List.of());
-    world.lanes.put(other, List.of(FakeWorld.lane(capture, 0, TableState.COPYING, 77)));
-    Placement left = new Placement(name, "topic", false, List.of(0, 1));
-    guard.listed(List.of(name, other), List.of(started, left), world);
-
-    assertThat(((Mark.Start) confirm(now.relation(), now.key())).late()).isFalse();
-  }
-
   private Shape described(int layout, List<Column> columns) {
     return new Shape(name, now.relation(), layout, columns, now.key(), List.of());
   }
@@ -106,7 +78,6 @@ class StartMarkGuardTest {
     Mark start =
         new Mark.Start(
             new Capture(described, placement, settings, List.of()), 1, basis, false, 0, 0);
-    guard.listed(List.of(name), List.of(), world);
     return guard.confirm(List.of(new Decision(placement, start, 0)), List.of()).getFirst().mark();
   }
 }

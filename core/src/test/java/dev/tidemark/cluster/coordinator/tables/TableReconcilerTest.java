@@ -11,6 +11,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Description;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,34 @@ class TableReconcilerTest {
 
     world.openTransactions.set(0, world.token().end() - 1);
     assertThat(only(Mark.Start.class).late()).isFalse();
+  }
+
+  @Test
+  void aFirstTableIsOnTimeThoughAPredecessorStartedAnother() {
+    TableName started = world.create("started", 1);
+    TableName left = world.create("left", 1);
+    assertThat(settle()).hasSize(2);
+    world.lanes.remove(left);
+    assertThat(world.lanes).containsKey(started);
+
+    keeper = keeper("");
+
+    assertThat(only(Mark.Start.class).late()).isFalse();
+  }
+
+  @Test
+  void theNamesakeOfAFirstTableIsLate() {
+    TableName name = world.create("first", 1);
+    Mark.Start first = only(Mark.Start.class);
+    world.bury(List.of(Tombstone.of(first.placement(), List.of(first.relation()))));
+    world.lanes.remove(name);
+
+    keeper = keeper("");
+
+    assertThat(settle())
+        .filteredOn(Mark.Start.class::isInstance)
+        .singleElement()
+        .matches(start -> ((Mark.Start) start).late());
   }
 
   @Test
