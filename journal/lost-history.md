@@ -42,9 +42,13 @@ The one place is `Resumption`, with `PresentEntries` for what shows later in the
 - *The epoch could give the base,* as the source keeps it. Two restores of Kafka within one minute would then get the same base. It was not built.
 - *A blank shard can report no lanes.* The checker, like any consumer that folds reports, kept them as live while the shard moved on, and then saw `seq` fall to 0. So the blank report
   lists them as `pending`, and their tombstones carry their counts until they start.
+- *An offset and a hash name one chunk.* Staging came back empty, a reader staged the same rows again at the same offset, and a replay found the chunk that the first merger had passed over (seed 704 of that day). Chunks now have a salt.
+- *A binding that is new can have no output.* A table started before the relay had begun the epoch, and Kafka went back to just there. No table now starts until the source has been told of that beginning.
+- *A blank lane can delete its old keys as any fresh copy does.* It no longer knows the old columns, and passed over the records that it could not decode. They now count as expired: a truncate, or a stop.
 
 ## What is left
 
+- A blank `debezium` lane deletes every key that its topic has under its name, even those of an earlier table that `on_drop = "keep"` had left there.
 - 29: with the slot dropped by hand, a Kafka that went back by less than a heartbeat passes for a gap. The runbook says to run `new-epoch` after every restore.
 - A name that was used only within what Kafka lost is in no record, so a later table of that name counts from 1.
 - If Kafka is restored, only the clock puts the base above the lost seqs.
