@@ -33,10 +33,10 @@ class ShortcutsTest {
     APPLY_RESENT_ENTRIES("follow/journal/Sequencer", "if (pos > cursor.pos() ||", "if (true ||"),
     ACCEPT_HOLES("follow/journal/Sequencer", "return false;", ""),
     COUNT_ROWS_OF_MANY_SNAPSHOTS("merge/merger/Windows", "trunk.byKey()", "false"),
-    JUMP_TWICE_AT_A_RESTORE(
-        "merge/merger/LaneRestarter",
-        "jumpTo(restoredSeq);",
-        "jumpTo(restoredSeq); lane.forceTruncate(); lane.emitter.jumpTo(restoredSeq + 2_000_000);"),
+    JUMP_PAST_THE_BASE(
+        "merge/merger/LaneOutput",
+        "given.seqBase());\n    } else",
+        "given.seqBase() + 2_000_000); } else"),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneCopy",
