@@ -39,11 +39,8 @@ class ShortcutsTest {
         "given.seqBase() + 2_000_000); } else"),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
-        "merge/merger/LaneCopy",
-        "high.generation() == terms.generation()",
-        "true",
         "merge/merger/LaneLifecycle",
-        "low.generation() == lane.generation()",
+        "copy.generation() == generation",
         "true",
         "merge/merger/LaneMerger",
         "copy.repair() && !high.repair()",
