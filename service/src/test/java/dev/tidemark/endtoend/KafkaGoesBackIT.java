@@ -7,15 +7,14 @@ import dev.tidemark.config.Sources;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.local.Broker;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
+import dev.tidemark.testing.BrokerBackup;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestNode;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +33,8 @@ class KafkaGoesBackIT {
 
   @AutoClose private final Secrets secrets = new Secrets(1);
   private final Rig rig = secrets.rig;
-  private final Path disk = rig.directory().resolve("broker/data");
-  private final Path backup = rig.directory().resolve("backup");
+
+  private final BrokerBackup backup = new BrokerBackup(rig);
 
   @ParameterizedTest(name = "to before the pipeline: {0}")
   @ValueSource(booleans = {true, false})
@@ -45,14 +44,14 @@ class KafkaGoesBackIT {
     if (!wholly) {
       start();
     }
-    withBrokerDown(() -> Programs.copy(disk, backup));
+    backup.take();
     secrets.createCards("payees");
     start();
     secrets.sql("ALTER TABLE payees RENAME pan TO pan_old; ALTER TABLE payees ADD pan text");
     secrets.await("payees", lane -> String.valueOf(lane.error()).contains("pan_old"));
     secrets.createCards("spare");
     secrets.await("spare", lane -> lane.error() != null);
-    putBack();
+    backup.putBack();
 
     Programs.await(
         "the node has stopped or copied",
@@ -142,7 +141,7 @@ class KafkaGoesBackIT {
   void aRenameStopsItsTableUntilTheConfigAloneWouldKeepTheColumnOut() {
     secrets.createCards("cards");
     secrets.exclude(Map.of("cards", List.of("pan")));
-    withBrokerDown(() -> Programs.copy(disk, backup));
+    backup.take();
     start();
     String migration = "ALTER TABLE cards RENAME pan TO pan_old; ALTER TABLE cards ADD pan text";
     secrets.sql(migration);
@@ -153,7 +152,7 @@ class KafkaGoesBackIT {
     secrets.replaceSource();
     secrets.createCards("cards");
     secrets.sql(migration);
-    putBack();
+    backup.putBack();
 
     Programs.await(
         "the node has stopped or copied",
@@ -201,22 +200,5 @@ class KafkaGoesBackIT {
   private void start() {
     rig.startNodes();
     secrets.awaitLive();
-  }
-
-  private void putBack() {
-    withBrokerDown(() -> {
-      Programs.delete(disk);
-      Programs.copy(backup, disk);
-    });
-    // The rig's watch still sees what Kafka has lost, so it cannot wait for them.
-    rig.nodes().forEach(TestNode::start);
-  }
-
-  private void withBrokerDown(Runnable step) {
-    rig.killNodes();
-    Broker broker = rig.brokers().getFirst();
-    broker.close();
-    step.run();
-    broker.restart();
   }
 }

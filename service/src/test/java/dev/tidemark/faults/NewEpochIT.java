@@ -3,12 +3,11 @@ package dev.tidemark.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.local.Broker;
+import dev.tidemark.testing.BrokerBackup;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
-import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource;
 import dev.tidemark.testing.TopicAccess;
@@ -45,7 +44,7 @@ class NewEpochIT {
 
   private final PostgresServer source = ((TestPostgres) rig.source()).server();
   private final TopicAccess topics = new TopicAccess(rig);
-  private final Path kafkaDisk = rig.directory().resolve("broker/data");
+  private final BrokerBackup kafka = new BrokerBackup(rig);
 
   @Test
   void afterTheSourceIsReplacedAbsentTablesKeepTheirRecordsAndTheOthersAreCopied() {
@@ -95,7 +94,7 @@ class NewEpochIT {
     create("kept", "keyed");
     source.execute("DELETE FROM kept");
     start();
-    Runnable restoreKafka = backUpKafka();
+    kafka.take();
     start();
     source.execute(
         "INSERT INTO kept VALUES (3)", "DROP TABLE kept", "INSERT INTO keyed VALUES (3)");
@@ -103,7 +102,7 @@ class NewEpochIT {
     rig.killNodes();
     source.execute("DELETE FROM keyed WHERE id = 3");
 
-    restoreKafka.run();
+    kafka.putBack();
     Recovery.beginNewEpoch(rig, "Kafka");
     awaitLive();
 
@@ -124,7 +123,7 @@ class NewEpochIT {
     source.resume();
     source.execute("SELECT pg_switch_wal(), txid_current();".repeat(4));
     awaitConfirmation();
-    Runnable restoreKafka = backUpKafka();
+    kafka.take();
     start();
     writeEarlyAndLive(tables, 10);
     List<List<Long>> seqs = tables.stream().map(this::seqs).toList();
@@ -134,7 +133,7 @@ class NewEpochIT {
     Programs.copy(backup, source.dataDirectory());
     source.resume();
 
-    restoreKafka.run();
+    kafka.putBack();
     Recovery.beginNewEpoch(rig, "source was restored");
     awaitLive();
     writeEarlyAndLive(tables, 20);
@@ -184,28 +183,6 @@ class NewEpochIT {
             .formatted(source.query("SELECT pg_current_wal_lsn()"));
     Programs.await("the slot has moved on", () -> source.query(passed) != null);
     awaitLive();
-  }
-
-  /** Returns what puts the broker's disk back, and starts the nodes. */
-  private Runnable backUpKafka() {
-    Path backup = rig.directory().resolve("kafka-backup");
-    withBrokerDown(() -> Programs.copy(kafkaDisk, backup));
-    return () -> {
-      withBrokerDown(() -> {
-        Programs.delete(kafkaDisk);
-        Programs.copy(backup, kafkaDisk);
-      });
-      // The rig's watch still sees what Kafka has lost, so it cannot wait for them.
-      rig.nodes().forEach(TestNode::start);
-    };
-  }
-
-  private void withBrokerDown(Runnable step) {
-    rig.killNodes();
-    Broker broker = rig.brokers().getFirst();
-    broker.close();
-    step.run();
-    broker.restart();
   }
 
   private static String topic(String table) {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RecoveryTest {
   private static final Placement TWO_LANES = Samples.placement("p", "t", 0, 1);
-  private static final long JUMPED = 1_000_000;
 
   private ScriptedShard shard;
   private ScriptedTable table;

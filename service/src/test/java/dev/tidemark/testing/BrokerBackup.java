@@ -1,0 +1,38 @@
+package dev.tidemark.testing;
+
+import dev.tidemark.local.Broker;
+import java.nio.file.Path;
+
+/** A copy of the whole disk of a rig's one broker. */
+public record BrokerBackup(Rig rig) {
+  /** Leaves the nodes down. */
+  public void take() {
+    withBrokerDown(() -> Programs.copy(disk(), backup()));
+  }
+
+  /** Starts the nodes again. */
+  public void putBack() {
+    withBrokerDown(() -> {
+      Programs.delete(disk());
+      Programs.copy(backup(), disk());
+    });
+    // The rig's watch still sees what Kafka has lost, so it cannot wait for them.
+    rig.nodes().forEach(TestNode::start);
+  }
+
+  private Path disk() {
+    return rig.directory().resolve("broker/data");
+  }
+
+  private Path backup() {
+    return rig.directory().resolve("broker-backup");
+  }
+
+  private void withBrokerDown(Runnable step) {
+    rig.killNodes();
+    Broker broker = rig.brokers().getFirst();
+    broker.close();
+    step.run();
+    broker.restart();
+  }
+}
