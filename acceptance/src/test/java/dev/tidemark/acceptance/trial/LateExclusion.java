@@ -10,6 +10,9 @@ import dev.tidemark.checker.evidence.RowIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -52,19 +55,20 @@ final class LateExclusion {
     Set<String> holdersBefore = latecomer.topicsWith(Purge.MARKER);
     long whole = countKept();
     operator.expect(0, "purge", "check");
-    operator.expect(0, topic, "purge");
+    List<String> kept = endedTopics();
+    operator.expect(0, topic, purge(kept));
     try (Admin admin = operator.kafka()) {
       admin
           .alterConsumerGroupOffsets(
               GROUP, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)))
           .all()
           .get();
-      operator.expect(1, GROUP, "purge", "--yes");
+      operator.expect(1, GROUP, purge(kept, "--yes"));
       admin.deleteConsumerGroups(List.of(GROUP)).all().get();
     }
     assertThat(countKept()).as("records after a listing and a refused purge").isEqualTo(whole);
 
-    operator.expect(0, topic, "purge", "--yes");
+    operator.expect(0, topic, purge(kept, "--yes"));
     assertThat(operator.run("check").output()).doesNotContain("purge");
     operator
         .history()
@@ -75,6 +79,21 @@ final class LateExclusion {
                 holdersOnceTrimmed(),
                 latecomer.records(Purge.TABLE),
                 latecomer.progress(Purge.TABLE)));
+  }
+
+  /** No table that the trial ends has the column, and the search afterwards covers their topics. */
+  private List<String> endedTopics() throws Exception {
+    Matcher listed =
+        Pattern.compile("under any name: (.*); delete each")
+            .matcher(operator.run("purge").errors());
+    return listed.find() ? List.of(listed.group(1).split(", ")) : List.of();
+  }
+
+  private static String[] purge(List<String> kept, String... more) {
+    return Stream.of(
+            Stream.of("purge"), kept.stream().map(topic -> "--keep=" + topic), Stream.of(more))
+        .flatMap(words -> words)
+        .toArray(String[]::new);
   }
 
   /** Compaction may take a deleted key's records away at any time. */

@@ -15,7 +15,6 @@ import dev.tidemark.source.gate.Gates;
 import dev.tidemark.source.gate.Occasion.Edit;
 import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +47,12 @@ final class GateKeeper {
   /** The gates that needed no look at the source, which spares judging them again. */
   private final Map<Long, Gate> settled = new HashMap<>();
 
+  /** Those whose first edit came to nothing, as when they are locked. Nothing waits for them. */
+  private final Set<Long> repeated = new HashSet<>();
+
+  /** Those whose edits the relay has passed since the look before. */
+  private final Set<Long> edited = new HashSet<>();
+
   private final Map<Long, String> objections = new HashMap<>();
   private final Set<Long> misdescribed = new HashSet<>();
   private GateRules rules;
@@ -71,13 +76,21 @@ final class GateKeeper {
   /** Must precede the list that {@link #step} is given, which then has each gate's table. */
   void refresh() {
     long reached = relayedPos.getAsLong();
-    awaited.values().removeIf(pos -> pos <= reached);
+    edited.clear();
+    awaited.forEach((relation, pos) -> {
+      if (pos <= reached) {
+        edited.add(relation);
+      }
+    });
+    awaited.keySet().removeAll(edited);
     rules = gates.latest();
   }
 
   /** Whether an edit has had its effect since the last {@link #refresh}. */
   boolean hasNews() {
-    return !awaited.isEmpty() && Collections.min(awaited.values()) <= relayedPos.getAsLong();
+    long reached = relayedPos.getAsLong();
+    return awaited.entrySet().stream()
+        .anyMatch(edit -> edit.getValue() <= reached && !repeated.contains(edit.getKey()));
   }
 
   /** {@code firstNames} are those among the pipeline's very first that have not been started. */
@@ -92,6 +105,7 @@ final class GateKeeper {
             .map(Listing::relation)
             .toList();
     misdescribed.clear();
+    repeated.retainAll(awaited.keySet());
     if (!doubtful.isEmpty()) {
       firstGates.look(listed, rules.view().isEmpty(), routed, firstNames.get());
     }
@@ -105,7 +119,7 @@ final class GateKeeper {
   }
 
   boolean awaits(long relation) {
-    return awaited.containsKey(relation);
+    return awaited.containsKey(relation) && !repeated.contains(relation);
   }
 
   /** What is left of the source's description. Nothing, until the table's gate agrees with it. */
@@ -146,7 +160,7 @@ final class GateKeeper {
   private boolean isDoubtful(Listing table) {
     long relation = table.relation();
     Gate gate = rules.view().gate(relation);
-    if (awaits(relation)) {
+    if (awaited.containsKey(relation)) {
       return false;
     }
     if (gate == null || !config.includes(table.name())) {
@@ -189,6 +203,7 @@ final class GateKeeper {
       session.editGates(edits);
       long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
       edits.forEach(edit -> awaited.put(edit.relation(), pos));
+      edits.stream().map(Edit::relation).filter(edited::contains).forEach(repeated::add);
     }
   }
 
