@@ -1,9 +1,9 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.failure.Retryable;
+import dev.tidemark.follow.catalog.TableRecords;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.History;
-import dev.tidemark.follow.journal.TableRecords;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;

@@ -53,7 +53,7 @@ public interface Catalog extends GateStore {
   /** Each name's record, in the order of their latest writes. Those that are archived lack. */
   Map<TableName, TableRecord> tables();
 
-  /** Offers records, as to {@link TableRecords#write}, and returns {@link #tables} after that. */
+  /** Offers records, as to {@code TableRecords.write}, and returns {@link #tables} after that. */
   Map<TableName, TableRecord> write(List<TableRecord> records);
 
   /**

@@ -3,8 +3,8 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.config.TopicTemplate;
+import dev.tidemark.follow.catalog.TableRecords;
 import dev.tidemark.follow.journal.Catalog.Binding;
-import dev.tidemark.follow.journal.TableRecords;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.catalog.TableRecords;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
-import dev.tidemark.follow.journal.TableRecords;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;

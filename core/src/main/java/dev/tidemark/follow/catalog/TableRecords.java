@@ -1,4 +1,4 @@
-package dev.tidemark.follow.journal;
+package dev.tidemark.follow.catalog;
 
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.model.table.Placement;
