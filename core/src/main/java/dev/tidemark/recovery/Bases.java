@@ -1,5 +1,7 @@
 package dev.tidemark.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -45,14 +48,21 @@ public final class Bases {
         : Math.max(byTime, stored + TAIL_SEQS + millis % NEAR_MILLIS);
   }
 
-  /** The mark for a fresh copy of a table with these lanes, some of which may be damaged. */
+  /**
+   * The mark for a fresh copy of a table with these lanes, some of which may be damaged or parked.
+   */
   public static Mark.FreshCopy freshCopy(
       Placement table, List<LaneProgress> lanes, long seqBase, boolean emptied) {
     List<Long> failedAt = new ArrayList<>(Collections.nCopies(table.lanes(), 0L));
     lanes.stream()
         .filter(lane -> lane.state() == TableState.FAILED)
         .forEach(lane -> failedAt.set(lane.lane(), lane.generation()));
-    return new Mark.FreshCopy(table, seqBase, emptied, failedAt);
+    Optional<Long> parkedPos =
+        lanes.stream()
+            .filter(lane -> lane.parked() != null)
+            .map(lane -> requireNonNull(lane.eventsTo()))
+            .min(Long::compare);
+    return new Mark.FreshCopy(table, seqBase, emptied, failedAt, parkedPos.orElse(null));
   }
 
   static int epoch(int highestFound, long wallMillis) {

@@ -87,6 +87,7 @@ final class Excuses {
   private final Map<TableName, Set<Long>> freshBases = new HashMap<>();
   private boolean hasLostCatalog;
   private boolean hasRefusedWrites;
+  private final Map<TableName, Long> overflowMicros = new HashMap<>();
 
   private record Live(long generation, long micros) {}
 
@@ -108,6 +109,11 @@ final class Excuses {
   /** That excuses parked records, and no gap and no repair. */
   void refuseWrites() {
     hasRefusedWrites = true;
+  }
+
+  /** A report has shown more parked than the bound. */
+  void overflow(TableName table) {
+    overflowMicros.put(table, database.micros());
   }
 
   boolean allowsParking() {
@@ -276,6 +282,7 @@ final class Excuses {
   /** A table is copied again in all its lanes, even if only one of them has lost something. */
   private boolean isInterrupted(Placement table) {
     return isRecent(table, database.expiredMicros)
+        || isRecent(table, overflowMicros)
         || isCopiedAfresh(table)
         || isRecent(table, database.alteredMicros)
         || suffers(table, loss -> table.shards().contains(loss.shard));

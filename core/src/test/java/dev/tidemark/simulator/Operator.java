@@ -27,6 +27,7 @@ final class Operator {
   private final Database database;
   private final Host host;
   private final int clockErrorMillis;
+  private final boolean isImpatient;
 
   Operator(Simulation simulation, int number) {
     this.simulation = simulation;
@@ -34,6 +35,8 @@ final class Operator {
     broker = simulation.broker;
     database = simulation.database;
     host = new Host(NAME + number);
+    // The simulated topics cannot show the keys that a fresh copy in debezium deletes.
+    isImpatient = world.chance(0.3) && simulation.setup.canTruncate();
     clockErrorMillis = world.pick(List.of(0, 0, -7_200_000, 7_200_000));
   }
 
@@ -85,8 +88,9 @@ final class Operator {
     List<Placement> failed =
         broker.shards.stream()
             .flatMap(shard -> shard.lanes.values().stream())
-            .filter(
-                lane -> lane.state() == TableState.FAILED && !lane.retry() && lane.parked() == null)
+            .filter(lane -> lane.state() == TableState.FAILED && !lane.retry())
+            // Parked records need no command, but an operator may give them up.
+            .filter(lane -> lane.parked() == null || (isImpatient && world.chance(0.3)))
             .map(LaneProgress::placement)
             .distinct()
             .toList();
@@ -110,6 +114,10 @@ final class Operator {
     long base = Bases.seq(lanes, 0, wallMillis());
     broker.oracle.excuses.copyAfresh(table.table(), base);
     world.count("fresh copy of a damaged table");
+    if (lanes.stream().anyMatch(lane -> lane.parked() != null)) {
+      world.count("parked records given up");
+      table.shards().forEach(shard -> broker.oracle.excuses.lose(shard, Excuses.Lost.OUTPUT));
+    }
     return Bases.freshCopy(table, lanes, base, false);
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -281,6 +282,10 @@ final class Oracle {
           lane);
       if (lane.parked() != null) {
         world.count("lane shown as parked");
+        if (lane.parked().bytes() > Mark.Overflow.BYTES) {
+          world.count("too much parked");
+          excuses.overflow(id.table());
+        }
         require(excuses.allowsParking(), "nothing was refused: %s", lane);
         require(
             lane.seq() == (earlier == null ? 0 : earlier.seq())

@@ -56,6 +56,8 @@ class SimulatorTest {
           "state FAILED",
           "state RETIRED",
           "stray read",
+          "too much parked",
+          "parked records given up",
           "TRUNCATE",
           "archived window fetched",
           "window spilled");

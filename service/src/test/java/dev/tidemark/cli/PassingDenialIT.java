@@ -55,4 +55,47 @@ class PassingDenialIT extends OnGuardedKafka {
         .isOne();
     assertThat(kafka.read(topic("people"))).hasSize(11);
   }
+
+  @Test
+  void aFreshCopyGivesUpARecordThatCanNeverArriveAsAGap() throws Exception {
+    table("people", 10);
+    configure(GuardedKafka.NODE, "\"topic.max.message.bytes\" = '200000'");
+    up();
+    operator.ok("status", "--wait-live=60");
+    sql(
+        "INSERT INTO people SELECT 0, string_agg(md5(i::text), '') FROM generate_series(1, 30000) i");
+    await("people", "failed");
+    sql("UPDATE people SET phone = '' WHERE id = 0");
+
+    assertThat(operator.fails(1, "resnapshot", "people")).contains("--fresh");
+    operator.ok("resnapshot", "--fresh", "people");
+    await("people", "live");
+
+    operator.ok("verify", "people");
+    assertThat(kafka.read(topic("people")))
+        .hasSize(10 + 1 + 11)
+        .element(10)
+        .asString()
+        .contains("truncate");
+    assertThat(kafka.read(name + ".progress"))
+        .anyMatch(report -> report.value().contains("\"gap\""));
+  }
+
+  @Test
+  void aTableWhoseTopicIsDeletedFailsUntilAFreshCopy() throws Exception {
+    table("people", 10);
+    configure(GuardedKafka.NODE);
+    up();
+    operator.ok("status", "--wait-live=60");
+
+    kafka.delete(topic("people"));
+    sql("INSERT INTO people VALUES (0)");
+    Programs.await("it asks for one", () -> await("people", "failed").contains("--fresh"));
+    assertThat(kafka.read(topic("people"))).isEmpty();
+    operator.ok("resnapshot", "--fresh", "people");
+    await("people", "live");
+
+    operator.ok("verify", "people");
+    assertThat(kafka.read(topic("people"))).hasSize(1 + 11).first().asString().contains("truncate");
+  }
 }

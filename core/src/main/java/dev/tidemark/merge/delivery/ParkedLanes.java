@@ -1,5 +1,6 @@
 package dev.tidemark.merge.delivery;
 
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import java.util.List;
@@ -55,11 +56,12 @@ record ParkedLanes(
         before
             .map(one -> Objects.requireNonNullElse(one.eventsTo(), earlier.orElseThrow().pos()))
             .orElse(0L);
-    return lane.parkedSince(
-        before.orElse(null),
-        eventsTo,
-        own.stream().mapToLong(Backlog::bytes).sum(),
+    long bytes = own.stream().mapToLong(Backlog::bytes).sum();
+    String why =
         own.getFirst().reason()
-            + ". Its records are kept, and follow by themselves once the topic takes them");
+            + ". Its records are kept"
+            + (bytes > Mark.Overflow.BYTES ? ", but for its latest changes," : ",")
+            + " and follow by themselves once the topic takes them; a fresh copy gives them up";
+    return lane.parkedSince(before.orElse(null), eventsTo, bytes, why);
   }
 }

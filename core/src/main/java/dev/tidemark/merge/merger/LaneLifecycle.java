@@ -46,6 +46,11 @@ final class LaneLifecycle {
         approve(lane);
       }
       case Mark.FreshCopy fresh -> freshCopy(lane, fresh);
+      case Mark.Overflow overflow -> {
+        if (lane.generation() <= overflow.basis() && lane.events().following()) {
+          lane.interrupt(lane.shard.pos() - 1);
+        }
+      }
       case Mark.Pause pause -> lane.setPaused(pause.paused());
       case Mark.Obsolete _ -> {}
     }
@@ -155,6 +160,10 @@ final class LaneLifecycle {
         && lane.index < fresh.failedAt().size()
         && fresh.failedAt().get(lane.index) < pos) {
       return;
+    }
+    if (fresh.parkedPos() != null && fresh.seqBase() > output.emitter.save().seq()) {
+      Damage.inflict(lane, "its parked records were given up", fresh.parkedPos());
+      lane.shard.output.discard(lane.placement, lane.index);
     }
     if (output.count() instanceof Count.Lost
         || (output.isStarted() && !(lane.work() instanceof Work.Retired))) {

@@ -242,16 +242,18 @@ public sealed interface Mark {
    * @param emptied whether the operator has confirmed that the sinks hold none of its rows
    * @param failedAt by lane, the generation at which the writer saw it failed, or else zero; empty
    *     if it does not say. A base from before a lane's damage may have been used since.
+   * @param parkedPos if not null, its parked records are given up, and so its events above this
    */
   record FreshCopy(
       Placement placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean emptied,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<Long> failedAt)
+          List<Long> failedAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long parkedPos)
       implements ForTable {
     public FreshCopy(Placement placement, long seqBase, boolean emptied) {
-      this(placement, seqBase, emptied, List.of());
+      this(placement, seqBase, emptied, List.of(), null);
     }
 
     public FreshCopy(Placement placement, long seqBase) {
@@ -261,6 +263,14 @@ public sealed interface Mark {
     public FreshCopy(Placement placement) {
       this(placement, 0);
     }
+  }
+
+  /**
+   * A lane has more than {@link #BYTES} of parked records. The table makes no more, so its changes
+   * are a gap until those have been delivered and it has started again.
+   */
+  record Overflow(Placement placement, long basis) implements ForTable {
+    public static final long BYTES = 1L << 30;
   }
 
   /** Pauses or resumes the copying of one table. */

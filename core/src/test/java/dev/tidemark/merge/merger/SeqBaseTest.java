@@ -68,7 +68,7 @@ class SeqBaseTest {
     shard.commit(new Entry.Truncate(1, JSON.shape().relation()));
     shard.mark(new Mark.Resnapshot(TABLE));
     shard.mark(new Mark.FreshCopy(TABLE, 1));
-    shard.mark(new Mark.FreshCopy(TABLE, 8000, false, List.of(0L)));
+    shard.mark(new Mark.FreshCopy(TABLE, 8000, false, List.of(0L), null));
     shard.mark(shard.startOf(JSON));
     assertThat(shard.records).containsExactly("change 1");
     assertThat(shard.lane().error())

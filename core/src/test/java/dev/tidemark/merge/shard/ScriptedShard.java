@@ -71,7 +71,6 @@ final class ScriptedShard implements ShardLog, Output {
   private LatestProgress progress = new LatestProgress();
   private long nowMillis = 1_800_000_000_000L;
   private final List<Sent> aborted = new ArrayList<>();
-  private final List<Sent> readable = new ArrayList<>();
   private boolean hasRun;
   private long start;
   private long offset;
@@ -250,8 +249,6 @@ final class ScriptedShard implements ShardLog, Output {
 
   void takeOver() {
     aborted.addAll(open);
-    readable.clear();
-    readable.addAll(aborted);
     open.clear();
     nowMillis += 1000;
     owner =

@@ -46,6 +46,9 @@ record Retirements(Config config, Set<Long> existing, Token listedAfter) {
 
   /** Leaving a table out ends any failure but that of its deletes. */
   private static boolean endsIfLeftOut(LaneProgress lane) {
-    return lane.state() == TableState.FAILED && (lane.retry() || !lane.disowned());
+    LaneProgress.Parked parked = lane.parked();
+    return lane.state() == TableState.FAILED
+        && (lane.retry() || !lane.disowned())
+        && (parked == null || parked.state() != TableState.RETIRED);
   }
 }
