@@ -161,7 +161,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
     RestoreDetector history = new RestoreDetector(this, this);
     Promoted tail = new Promoted(100, 160L, 210L);
-    Binding bound = history.open("address", tail);
+    history.open("address", tail);
 
     history.repeatRequests(tail, history.start(tail));
 

@@ -43,7 +43,6 @@ import org.apache.kafka.common.Uuid;
 public final class TableTopicSet {
   static final String REMEDY = "give the pipeline another name, or delete that topic";
 
-  private final Clients clients;
   private final BrokerClientPool brokerClients;
   private final Topics topics;
   private final KafkaCatalog catalog;
@@ -53,7 +52,6 @@ public final class TableTopicSet {
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
 
   public TableTopicSet(Clients clients, Topics topics, KafkaCatalog catalog) {
-    this.clients = clients;
     brokerClients = clients.brokerClients();
     this.topics = topics;
     this.catalog = catalog;
