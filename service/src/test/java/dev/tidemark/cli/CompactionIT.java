@@ -114,6 +114,8 @@ class CompactionIT extends OnGuardedKafka {
     assertThat(latest(records)).isEqualTo(rows("few"));
 
     kafka.delete(topic("few"));
+    sql("INSERT INTO few VALUES (9, 'nine')");
+    assertThat(await("few", "failed")).contains("--fresh");
     operator.ok("resnapshot", "--fresh", "few");
     operator.ok("status", "--wait-live=60");
     assertThat(late("few")).isEqualTo(rows("few"));

@@ -86,7 +86,7 @@ class LogsIT {
       await(1, "public.t is live after its copy, with 4 rows");
       postgres.execute("DROP TABLE t");
       await(1, "public.t is no longer captured");
-      assertThat(lines("public.t was dropped, and its output is truncated")).hasSize(1);
+      assertThat(lines("as it was dropped or renamed, and its output is truncated")).hasSize(1);
     }
   }
 
