@@ -49,6 +49,7 @@ lanes are silent, that a missed change has a gap, that the state survives its ch
 - A first copy that went on after its drop was reported as `copying`, which promises that its rows are in the source (3 seeds in 5,000). It is now `repairing`.
 - A kept lane that retired with a base pending had given up its count, but claimed to be whole (1 in 5,000). It now has the `error`.
 - I had a kept `json` table repaired against its namesake when the drop lay in a gap. The rows end right, but a warehouse that skips truncates would lose its history.
+- A plain `resnapshot` was at first the answer "delete the old rows". With `keep` in every seed, one that was meant for something else gave that answer (1 in 2,500). Both answers now have an option.
 - Making the truncate wait for the start would have turned every rewrite into a repair, at twice the records. `Rows.OUTDATED` remembers that a truncate is cheaper.
 
 ## Speed

@@ -13,6 +13,8 @@ public enum Remedy {
   REPAIR,
   /** As that, but the rows of an earlier table of its name stay. */
   KEEP_ROWS,
+  /** As that, and they are deleted. */
+  DELETE_ROWS,
   /** Emits every row again. */
   FRESH,
   /** As that, for sinks that hold none of its rows. */
@@ -24,6 +26,13 @@ public enum Remedy {
 
   /** Throws if a lane would only ignore it. */
   Mark mark(Placement table, List<LaneProgress> lanes) {
+    if (asksFor(lanes, "--keep-rows")) {
+      if (this != KEEP_ROWS && this != DELETE_ROWS) {
+        throw new IllegalStateException(
+            table.table() + " has the rows of an earlier table; give --keep-rows or --delete-rows");
+      }
+      return new Mark.Resnapshot(table, this == KEEP_ROWS);
+    }
     if (this != EMPTIED && asksFor(lanes, "--emptied")) {
       throw new IllegalStateException(
           table.table()
@@ -44,7 +53,7 @@ public enum Remedy {
       throw new IllegalStateException(
           table.table() + " cannot be repaired from its topic; add --fresh");
     }
-    return new Mark.Resnapshot(table, this == KEEP_ROWS && asksFor(lanes, "--keep-rows"));
+    return new Mark.Resnapshot(table);
   }
 
   private static boolean asksFor(List<LaneProgress> lanes, String option) {

@@ -66,6 +66,32 @@ class EmptyingIT {
     assertThat(ops("split")).hasSize(150).filteredOn("d"::equals).hasSize(50);
   }
 
+  @Test
+  void aKeptNameThatIsTakenInAGapAsksWhatBecomesOfItsRows() {
+    List<String> tables = List.of("dropped", "swapped");
+    tables.forEach(table -> rig.set("tables.\"public.%s\".on_drop".formatted(table), "keep"));
+    copy("dropped", "swapped");
+    rig.nodes().getFirst().stop();
+    for (String table : tables) {
+      execute(
+          "DROP TABLE " + table,
+          "CREATE TABLE " + table + " (id int PRIMARY KEY, note text)",
+          "INSERT INTO " + table + " VALUES (51)");
+    }
+    ((TestPostgres) rig.source()).expireLog();
+    rig.startNodes();
+    rig.watch()
+        .await("both ask", () -> rig.run("status").out().split("--keep-rows", -1).length == 3);
+
+    assertThat(rig.run("resnapshot", "--all").code()).isOne();
+    rig.run("resnapshot", "--keep-rows", "dropped").succeeded();
+    rig.run("resnapshot", "--delete-rows", "swapped").succeeded();
+
+    awaitExact();
+    assertThat(ops("dropped")).hasSize(51).containsOnly("r");
+    assertThat(ops("swapped")).hasSize(101).filteredOn("d"::equals).hasSize(50);
+  }
+
   private void copy(String... tables) {
     for (String table : tables) {
       execute(

@@ -40,8 +40,8 @@ final class LaneLifecycle {
       case Mark.Forget forget -> Tombstones.forget(lane, forget.tombstone());
       case Mark.Revive revive -> Tombstones.revive(lane, revive.tombstone());
       case Mark.Resnapshot resnapshot -> {
-        if (resnapshot.keepsRows() && lane.work().awaitsOperator()) {
-          lane.output.note(Rows.Fact.DROP);
+        if (resnapshot.keepsRows() != null && lane.work().awaitsOperator()) {
+          lane.output.note(resnapshot.keepsRows() ? Rows.Fact.DROP : Rows.Fact.DISOWNED);
         }
         approve(lane);
       }

@@ -22,7 +22,7 @@ final class LaneStarter {
   static final String SHAPE_CHANGED =
       "its schema changed and on_schema_change is \"stop\"; run tidemark resnapshot to go on";
   private static final String REPLACED =
-      "another table has taken its name, and the log does not show whether that was after a swap or a drop; run tidemark resnapshot to delete the old table's rows, or add --keep-rows";
+      "another table has taken its name, and the log does not show whether that was after a swap or a drop; say what becomes of the old table's rows with tidemark resnapshot --delete-rows or --keep-rows";
 
   private LaneStarter() {}
 
@@ -115,13 +115,17 @@ final class LaneStarter {
   private static Optional<String> objection(LaneState lane, Mark.Start start) {
     LaneOutput output = lane.output;
     Capture next = start.capture();
-    if (lane.work().approved() || !output.isStarted() || !output.rows().mayHaveTable()) {
+    if (!output.isStarted() || !output.rows().mayHaveTable()) {
       return Optional.empty();
     }
-    if (next.settings().stopOnSchemaChange() && !next.shape().continues(output.capture().shape())) {
+    if (next.settings().stopOnSchemaChange()
+        && !lane.work().approved()
+        && !next.shape().continues(output.capture().shape())) {
       return Optional.of(SHAPE_CHANGED);
     }
-    // After a drop the rows are to stay, and after a swap they are to go.
+    // After a drop the rows are to stay, and after a swap they are to go. They may be the only
+    // copy,
+    // so a resnapshot that was not meant as the answer must not pass for one.
     return start.replacesDropped()
             && output.rows() != Rows.OWED
             && mayLeaveRows(lane, start)

@@ -225,13 +225,14 @@ public sealed interface Mark {
   /**
    * An operator wants the table read again. Also clears a failure.
    *
-   * @param keepsRows whether the rows of a table that had the name before are to stay
+   * @param keepsRows whether the rows of a table that had the name before are to stay; null unless
+   *     the lane has asked
    */
   record Resnapshot(
-      Placement placement, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows)
+      Placement placement, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean keepsRows)
       implements ForTable {
     public Resnapshot(Placement placement) {
-      this(placement, false);
+      this(placement, null);
     }
   }
 

@@ -161,6 +161,10 @@ class KeptRowsTest {
 
     shard.mark(new Mark.Resnapshot(PLACEMENT));
     startANamesake();
+    assertThat(shard.lane().state()).as("a plain resnapshot").isEqualTo(TableState.FAILED);
+
+    shard.mark(new Mark.Resnapshot(PLACEMENT, false));
+    startANamesake();
     assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
     assertThat(shard.lane().frozen().digest().rows()).isOne();
   }
