@@ -63,7 +63,7 @@ as ending a subtransaction is slow once a transaction has touched many relations
 - The script's own grants fired the trigger, and each looked again at a hundred unpublished tables.
 - `ATTACH` set the full identity again on a table whose owner had just taken it off. It now acts only where there is a grant to copy, as before.
 - The simulator showed that a lane which has heard of no table cannot take its name for vacant after a lost history. The mark now says so (`afterALoss`), and carries the base for `seq`.
-  A shard that starts blank also reports a gap of its own.
+- It also showed that a table which is born within a gap, and replaced before the next list, has changes after that gap's end. So the shard's own gap (45) stays open until a roll call finds nothing absent.
 
 ## What still polls, and why
 
@@ -76,6 +76,4 @@ A mark after each such cause would need a saved flag in every merger, which is n
 - **Of 37:** the rows of `CREATE TABLE AS` come in the copy and not as events, because PostgreSQL writes them before any trigger can publish the table; and a table that waits for a grant or
   behind an exclusion has a gap, because it cannot be both held back and captured.
 - A `TRUNCATE` before the first start is a gap of one transaction. A `truncate` in `early` would be new to consumers of 0.5.0.
-- A table that is born within a gap has no lane until the next list, a second later. If it is dropped or renamed in that second, its changes after the gap's end lie in no gap. Holding the shard's gap open until
-  a roll call finds nothing absent would close that, and was not built.
 - 91 and 92 announce a gap that is not there. Neither fell out.

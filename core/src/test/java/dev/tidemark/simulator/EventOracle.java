@@ -10,11 +10,14 @@ import dev.tidemark.output.OutputRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Checks the events of P2: each is a change to the table that had that name at the time, and each
@@ -63,6 +66,9 @@ final class EventOracle {
   private final Database database;
   private final Map<Oracle.LaneId, Account> accounts = new LinkedHashMap<>();
 
+  /** By shard and epoch. */
+  private final Map<List<Integer>, Set<LaneProgress.Gap>> shardGaps = new HashMap<>();
+
   EventOracle(World world, Database database) {
     this.world = world;
     this.database = database;
@@ -86,6 +92,10 @@ final class EventOracle {
   }
 
   void reported(ShardProgress report, int history) {
+    Set<LaneProgress.Gap> ownGaps =
+        shardGaps.computeIfAbsent(
+            List.of(report.shard(), report.epoch()), _ -> new LinkedHashSet<>());
+    Optional.ofNullable(report.gap()).ifPresent(ownGaps::add);
     for (LaneProgress lane : report.lanes()) {
       Oracle.LaneId id = new Oracle.LaneId(lane.placement().table(), lane.lane());
       Account account = account(id);
@@ -108,9 +118,9 @@ final class EventOracle {
       if (lane.gap() != null && newGap) {
         account.gaps.add(lane.gap());
       }
-      if (lane.settings() == null && report.gap() != null) {
-        // It stands for the tables that had no lane then.
-        account.gaps.add(report.gap());
+      if (lane.settings() == null) {
+        // They stand for the tables that had no lane then.
+        account.gaps.addAll(ownGaps);
       }
       OptionalLong arrivedAfter = database.firstArrival(id.table(), report.pos());
       if (account.settledPos < 0 && arrivedAfter.isPresent()) {

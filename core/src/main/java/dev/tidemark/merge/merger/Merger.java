@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final ShardContext shard;
   private final Lanes lanes;
-  private final Gaps gaps;
+  private final ShardGap gap;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
   private final RollCalls rollCalls = new RollCalls();
@@ -44,7 +44,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard = new ShardContext(index, staging, windowStore, spills, output);
     shard.resume(state);
     lanes = new Lanes(shard, state.lanes());
-    gaps = new Gaps(state.gap());
+    gap = new ShardGap(state.gap());
     changes = state.changes();
   }
 
@@ -127,7 +127,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       lane.interrupt(from);
       lane.announceGap(from, to);
     }
-    gaps.announce(from, to);
+    gap.open(from);
     release();
     stagingFloor.forget();
     rollCalls.forget();
@@ -140,10 +140,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void restart(int epoch, long pos) {
     if (!lanes.all().isEmpty()) {
       throw new IllegalStateException("no lane may cross into epoch " + epoch);
-    }
-    if (shard.epoch != 0) {
-      // A name may go to a new table before its former one has had a lane here.
-      gaps.announce(0, pos);
     }
     shard.epoch = epoch;
     shard.transaction = new Entry.Begin(pos, 0, shard.transaction.commitMicros());
@@ -162,7 +158,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.replayable = true;
     List<SavedLane> saved = lanes.all().stream().map(LaneState::save).toList();
     return new MergerState(
-        shard.epoch, shard.transaction, changes, shard.emitted, shard.paused, gaps.latest(), saved);
+        shard.epoch, shard.transaction, changes, shard.emitted, shard.paused, gap.save(), saved);
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -183,7 +179,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         reported,
         shard.paused,
         rollCalls.latest(),
-        gaps.report());
+        gap.report(pos));
   }
 
   /** What has happened to tables since the last call, other than in a replay. */
@@ -330,6 +326,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     if (heartbeat.absent() != null) {
       rollCalls.take(heartbeat.token(), heartbeat.absent());
+      shard.mustSave |= gap.close(rollCalls.latest(), shard.pos());
     }
     for (Fingerprint now : heartbeat.fingerprints()) {
       for (LaneState lane : lanes.of(now.relation())) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A merger between two transactions, less its windows' changes, which are read from the journal
  * again or from a {@link WindowArchive}.
  *
- * @param gap the latest stretch of the log that the whole shard has missed
+ * @param gap the latest stretch of the log that tables with no lane have missed
  */
 public record MergerState(
     int epoch,
@@ -25,13 +25,8 @@ public record MergerState(
 
   /** No lane crosses an epoch. */
   public static MergerState blank(int epoch, boolean paused) {
-    return new MergerState(epoch, new Entry.Begin(0, 0, 0), 0, 0, paused, null, List.of());
-  }
-
-  /** A name may go to a new table before its former one has had a lane here again. */
-  public MergerState withGapUpTo(long pos) {
-    return new MergerState(
-        epoch, transaction, changes, emitted, paused, new LaneProgress.Gap(0, pos), lanes);
+    LaneProgress.Gap gap = epoch == 0 ? null : new LaneProgress.Gap(0, ShardGap.OPEN);
+    return new MergerState(epoch, new Entry.Begin(0, 0, 0), 0, 0, paused, gap, List.of());
   }
 
   /** The tables that may have records in their topics. */

@@ -44,8 +44,7 @@ public final class BlankShard {
     long pos = present.getAsLong();
     long boot = pos == 0 ? Sequencer.UNKNOWN_BOOT : binding.boot();
     JournalPosition at = new JournalPosition(offset, binding.epoch(), boot, Cursor.after(pos));
-    MergerState blank = MergerState.blank(binding.epoch(), last.paused());
-    MergerState state = pos == 0 ? blank : blank.withGapUpTo(pos);
+    MergerState state = MergerState.blank(binding.epoch(), last.paused());
     List<LaneProgress> lanes = new ArrayList<>();
     for (Lane lane : ended) {
       ShardProgress own = requireNonNull(lane.lastReport());

@@ -111,6 +111,20 @@ class ConsumerFactsTest implements Output {
   }
 
   @Test
+  void aShardsGapLastsUntilEveryTableHasALane() {
+    merger.gap(90, pos);
+    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), 0, List.of(), List.of("public.new")));
+    insert();
+    assertThat(merger.report(pos, false).gap()).isEqualTo(new LaneProgress.Gap(90, pos));
+
+    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), 0, List.of(), List.of()));
+    long end = pos;
+    insert();
+
+    assertThat(merger.report(pos, false).gap()).isEqualTo(new LaneProgress.Gap(90, end));
+  }
+
+  @Test
   void aPlainDropIsNoGap() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
