@@ -39,20 +39,16 @@ final class Excuses {
     final Lost what;
     final long micros;
 
-    /** How far the source had come. */
-    final long pos;
-
     /** A merger goes back no further than this for it. */
     final long savedPos;
 
     long closedMicros = OPEN;
 
-    Loss(int shard, Lost what, long micros, long pos, long savedPos) {
+    Loss(int shard, Lost what, long micros, long savedPos) {
       this.savedPos = savedPos;
       this.shard = shard;
       this.what = what;
       this.micros = micros;
-      this.pos = pos;
     }
   }
 
@@ -103,7 +99,7 @@ final class Excuses {
 
   void lose(int shard, Lost what) {
     long savedPos = saves.getOrDefault(shard, Save.NONE).before;
-    losses.add(new Loss(shard, what, database.micros(), database.pos, savedPos));
+    losses.add(new Loss(shard, what, database.micros(), savedPos));
   }
 
   /** That excuses parked records, and no gap and no repair. */
@@ -114,6 +110,10 @@ final class Excuses {
   /** A report has shown more parked than the bound. */
   void overflow(TableName table) {
     overflowMicros.put(table, database.micros());
+  }
+
+  boolean hasOverflowed(TableName table) {
+    return overflowMicros.containsKey(table);
   }
 
   boolean allowsParking() {

@@ -47,6 +47,9 @@ final class Oracle {
     /** The same, while the lane was live. */
     long livePos;
 
+    /** That of its shard's last report at which it had nothing parked. */
+    int deliveredHistory;
+
     Mirror copy() {
       Mirror copy = new Mirror();
       records.forEach(copy::apply);
@@ -55,6 +58,7 @@ final class Oracle {
       copy.report = report;
       copy.steadyPos = steadyPos;
       copy.livePos = livePos;
+      copy.deliveredHistory = deliveredHistory;
 
       return copy;
     }
@@ -174,10 +178,15 @@ final class Oracle {
     mirror.apply(sent);
     if (sent.ending() == RecordFlags.EXACT) {
       // Only a change names its commit. A row of a copy may be of any history since the last
-      // report.
+      // report before it was parked.
+      Mirror reported = counted.getOrDefault(sent.id(), mirror);
+      int since =
+          reported.progress != null && reported.progress.parked() != null
+              ? reported.deliveredHistory
+              : history;
       int named = Database.historyOf(row.commitMicros());
       IntStream possible =
-          row.commitMicros() == 0 ? IntStream.rangeClosed(history, present) : IntStream.of(named);
+          row.commitMicros() == 0 ? IntStream.rangeClosed(since, present) : IntStream.of(named);
       compare(sent.id(), mirror, sent.lanes(), row.pos(), true, possible);
     }
   }
@@ -321,6 +330,7 @@ final class Oracle {
         mirror.livePos = lane.state() == TableState.LIVE ? mirror.steadyPos : mirror.livePos;
       }
       mirror.report = report;
+      mirror.deliveredHistory = lane.parked() == null ? history : mirror.deliveredHistory;
       if (lane.state() == TableState.LIVE || lane.state() == TableState.COPYING) {
         require(
             lane.seq() == mirror.seq && mirror.closed && countsAll(id, report),

@@ -88,7 +88,8 @@ final class SimulatedProducer implements Takeover.Partitions {
         host,
         () -> {
           checkOwner();
-          return topics.offsets = offsets.encode();
+          topics.offsets = offsets.encode();
+          return offsets;
         });
   }
 

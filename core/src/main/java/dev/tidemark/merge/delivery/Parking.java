@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -38,7 +37,7 @@ final class Parking<R> {
 
   private final Outlet<R> outlet;
   private final Ledger ledger;
-  private final SortedMap<Track, Backlog> backlogs = new TreeMap<>();
+  private final Map<Track, Backlog> backlogs = new TreeMap<>();
   private final Map<Track, Long> dueMillis = new HashMap<>();
 
   /** Where the partition of parked records ends once the open transaction has its marker. */
@@ -61,8 +60,8 @@ final class Parking<R> {
     end = parkedEnd;
   }
 
-  SortedMap<Track, Backlog> backlogs() {
-    return Collections.unmodifiableSortedMap(backlogs);
+  Map<Track, Backlog> backlogs() {
+    return Collections.unmodifiableMap(backlogs);
   }
 
   /** Delivers each of these that has no backlog and that its topic takes, and parks the others. */

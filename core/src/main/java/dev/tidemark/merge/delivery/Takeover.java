@@ -44,47 +44,72 @@ public final class Takeover {
 
   private final Partitions partitions;
   private final Delivery<?> delivery;
-  private final Set<Destination> wentBack = new TreeSet<>();
+  private final Destination parked;
+  private final SortedMap<Destination, Offsets.Next> counted = new TreeMap<>();
+  private final SortedMap<Track, Backlog> backlogs = new TreeMap<>();
+  private final Map<Destination, Offsets.Next> ends = new TreeMap<>();
   private final Map<Destination, CommitScan> scans = new TreeMap<>();
+  private final Set<Destination> wentBack = new TreeSet<>();
+  private final Set<String> overtaken = new TreeSet<>();
 
   public Takeover(Partitions partitions, Delivery<?> delivery) {
     this.partitions = partitions;
     this.delivery = delivery;
+    parked = delivery.outlet().parked();
   }
 
-  /** {@code saved} is null if there is no checkpoint, or it has no offsets. */
+  /** Call it once. {@code saved} is null if there is no checkpoint, or it has no offsets. */
   public Findings run(@Nullable Offsets saved) {
-    Set<Destination> all = partitions.destinations();
-    SortedMap<Destination, Offsets.Next> counted =
-        new TreeMap<>(saved == null ? Map.of() : saved.next());
-    SortedMap<Track, Backlog> backlogs = saved == null ? new TreeMap<>() : saved.backlogs();
-    Destination parked = delivery.outlet().parked();
-    long parkedStart = backlogs.isEmpty() ? 0 : partitions.parkedStart();
-    if (backlogs.values().stream().anyMatch(backlog -> backlog.from() < parkedStart)) {
+    if (saved != null) {
+      counted.putAll(saved.next());
+      backlogs.putAll(saved.backlogs());
+    }
+    checkParkedStart();
+    compareEnds();
+    scan();
+    // What shows a hole, or that there is none, may be deleted before this owner's first commit.
+    counted.replaceAll((one, at) -> wentBack.contains(one) ? outOfReach(at) : at);
+    if (saved != null && !counted.equals(saved.next())) {
+      partitions.save(new Offsets(new TreeMap<>(counted), new TreeMap<>(backlogs)));
+    }
+    Holes holes = holes();
+    long abortedPos = saved == null || !wentBack.isEmpty() ? Long.MAX_VALUE : abortedPos();
+    handOver();
+    return new Findings(abortedPos, holes, overtaken, partitions.journalEnd());
+  }
+
+  private void checkParkedStart() {
+    long start = backlogs.isEmpty() ? 0 : partitions.parkedStart();
+    if (backlogs.values().stream().anyMatch(backlog -> backlog.from() < start)) {
       wentBack.add(parked);
     }
-    Set<Destination> watched = new TreeSet<>(all);
+  }
+
+  private void compareEnds() {
+    Set<Destination> watched = new TreeSet<>(partitions.destinations());
     watched.addAll(counted.keySet());
     watched.add(parked);
-    Map<Destination, Offsets.Next> ends = partitions.ends(watched);
-    for (Destination one : watched) {
-      Offsets.Next end = ends.getOrDefault(one, Offsets.Next.START);
-      Offsets.Next at = counted.getOrDefault(one, Offsets.Next.START);
-      if (one.equals(parked) && backlogs.isEmpty()) {
-        counted.remove(one);
-      } else if (end.lacks(at)) {
-        wentBack.add(one);
-      } else if (end.isInTopicOf(at)) {
-        scans.put(one, new CommitScan(at, end.offset()));
-        partitions.trust(one);
-      } else if (at.isReleased()) {
-        // A table that was dropped and forgotten is watched for as long as its topic lasts.
-        counted.remove(one);
-      }
+    ends.putAll(partitions.ends(watched));
+    if (backlogs.isEmpty()) {
+      counted.remove(parked);
     }
+    new TreeMap<>(counted)
+        .forEach((one, at) -> {
+          Offsets.Next end = ends.getOrDefault(one, Offsets.Next.START);
+          if (end.lacks(at)) {
+            wentBack.add(one);
+          } else if (end.isInTopicOf(at)) {
+            scans.put(one, new CommitScan(at, end.offset()));
+            partitions.trust(one);
+          } else if (at.isReleased()) {
+            // A table that was dropped and forgotten is watched for as long as its topic lasts.
+            counted.remove(one);
+          }
+        });
+  }
+
+  private void scan() {
     partitions.read(scans);
-    long abortedPos = saved == null ? Long.MAX_VALUE : abortedPos(all, counted, ends);
-    Set<String> overtaken = new TreeSet<>();
     scans.forEach((one, scan) -> {
       if (scan.wentBack()) {
         wentBack.add(one);
@@ -94,26 +119,19 @@ public final class Takeover {
         counted.put(one, scan.checked());
       }
     });
-    // What shows a hole, or that there is none, may be deleted before this owner's first commit.
-    counted.replaceAll((one, at) -> wentBack.contains(one) ? outOfReach(at) : at);
-    if (saved != null && !counted.equals(saved.next())) {
-      partitions.save(new Offsets(new TreeMap<>(counted), backlogs));
-    }
+  }
+
+  /** Nothing may follow a hole, and a fresh copy does not need what was parked before it. */
+  private void handOver() {
     counted.keySet().removeAll(wentBack);
+    backlogs.keySet().removeIf(track -> wentBack.contains(parked) || wentBack.contains(track.to()));
     Map<Destination, LongPredicate> hidden = new TreeMap<>();
     counted.forEach((one, at) -> hidden.put(one, end -> agrees(one, at, end)));
     hidden.keySet().removeAll(ends.keySet());
-    Holes holes = holes(wentBack.remove(parked) ? backlogs.keySet() : Set.of());
-    // Nothing may follow a hole, and a fresh copy does not need what was parked before it.
-    SortedMap<Track, Backlog> kept = new TreeMap<>(backlogs);
-    kept.keySet().removeIf(track -> !counted.containsKey(parked) || wentBack.contains(track.to()));
     delivery.goOnFrom(
-        new Offsets(counted, kept), hidden, ends.getOrDefault(parked, Offsets.Next.START).offset());
-    return new Findings(
-        holes.equals(Holes.NONE) ? abortedPos : Long.MAX_VALUE,
-        holes,
-        overtaken,
-        partitions.journalEnd());
+        new Offsets(counted, backlogs),
+        hidden,
+        ends.getOrDefault(parked, Offsets.Next.START).offset());
   }
 
   /** A topic that was made again, and may be, has nothing to agree with. */
@@ -126,12 +144,9 @@ public final class Takeover {
     return now.topicId() != 0 && !scan.wentBack() && !scan.isOvertaken();
   }
 
-  private long abortedPos(
-      Set<Destination> all,
-      Map<Destination, Offsets.Next> counted,
-      Map<Destination, Offsets.Next> ends) {
+  private long abortedPos() {
     long lastPos = 0;
-    for (Destination one : all) {
+    for (Destination one : partitions.destinations()) {
       Offsets.Next end = ends.get(one);
       CommitScan scan = scans.get(one);
       if (scan != null) {
@@ -148,7 +163,7 @@ public final class Takeover {
     return new Offsets.Next(at.topicId(), Long.MAX_VALUE);
   }
 
-  private Holes holes(Set<Track> unparked) {
+  private Holes holes() {
     Set<String> topics = new TreeSet<>();
     Set<String> tables = new TreeSet<>();
     for (Destination one : wentBack) {
@@ -157,13 +172,14 @@ public final class Takeover {
       tables.addAll(partitions.tablesIn(one));
     }
     Destination early = delivery.outlet().early();
-    for (Track track : unparked) {
+    for (Track track : wentBack.contains(parked) ? backlogs.keySet() : Set.<Track>of()) {
       LOG.warn("The parked records of {} have been lost", track.table());
       topics.add(track.to().topic());
       if (!track.to().equals(early)) {
         tables.add(track.table());
       }
     }
+    topics.remove(parked.topic());
     boolean inEarly = topics.remove(early.topic());
     return new Holes(topics, tables, inEarly);
   }

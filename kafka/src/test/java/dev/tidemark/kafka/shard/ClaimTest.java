@@ -30,6 +30,7 @@ class ClaimTest {
             Stream.of(claims)
                 .map(claim ->
                     new ConsumerRecord<>("t", 0, 0, "claim".getBytes(UTF_8), claim.getBytes(UTF_8)))
-                .forEach(visitor::test));
+                .takeWhile(visitor)
+                .forEach(_ -> {}));
   }
 }
