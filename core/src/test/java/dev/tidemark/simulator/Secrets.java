@@ -130,7 +130,10 @@ final class Secrets {
   /** Until it has, the config's names are all that says which columns are secret. */
   private boolean hasGate(Relation table) {
     return broker.gates.gates().stream()
-        .anyMatch(history -> history.relation() == table.id && history.latest() != null);
+        .anyMatch(history ->
+            history.relation() == table.id
+                && history.name().equals(table.name)
+                && history.latest() != null);
   }
 
   /** Lists the secrets of each table that waits, and allows the rest. It repeats. */

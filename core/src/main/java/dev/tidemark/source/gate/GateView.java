@@ -57,7 +57,7 @@ public final class GateView {
   /** False if its rows were held back until its first gate, and only then got their route. */
   boolean wasOpen(long relation, TableName name) {
     GateHistory history = histories.get(relation);
-    return history == null || history.steps().isEmpty()
+    return (history == null || history.steps().isEmpty())
         ? !former.containsKey(name)
         : history.steps().getFirst().open();
   }

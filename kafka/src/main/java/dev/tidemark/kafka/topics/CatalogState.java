@@ -106,7 +106,7 @@ final class CatalogState {
 
   /** With {@code salvaged}, its topic may have been written to without a claim. */
   private void write(TableRecord offered, boolean salvaged) {
-    TableRecord last = tables.of(offered.name());
+
     tables.write(offered);
     TableRecord now = tables.of(offered.name());
     if (now == null) {
@@ -114,10 +114,6 @@ final class CatalogState {
     }
     if (salvaged) {
       ownedTopics.putIfAbsent(now.placement().topic(), Uuid.ZERO_UUID);
-    }
-    if (last != null && !now.relations().containsAll(last.relations())) {
-      List<Long> gone = new ArrayList<>(last.relations());
-      gone.removeAll(now.relations());
     }
   }
 
