@@ -51,7 +51,9 @@ sealed interface Events {
     /** Renamed, and it may have had changes since. Those are left to its new name's lane. */
     STRAYED,
     DROPPED,
-    RETIRED
+    RETIRED,
+    /** The name has other lanes now, which account for whatever table has it. */
+    MOVED
   }
 
   /** What can happen to it. */
@@ -80,7 +82,8 @@ sealed interface Events {
     DROP,
     CHANGE,
     DDL,
-    RETIRE
+    RETIRE,
+    MOVE
   }
 
   /** With {@code gap}, the stretch from the earlier state's {@code to} up to here is announced. */
@@ -94,6 +97,7 @@ sealed interface Events {
               new Missing(this instanceof Steady ? above : Math.min(to, above));
           case Claim(long relation, boolean renamed) ->
               switch (this) {
+                case Vacant vacant when vacant.departure() == Departure.MOVED -> this;
                 case Unseen _, Vacant _ -> new Missing(to, relation, renamed ? pos : 0);
                 case Missing missing when missing.claimant() != relation -> new Missing(to);
                 case Missing _, Joining _, Steady _ -> this;
@@ -112,6 +116,7 @@ sealed interface Events {
           // It may lose its new name too before that has a lane.
           case Simple.DDL -> left(Departure.STRAYED) ? new Missing(to) : this;
           case Simple.RETIRE -> new Vacant(to, Departure.RETIRED);
+          case Simple.MOVE -> new Vacant(to, Departure.MOVED);
         };
     boolean gap =
         switch (fact) {
@@ -119,7 +124,7 @@ sealed interface Events {
               late || !(isFreeFor(relation, pos) || (isClaimedBy(relation) && !renamed));
           case Start(boolean onTime) -> !onTime && !following();
           case Simple.BARRIER -> this instanceof Joining;
-          case Simple.RETIRE -> !(this instanceof Vacant) && to < pos - 1;
+          case Simple.RETIRE, Simple.MOVE -> !(this instanceof Vacant) && to < pos - 1;
           default -> false;
         };
     return new Outcome(next, gap);

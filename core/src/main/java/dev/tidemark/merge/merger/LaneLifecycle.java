@@ -108,6 +108,13 @@ final class LaneLifecycle {
   /** Whatever rows the lane holds stay until the start, and the new table's changes are early. */
   private static void created(LaneState lane, Mark.Created created) {
     long relation = created.capture().shape().relation();
+    if (!LaneStarter.hasWatched(lane, relation, created.describedAfter())) {
+      // The table's former lanes stop here all the same, so the next try announces a gap.
+      if (lane.events() instanceof Events.Missing) {
+        lane.note(new Events.Break(lane.shard.pos() - 1));
+      }
+      return;
+    }
     takeName(lane, created.afterALoss(), created.namesake());
     if (lane.output.count() instanceof Count.Lost(String reason, long _)) {
       lane.note(new Events.Block(relation));
@@ -199,7 +206,7 @@ final class LaneLifecycle {
             && !(output.count() instanceof Count.GivenUp)
             && (!lane.hasTable() || output.isOf(lane.table().capture().shape().relation()));
     if (!retired) {
-      lane.note(Events.Simple.RETIRE);
+      lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
     }
     boolean empties = retire.empties() || lane.owesDeletes();
     Optional<String> obstacle = output.obstacle().filter(_ -> empties);

@@ -29,7 +29,7 @@ final class LaneStarter {
   static void start(LaneState lane, Mark.Start start) {
     if (start.epoch() != lane.shard.epoch
         || !LaneLifecycle.heeds(lane, start.basis())
-        || (start.describedAfter() != 0 && !hasWatched(lane, start))) {
+        || !hasWatched(lane, start.relation(), start.describedAfter())) {
       return;
     }
     LaneOutput output = lane.output;
@@ -103,12 +103,11 @@ final class LaneStarter {
   }
 
   /** Whether the lane would know if the relation had lost its name or its logging meanwhile. */
-  private static boolean hasWatched(LaneState lane, Mark.Start start) {
+  static boolean hasWatched(LaneState lane, long relation, long describedAfter) {
     LaneState.Watch watch = lane.watch();
-    return lane.follows(start.relation())
-        || (watch != null
-            && watch.relation() == start.relation()
-            && watch.pos() <= start.describedAfter());
+    return describedAfter == 0
+        || lane.follows(relation)
+        || (watch != null && watch.relation() == relation && watch.pos() <= describedAfter);
   }
 
   /** What only an operator can settle. */

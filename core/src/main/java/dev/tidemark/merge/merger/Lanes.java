@@ -108,6 +108,7 @@ final class Lanes {
     return all().stream()
         .filter(lane -> lane != leaf && lane.placement.family())
         .filter(lane -> lane.placement.topic().equals(leaf.placement.topic()))
+        .filter(lane -> !(lane.events() instanceof Events.Vacant))
         .filter(lane -> !lane.hasTable() || lane.table().capture().inheritsKeys())
         .toList();
   }

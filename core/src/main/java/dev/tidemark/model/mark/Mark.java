@@ -71,14 +71,25 @@ public sealed interface Mark {
    * @param afterALoss whether the name had a table when a history was lost. A lane that has not
    *     heard of that one may have missed its changes.
    * @param namesake what is left of an earlier table of this name
+   * @param describedAfter as in a {@link Start}, if the coordinator wrote it for a table that moves
    */
   record Created(
       Capture capture,
       boolean late,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean afterALoss,
-      @Nullable Tombstone namesake)
+      @Nullable Tombstone namesake,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long describedAfter)
       implements ForTable {
+    public Created(
+        Capture capture,
+        boolean late,
+        boolean renamed,
+        boolean afterALoss,
+        @Nullable Tombstone namesake) {
+      this(capture, late, renamed, afterALoss, namesake, 0);
+    }
+
     public Created(Capture capture, boolean late, @Nullable Tombstone namesake) {
       this(capture, late, false, false, namesake);
     }
@@ -201,6 +212,15 @@ public sealed interface Mark {
       implements ForTable {
     public Retire(Placement placement, long basis, boolean written, boolean empties) {
       this(placement, basis, written, empties, null);
+    }
+
+    /** For a placement that its table has left. That never comes back, so nothing overtakes it. */
+    public static Retire ofMove(Placement old, boolean written, boolean empties) {
+      return new Retire(old, Long.MAX_VALUE, written, empties);
+    }
+
+    public boolean moves() {
+      return basis == Long.MAX_VALUE;
     }
   }
 

@@ -82,10 +82,11 @@ final class DecisionWriter {
         && cooldowns.isOutdated(start.placement(), start.epoch());
   }
 
-  private static List<Capture> captures(List<Decision> decisions) {
+  /** Of the starts that will be written as such. */
+  private List<Capture> captures(List<Decision> decisions) {
     List<Capture> captures = new ArrayList<>();
     for (Decision decision : decisions) {
-      if (decision.mark() instanceof Mark.Start start) {
+      if (decision.mark() instanceof Mark.Start start && !moves.isLeaving(start.capture().name())) {
         captures.add(start.capture());
       }
     }
@@ -99,7 +100,9 @@ final class DecisionWriter {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     List<Decision> decisions = pending.decisions().stream().map(this::refuseWithoutTopic).toList();
-    publish(starts.confirm(decisions, revivals(decisions)), nowMillis);
+    publish(
+        starts.confirm(decisions, revivals(decisions)).stream().map(moves::review).toList(),
+        nowMillis);
   }
 
   /** A topic that cannot be had fails its own table, and not the rest of its batch. */

@@ -98,7 +98,7 @@ public final class Families {
     }
     return misfit(table.placement())
         .filter(_ -> !shape.key().isEmpty())
-        .or(() -> takenTopic(table.placement(), table.listing().parents()))
+        .or(() -> takenTopic(table.placement(), table.record().parents()))
         .<Description>map(reason -> new Description.Refused(table.name(), reason))
         .orElse(description);
   }

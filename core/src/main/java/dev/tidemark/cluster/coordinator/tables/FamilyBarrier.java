@@ -90,7 +90,10 @@ final class FamilyBarrier {
         admitted
             && !table.attachment().catchAll()
             && !placements.hadOtherName(table.relation(), table.name());
-    if (!placement.family() || pending.record().awaitsItsEpoch() || (ownsItsKeys && !afresh)) {
+    if (!placement.family()
+        || pending.record().leaving() != null
+        || pending.record().awaitsItsEpoch()
+        || (ownsItsKeys && !afresh)) {
       return false;
     }
     if (!sightings.isReported(table, placement.shards())) {

@@ -84,7 +84,7 @@ final class MarkChooser {
               .formatted(table.name(), table.placement().lanes(), partitions));
     }
     Optional<String> conflict =
-        config.topics().conflict(table.placement(), table.listing().parents());
+        config.topics().conflict(table.placement(), table.record().parents());
     if (conflict.isPresent()) {
       return refuse(table, conflict.get());
     }
@@ -128,10 +128,7 @@ final class MarkChooser {
     } catch (TableException e) {
       return refuse(table, String.valueOf(e.getMessage()));
     }
-    RowHashes hashes =
-        shape.key().isEmpty()
-            ? null
-            : RowHashes.choose(shape, table.placement(), table.record().laneColumns());
+    RowHashes hashes = RowHashes.choose(shape, table.placement(), table.record().laneColumns());
     Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
     Mark start =
         new Mark.Start(

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -94,17 +95,29 @@ final class Moves {
     if (record == null || record.leaving() == null) {
       return due.contains(table);
     }
-    return due.contains(table) || !lanes.isEmpty() || departures.holds(record.earlier().getLast());
+    return due.contains(table) || hasJoined(lanes) || departures.holds(record.earlier().getLast());
   }
 
-  /** In place of a start, a table that is leaving gets the lanes that take its events. */
+  /** In place of a confirmed start, a table that is leaving gets the lanes that take its events. */
   Decision review(Decision decision) {
     return decision.mark() instanceof Mark.Start start && isLeaving(start.placement().table())
-        ? new Decision(start.placement(), new Mark.Created(start.capture(), false, null), 0)
+        ? new Decision(
+            start.placement(),
+            new Mark.Created(start.capture(), false, false, false, null, start.describedAfter()),
+            0)
         : decision;
   }
 
-  private boolean isLeaving(TableName table) {
+  /**
+   * Whether new lanes have had more than a watch. The old ones were retired in that transaction.
+   */
+  private static boolean hasJoined(List<LaneProgress> lanes) {
+    return lanes.stream()
+        .anyMatch(
+            lane -> lane.state() != TableState.PENDING || !Objects.equals(lane.eventsTo(), 0L));
+  }
+
+  boolean isLeaving(TableName table) {
     TableRecord record = placements.record(table);
     return record != null && record.leaving() != null;
   }
@@ -120,7 +133,7 @@ final class Moves {
         .flatMap(next ->
             Stream.ofNullable(placements.record(next.table()))
                 .filter(record -> record.leaving() != null && record.placement().equals(next))
-                .filter(_ -> progress.lanes(next).isEmpty())
+                .filter(_ -> !hasJoined(progress.lanes(next)))
                 .map(record -> retire(record.earlier().getLast(), record)))
         .toList();
   }
@@ -146,25 +159,28 @@ final class Moves {
         decisions.add(new Decision(old, retire(old, record), REST_MILLIS));
       }
     }
-    placements.offer(
+    List<TableRecord> arrived =
         placements.records().stream()
             .filter(record -> record.leaving() != null && !unfinished.contains(record.name()))
             .filter(this::hasLeft)
             .map(TableRecord::arrived)
-            .toList());
+            .toList();
+    // The next look says whether they must move on.
+    arrived.forEach(record -> due.add(record.name()));
+    placements.offer(arrived);
     isBusy = !decisions.isEmpty();
     return decisions;
   }
 
   private boolean isUnmarked(TableRecord record) {
-    return record.leaving() != null && progress.lanes(record.placement()).isEmpty();
+    return record.leaving() != null && !hasJoined(progress.lanes(record.placement()));
   }
 
   /** A shard that has not come as far as the move may have yet to report an old lane. */
   private boolean hasLeft(TableRecord record) {
     List<LaneProgress> lanes = progress.lanes(record.placement());
     Placement old = record.earlier().getLast();
-    return !lanes.isEmpty()
+    return hasJoined(lanes)
         && old.shards().stream().allMatch(shard -> progress.pos(shard) >= PendingTable.basis(lanes))
         && progress.lanes(old).isEmpty();
   }
@@ -181,10 +197,8 @@ final class Moves {
     return found.values();
   }
 
-  /** A placement never comes back, so no generation overtakes this mark. */
   private Mark retire(Placement old, TableRecord record) {
     boolean written = PendingTable.written(progress.lanes(old));
-    return new Mark.Retire(
-        old, Long.MAX_VALUE, written, record.leaving() != TableRecord.Leaving.KEEP);
+    return Mark.Retire.ofMove(old, written, record.leaving() != TableRecord.Leaving.KEEP);
   }
 }

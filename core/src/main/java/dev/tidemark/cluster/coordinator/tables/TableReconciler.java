@@ -318,7 +318,7 @@ public final class TableReconciler implements AutoCloseable {
           Decision decision =
               markChooser.choose(
                   table, families.review(table, description), binding.epoch(), () -> names);
-          return barrier.review(table, moves.review(decision));
+          return barrier.review(table, decision);
         })
         .map(decision -> decision.above(binding.history().seqBase()))
         .toList();
