@@ -39,7 +39,7 @@ final class Broker {
     final Partition<StagedRows> staging = new Partition<>();
     final Partition<byte[]> runs = new Partition<>();
     final Partition<byte[]> windows = new Partition<>();
-    final Map<TableName, LaneProgress> lanes = new TreeMap<>();
+    final Map<Placement.Id, LaneProgress> lanes = new TreeMap<>();
 
     final Map<Destination, OutputPartition> output = new TreeMap<>();
     ShardProgress report;
@@ -54,6 +54,7 @@ final class Broker {
   final World world;
   final Refusals refusals;
   final Oracle oracle;
+  final Judge judge;
   final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
   final TableRecords tables = new TableRecords();
@@ -74,6 +75,11 @@ final class Broker {
   final Map<Oracle.LaneId, Integer> expiredRecords = new HashMap<>();
 
   Broker(World world, Oracle oracle, int shardCount) {
+    this(world, oracle, oracle, shardCount);
+  }
+
+  Broker(World world, Oracle oracle, Judge judge, int shardCount) {
+    this.judge = judge;
     this.world = world;
     this.oracle = oracle;
     refusals = new Refusals(world);
@@ -99,7 +105,7 @@ final class Broker {
   }
 
   private void store(Topics topics, Oracle.Sent sent) {
-    oracle.committed(shards.indexOf(topics), sent);
+    judge.committed(shards.indexOf(topics), sent);
   }
 
   Catalog.Binding bound() {
@@ -160,6 +166,11 @@ final class Broker {
     if (!reachable(host) || world.glitch()) {
       throw new Unreachable("Kafka did not answer");
     }
+  }
+
+  boolean hasLeft(Placement placement) {
+    TableRecord record = tables.of(placement.table());
+    return record != null && record.placement().version() > placement.version();
   }
 
   /** Of the tables that are not buried. */

@@ -51,13 +51,14 @@ record Columns(Shape wanted, Description description, List<Column> secrets) {
   Shape shape(Set<String> denied) {
     List<Column> kept = whole().filter(column -> !denied.contains(column.name())).toList();
     return new Shape(
-        wanted.name(),
-        wanted.relation(),
-        kept.equals(wanted.columns()) ? wanted.layout() : -kept.hashCode(),
-        kept,
-        wanted.key(),
-        wanted.indexes(),
-        whole().map(Column::name).filter(denied::contains).toList());
+            wanted.name(),
+            wanted.relation(),
+            kept.equals(wanted.columns()) ? wanted.layout() : -kept.hashCode(),
+            kept,
+            wanted.key(),
+            wanted.indexes(),
+            whole().map(Column::name).filter(denied::contains).toList())
+        .withAttachment(wanted.attachment());
   }
 
   Consumer<LogListener> change(Slice before, Slice after) {

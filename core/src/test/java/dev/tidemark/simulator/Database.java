@@ -67,6 +67,7 @@ final class Database {
 
   final World world;
   final World.Bell changed;
+  final LaneFunctions laneFunctions = new LaneFunctions();
   final List<Relation> relations = new ArrayList<>();
   final TreeMap<Long, Commit> log = new TreeMap<>();
   final TreeSet<Long> running = new TreeSet<>();

@@ -3,7 +3,6 @@ package dev.tidemark.simulator;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Checks the events of P2: each is a change to the table that had that name at the time, and each
@@ -86,7 +86,7 @@ final class EventOracle {
     told.addAll(Database.Half.of(row.before(), row.after()));
     if (write == null
         || write.txid() != row.txid()
-        || !without(told, own(write, sent.id(), sent.lanes())).isEmpty()) {
+        || own(write, sent.id(), sent.lanes()).noneMatch(own -> without(told, own).isEmpty())) {
       throw new AssertionError("an event that is no change of its table: " + sent);
     }
   }
@@ -216,12 +216,11 @@ final class EventOracle {
     writes
         .subMap(account.settledPos, false, pos, true)
         .forEach((at, write) -> {
-          List<Database.Half> missing =
-              without(
-                  own(write, id, lane.placement().lanes()),
-                  account.events.getOrDefault(
-                      new Commit(database.makerOf(account.history, at), at), List.of()));
-          if (missing.isEmpty()) {
+          List<Database.Half> told =
+              account.events.getOrDefault(
+                  new Commit(database.makerOf(account.history, at), at), List.of());
+          if (own(write, id, lane.placement().lanes())
+              .anyMatch(own -> without(own, told).isEmpty())) {
             return;
           }
           if (!isInGap(account, at)) {
@@ -238,11 +237,13 @@ final class EventOracle {
     return accounts.computeIfAbsent(id, _ -> new Account());
   }
 
-  private static List<Database.Half> own(Database.Write write, Oracle.LaneId id, int lanes) {
-    RowHasher hasher = new RowHasher(write.key());
-    return write.halves().stream()
-        .filter(half -> hasher.lane(half.image(), lanes) == id.lane())
-        .toList();
+  /** The lane's part of the write, under each lane function that the table may have had. */
+  private Stream<List<Database.Half>> own(Database.Write write, Oracle.LaneId id, int lanes) {
+    return database.laneFunctions.of(id.table(), write.key()).stream()
+        .map(hasher ->
+            write.halves().stream()
+                .filter(half -> hasher.lane(half.image(), lanes) == id.lane())
+                .toList());
   }
 
   private static List<Database.Half> without(List<Database.Half> all, List<Database.Half> some) {

@@ -3,7 +3,6 @@ package dev.tidemark.simulator;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
@@ -75,11 +74,11 @@ final class KeptRowsOracle {
     return database.histories.getFirst().get(sent.id().table()).entrySet().stream()
         .filter(entry -> fromPos < entry.getKey() && entry.getKey() < toPos)
         .map(Map.Entry::getValue)
-        .anyMatch(truth -> {
-          RowHasher hasher = new RowHasher(truth.key());
-          return truth.counts().keySet().stream()
-              .noneMatch(row -> hasher.lane(row, sent.lanes()) == sent.id().lane());
-        });
+        .anyMatch(truth ->
+            database.laneFunctions.of(sent.id().table(), truth.key()).stream()
+                .anyMatch(hasher ->
+                    truth.counts().keySet().stream()
+                        .noneMatch(row -> hasher.lane(row, sent.lanes()) == sent.id().lane())));
   }
 
   void reported(LaneProgress earlier, LaneProgress lane, long livePos) {

@@ -16,18 +16,24 @@ import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Checks P1 to P3 on everything that any merger sends or commits. */
-final class Oracle {
+final class Oracle implements Judge {
   record LaneId(TableName table, int lane) {}
 
   /** A row of output. */
-  record Sent(LaneId id, int lanes, boolean early, OutputRow row, RecordFlags ending) {}
+  record Sent(LaneId id, Placement placement, boolean early, OutputRow row, RecordFlags ending) {
+    int lanes() {
+      return placement.lanes();
+    }
+  }
 
   /** What a consumer of one lane has. */
   static final class Mirror {
@@ -109,12 +115,22 @@ final class Oracle {
     kept = new KeptRowsOracle(world, database, excuses);
   }
 
+  @Override
+  public List<Sent> records(LaneId lane) {
+    return mirror(lane).records;
+  }
+
+  LaneFunctions laneFunctions() {
+    return database.laneFunctions;
+  }
+
   Mirror mirror(LaneId id) {
     return mirrors.computeIfAbsent(id, _ -> new Mirror());
   }
 
   /** P3: a consumer that reads aborted records too sees the same content under the same id. */
-  void sent(Sent sent) {
+  @Override
+  public void sent(Sent sent) {
     Sent first =
         everSent.putIfAbsent(new RecordId(sent.id(), sent.early(), sent.row().seq()), sent);
     if (first != null) {
@@ -123,7 +139,8 @@ final class Oracle {
     }
   }
 
-  void committed(int shard, Sent sent) {
+  @Override
+  public void committed(int shard, Sent sent) {
     OutputRow row = sent.row();
     events.committed(sent);
     if (sent.early()) {
@@ -220,7 +237,8 @@ final class Oracle {
   }
 
   /** P1 and P2: a report vouches for every lane of its shard, changed or not. */
-  void reported(ShardProgress report, long boot) {
+  @Override
+  public void reported(ShardProgress report, long boot) {
     world.trace(report);
     int history = database.historyOf(report.commitMicros(), boot);
     events.reported(report, history);
@@ -337,13 +355,19 @@ final class Oracle {
             "progress is off: %s",
             lane);
         require(lane.digest().equals(digest(mirror)), "the digest is off: %s", lane);
-        compare(
-            id,
-            mirror,
-            lane.placement().lanes(),
-            report.pos(),
-            lane.state() == TableState.LIVE,
-            IntStream.of(history));
+        Set<RowHasher> fits =
+            compare(
+                id,
+                mirror,
+                lane.placement().lanes(),
+                report.pos(),
+                lane.state() == TableState.LIVE,
+                IntStream.of(history));
+        require(
+            database.laneFunctions.agree(
+                List.of(id.table(), report.epoch(), lane.generation()), fits),
+            "its lanes deal rows out differently: %s",
+            lane);
       }
     });
   }
@@ -392,26 +416,33 @@ final class Oracle {
     return next(id) == null || next(id).row().pos() > report.pos();
   }
 
-  private void compare(
+  /** Returns the lane functions under which it is right. */
+  private Set<RowHasher> compare(
       LaneId id, Mirror mirror, int lanes, long pos, boolean whole, IntStream possible) {
     Map<Slice, Long> output = mirror.counts;
     Map<Slice, Long> expected = Map.of();
+    Set<RowHasher> fits = new HashSet<>();
     for (int history : possible.toArray()) {
       Database.Truth truth = database.truth(history, id.table(), pos);
-      RowHasher hasher = new RowHasher(truth.key());
-      expected = new TreeMap<>(truth.counts());
-      expected
-          .keySet()
-          .removeIf(image ->
-              hasher.lane(image, lanes) != id.lane() || !(whole || output.containsKey(image)));
-      if (expected.equals(output)) {
-        return;
+      for (RowHasher hasher : database.laneFunctions.of(id.table(), truth.key())) {
+        expected = new TreeMap<>(truth.counts());
+        expected
+            .keySet()
+            .removeIf(image ->
+                hasher.lane(image, lanes) != id.lane() || !(whole || output.containsKey(image)));
+        if (expected.equals(output)) {
+          fits.add(hasher);
+        }
       }
+    }
+    if (!fits.isEmpty()) {
+      return fits;
     }
     Map<Slice, Long> surplus = new TreeMap<>(output);
     expected.forEach((image, count) -> surplus.merge(image, -count, Long::sum));
     surplus.values().removeIf(count -> count == 0);
-    require(false, "%s at %d (whole: %b) is off by %s", id, pos, whole, text(surplus));
+    throw new AssertionError(
+        "%s at %d (whole: %b) is off by %s".formatted(id, pos, whole, text(surplus)));
   }
 
   private static void add(Mirror mirror, Slice image, long count) {

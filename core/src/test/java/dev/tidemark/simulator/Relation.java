@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -24,6 +25,8 @@ final class Relation {
   long file;
   boolean published;
   boolean usable = true;
+  List<TableName> parents = List.of();
+  Attachment attachment = Attachment.NONE;
 
   /** Whether a running pipeline was told of its name, and it has been logged since. */
   boolean announced;
@@ -53,6 +56,8 @@ final class Relation {
     copy.secrets.addAll(secrets);
     copy.renames = renames;
     copy.file = file;
+    copy.parents = parents;
+    copy.attachment = attachment;
     copy.published = published;
     copy.usable = usable;
     copy.announced = announced;
@@ -81,7 +86,8 @@ final class Relation {
                     null))
             .toList();
     List<List<Integer>> indexes = indexed ? List.of(List.of(0)) : List.of();
-    return new Shape(name, id, layout(), all, keyed ? List.of(1) : List.of(), indexes);
+    return new Shape(name, id, layout(), all, keyed ? List.of(1) : List.of(), indexes)
+        .withAttachment(attachment);
   }
 
   Description describe() {

@@ -66,4 +66,44 @@ record Setup(
         !debezium,
         keepsOnDrop);
   }
+
+  /** For {@link PartitionTrees}. It names no tables, as those come and go. */
+  static Setup drawFamilies(World world) {
+    int shards = 1 + world.random.nextInt(3);
+    boolean debezium = world.chance(0.85);
+    boolean keeps = world.chance(0.2);
+    String toml =
+        """
+        name = "simulated"
+        shards = %d
+        source.url = "store://127.0.0.1:1"
+        kafka.bootstrap = "127.0.0.1:2"
+        output.format = "%s"
+        output.topic = "simulated.{root}"
+        tables."public.*".partitions = %d
+        tables."public.*".on_drop = "%s"
+        """
+            .formatted(
+                shards,
+                debezium ? "debezium" : "json",
+                1 + world.random.nextInt(shards),
+                keeps ? "keep" : "delete");
+    world.failureRate = world.pick(List.of(0.0, 0.0, 0.001, 0.005));
+    world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));
+    return new Setup(
+        Config.parse(toml),
+        List.of(),
+        1 + world.random.nextInt(3),
+        1,
+        16,
+        world.pick(List.of(60L, 1000L)),
+        1 << 20,
+        world.pick(List.of(40, 1 << 20)),
+        !debezium,
+        keeps);
+  }
+
+  boolean hasFamilies() {
+    return names.isEmpty();
+  }
 }

@@ -37,6 +37,8 @@ class ShortcutsTest {
         "merge/merger/LaneOutput",
         "given.seqBase());\n    } else",
         "given.seqBase() + 2_000_000); } else"),
+    START_BEFORE_THE_FAMILYS_DELETES(
+        "cluster/coordinator/tables/FamilyBarrier", "owed.departed()", "false"),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",

@@ -50,7 +50,7 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
       boolean joins = !taken.isEmpty() || !refusal.ofAll();
       Written written = joins ? store(to, taken) : null;
       // What a deposed owner writes reaches nobody, so it need not be alike.
-      taken.stream().filter(_ -> producer.isOwner()).forEach(broker.oracle::sent);
+      taken.stream().filter(_ -> producer.isOwner()).forEach(broker.judge::sent);
       results.put(to, new Appended(taken.isEmpty() ? null : written, refusal));
     });
     return results;

@@ -123,7 +123,7 @@ record SimulatedPipeline(Broker broker, Host host)
   @Override
   public List<LaneProgress> lanes(Placement placement) {
     return placement.shards().stream()
-        .map(shard -> topics(shard).lanes.get(placement.table()))
+        .map(shard -> topics(shard).lanes.get(placement.id()))
         .filter(Objects::nonNull)
         .toList();
   }
@@ -131,7 +131,7 @@ record SimulatedPipeline(Broker broker, Host host)
   @Override
   public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
     Oracle.LaneId id = new Oracle.LaneId(lane.capture().name(), lane.index());
-    List<Oracle.Sent> all = broker.call(host, () -> List.copyOf(broker.oracle.mirror(id).records));
+    List<Oracle.Sent> all = broker.call(host, () -> List.copyOf(broker.judge.records(id)));
     long seq = firstSeq - 1;
     for (Oracle.Sent sent : all.subList(broker.expiredRecords.getOrDefault(id, 0), all.size())) {
       if (sent.row().seq() == seq + 1 && seq < lastSeq && sent.row().pos() <= lastPos) {

@@ -144,12 +144,15 @@ final class SimulatedSender {
       if (host.name.startsWith(Operator.NAME)) {
         topics.report = progress;
         topics.lanes.clear();
-        progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().table(), lane));
+        progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().id(), lane));
         broker.oracle.blanked(progress);
       } else if (progress != null) {
         topics.report = progress;
-        progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().table(), lane));
-        broker.oracle.reported(progress, Places.boot(commit.place()));
+        if (progress.full()) {
+          topics.lanes.values().removeIf(lane -> broker.hasLeft(lane.placement()));
+        }
+        progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().id(), lane));
+        broker.judge.reported(progress, Places.boot(commit.place()));
         if (commit.state() != null) {
           boolean allLive =
               topics.lanes.values().stream().allMatch(lane -> lane.state() == TableState.LIVE);

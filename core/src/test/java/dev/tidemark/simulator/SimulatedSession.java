@@ -71,7 +71,15 @@ final class SimulatedSession implements Session, Protection {
             .sorted(Comparator.comparing(relation -> relation.name))
             .map(relation -> {
               long rows = relation.visible.size() * (relation.id % 3);
-              return new Listing(relation.name, relation.id, rows * 6, rows, 0);
+              return new Listing(
+                  relation.name,
+                  relation.id,
+                  rows * 6,
+                  rows,
+                  0,
+                  false,
+                  relation.parents,
+                  relation.attachment);
             })
             .toList());
   }
@@ -152,6 +160,11 @@ final class SimulatedSession implements Session, Protection {
         database.scannedAt.putIfAbsent(List.of(scan.placement().table(), scan.generation()), pos);
         if (scan.byKey()) {
           database.world.count("scan by key");
+        }
+      }
+      for (byte[] mark : marks) {
+        if (Mark.decode(Slice.of(mark)) instanceof Mark.Start start) {
+          database.laneFunctions.started(start.capture(), pos);
         }
       }
       database.world.trace(new Logged(pos, marks));

@@ -228,17 +228,23 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public void schema(Lane lane, long seq, long pos) {
+    Capture capture = lane.capture();
+    broker
+        .oracle
+        .laneFunctions()
+        .named(lane.earlyShape() == null ? capture : capture.with(lane.earlyShape(), List.of()));
     afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
   }
 
   private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending) {
     Capture capture = lane.capture();
+    broker.oracle.laneFunctions().named(capture);
     if (row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
       throw new AssertionError("a truncate in a format that has none");
     }
 
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
-    Oracle.Sent sent = new Oracle.Sent(id, capture.placement().lanes(), early, row, ending);
+    Oracle.Sent sent = new Oracle.Sent(id, capture.placement(), early, row, ending);
     sender.write(sent);
   }
 

@@ -19,6 +19,9 @@ import java.util.stream.LongStream;
  * table must go live. The oracle checks each record and each report on the way.
  */
 public final class Simulation {
+  /** So many seeds have one that also runs a {@link FamilySimulation}. */
+  private static final int FAMILY_EVERY = 5;
+
   private static final long HEALING_MILLIS = 120_000;
 
   final World world;
@@ -57,6 +60,10 @@ public final class Simulation {
       throw new AssertionError("seed " + seed + " " + e.getMessage(), e.getCause());
     } finally {
       simulation.world.end();
+    }
+    if (seed % FAMILY_EVERY == 1) {
+      FamilySimulation.run(seed, spills)
+          .forEach((what, count) -> simulation.world.counters.merge(what, count, Long::sum));
     }
     return simulation.world.counters;
   }

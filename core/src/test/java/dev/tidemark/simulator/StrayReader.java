@@ -12,6 +12,7 @@ import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Session;
@@ -58,7 +59,11 @@ record StrayReader(Simulation simulation, Host host, Placement placement) {
                 new Chunk(Range.ALL, middle, RowHasher.LIMIT)));
     world.sleep(world.random.nextInt(world.chance(0.5) ? 10 : 1500));
     session.mark(List.of(new Mark.Low(placement, generation, read, Range.ALL).encode()));
-    RowHasher hasher = new RowHasher(shape.key());
+    Capture started = simulation.database.laneFunctions.startOf(placement.table(), generation);
+    if (started == null) {
+      return;
+    }
+    RowHasher hasher = started.with(shape, List.of()).hasher();
     try (RowMultiset multiset = new RowMultiset(hasher, 1 << 20, simulation.spills)) {
       Token token;
       try (Snapshot snapshot = session.snapshot(shape)) {

@@ -1,0 +1,193 @@
+package dev.tidemark.simulator;
+
+import static dev.tidemark.simulator.Oracle.require;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Reads each topic as a stock sink does: it keeps one row for each key, whichever table it came
+ * with, and knows no order between Kafka partitions. It also follows each table's events from one
+ * placement to the next.
+ */
+final class FamilyOracle implements Judge {
+  private record Slot(String topic, String key) {}
+
+  private record Held(TableName table, Slice row) {}
+
+  private record Run(Oracle.LaneId lane, String topic) {}
+
+  private record Event(TableName table, long pos) {}
+
+  private final World world;
+  private final Database database;
+  private final Setup setup;
+  private final Map<Oracle.LaneId, List<Oracle.Sent>> records = new HashMap<>();
+  private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
+  private final Map<Run, Long> seqs = new HashMap<>();
+  private final Map<Slot, Held> sink = new HashMap<>();
+  private final Map<Slot, Integer> partitions = new HashMap<>();
+  private final Map<Event, List<Database.Half>> events = new HashMap<>();
+  private final Map<TableName, Set<LaneProgress.Gap>> gaps = new TreeMap<>();
+
+  /** For a format with truncates, whose consumers keep each table's rows apart. */
+  private final Map<Run, Set<Slice>> mirrors = new HashMap<>();
+
+  /** Whether a delete may hit another leaf's row, if that is emitted again afterwards. */
+  boolean mayBeLate;
+
+  FamilyOracle(World world, Database database, Setup setup) {
+    this.world = world;
+    this.database = database;
+    this.setup = setup;
+  }
+
+  @Override
+  public List<Oracle.Sent> records(Oracle.LaneId lane) {
+    return records.computeIfAbsent(lane, _ -> new ArrayList<>());
+  }
+
+  @Override
+  public void sent(Oracle.Sent sent) {
+    Oracle.Sent first =
+        everSent.putIfAbsent(List.of(sent.id(), sent.early(), sent.row().seq()), sent);
+    require(first == null || first.equals(sent), "a resend differs: %s, then %s", first, sent);
+  }
+
+  @Override
+  public void committed(int shard, Oracle.Sent sent) {
+    world.trace(sent);
+    OutputRow row = sent.row();
+    if (row.origin() == null && row.op() != Op.READ && row.op() != Op.TRUNCATE) {
+      events
+          .computeIfAbsent(new Event(sent.id().table(), row.pos()), _ -> new ArrayList<>())
+          .addAll(Database.Half.of(row.before(), row.after()));
+    }
+    Placement placement = sent.placement();
+    Run run = new Run(sent.id(), sent.early() ? "early " + shard : placement.topic());
+    long last = seqs.getOrDefault(run, 0L);
+    require(row.seq() > last, "a consumer would take it for a resend: %s", sent);
+    seqs.put(run, row.seq());
+    if (sent.early()) {
+      return;
+    }
+    records(sent.id()).add(sent);
+    if (setup.canTruncate()) {
+      require(row.seq() == last + 1 || row.op() == Op.TRUNCATE, "seq jumps: %s", sent);
+      Set<Slice> mirror = mirrors.computeIfAbsent(run, _ -> new HashSet<>());
+      mirror.removeIf(one -> row.op() == Op.TRUNCATE || one.equals(row.before()));
+      if (row.after() != null) {
+        mirror.add(row.after());
+      }
+      return;
+    }
+    Slot slot = slotOf(placement.topic(), row.after() == null ? row.before() : row.after());
+    int partition = placement.partition(sent.id().lane());
+    require(
+        partitions.computeIfAbsent(slot, _ -> partition) == partition,
+        "a key is in two Kafka partitions: %s",
+        sent);
+    Held was = sink.remove(slot);
+    if (row.after() != null) {
+      sink.put(slot, new Held(sent.id().table(), row.after()));
+    }
+    // A leaf that was dropped unannounced cannot stop its heir in time, which then joins again.
+    require(
+        was == null || row.after() != null || was.table().equals(sent.id().table()) || mayBeLate,
+        "the delete takes away a row of %s: %s",
+        was,
+        sent);
+  }
+
+  @Override
+  public void reported(ShardProgress report, long boot) {
+    world.trace(report);
+    for (LaneProgress lane : report.lanes()) {
+      require(lane.state() != TableState.FAILED || lane.retry(), "failed: %s", lane.error());
+      if (lane.gap() != null) {
+        gaps.computeIfAbsent(lane.placement().table(), _ -> new HashSet<>()).add(lane.gap());
+      }
+      if (lane.placement().version() > 0 && lane.state() == TableState.LIVE) {
+        world.count("live after a move");
+      }
+    }
+  }
+
+  /** Once all is live, and nothing has been written since the reports. */
+  void settled() {
+    Map<String, Set<Slice>> expected = new TreeMap<>();
+    for (Relation table : database.relations) {
+      TableName root = table.parents.isEmpty() ? table.name : table.parents.getLast();
+      expected
+          .computeIfAbsent("simulated." + root, _ -> new TreeSet<>())
+          .addAll(table.logged.values());
+    }
+    Map<String, Set<Slice>> found = new TreeMap<>();
+    sink.forEach(
+        (slot, held) -> found.computeIfAbsent(slot.topic(), _ -> new TreeSet<>()).add(held.row()));
+    mirrors.forEach(
+        (run, rows) -> found.computeIfAbsent(run.topic(), _ -> new TreeSet<>()).addAll(rows));
+    expected.forEach((topic, rows) -> {
+      Set<Slice> lost = new TreeSet<>(rows);
+      lost.removeAll(found.getOrDefault(topic, Set.of()));
+      require(lost.isEmpty(), "the sink of %s lacks %s", topic, text(lost));
+    });
+    found.forEach((topic, rows) -> {
+      rows.removeAll(expected.getOrDefault(topic, Set.of()));
+      require(
+          rows.isEmpty() || setup.keepsOnDrop(), "the sink of %s has also %s", topic, text(rows));
+    });
+  }
+
+  /** Each change above the position is one event, unless it lies in a gap that has a cause. */
+  void checkEvents(long fromPos, Predicate<TableName> mayHaveGaps) {
+    gaps.forEach(
+        (table, own) -> require(mayHaveGaps.test(table), "%s has the gaps %s", table, own));
+    events.forEach((event, told) -> {
+      Database.Write write = database.writes(0, event.table()).get(event.pos());
+      List<Database.Half> surplus = new ArrayList<>(told);
+      (write == null ? List.of() : write.halves()).forEach(surplus::remove);
+      require(surplus.isEmpty(), "events that are repeated or invented: %s", event);
+    });
+    for (TableName table : database.histories.getFirst().keySet()) {
+      database
+          .writes(0, table)
+          .tailMap(fromPos, false)
+          .forEach((pos, write) ->
+              require(
+                  events.getOrDefault(new Event(table, pos), List.of()).size()
+                          == write.halves().size()
+                      || database.expiredMicros >= 0
+                      || gaps.getOrDefault(table, Set.of()).stream()
+                          .anyMatch(gap -> gap.from() < pos && pos <= gap.to()),
+                  "the change to %s at %d has no event, and is in none of %s",
+                  table,
+                  pos,
+                  gaps.get(table)));
+    }
+  }
+
+  private static Slot slotOf(String topic, Slice row) {
+    return new Slot(topic, Image.values(row, 2).get(1));
+  }
+
+  private static List<List<String>> text(Set<Slice> rows) {
+    return rows.stream().map(row -> Image.values(row, 2)).toList();
+  }
+}

@@ -1,0 +1,199 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableRecord;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One seed's run with {@link PartitionTrees}, whose DDL goes on while nodes fail. In the calm that
+ * follows, a sink that goes by key must have each partitioned table's rows, and no others.
+ */
+final class FamilySimulation {
+  private static final long HEALING_MILLIS = 240_000;
+
+  private final World world;
+  private final Setup setup;
+  private final Database database;
+  private final FamilyOracle oracle;
+  private final Broker broker;
+  private final Network network;
+  private final PartitionTrees trees;
+  private final Path spills;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final boolean losesLog;
+  private int started;
+
+  private FamilySimulation(long seed, Path spills) {
+    this.spills = spills;
+    world = new World(seed);
+    setup = Setup.drawFamilies(world);
+    database = new Database(world);
+    oracle = new FamilyOracle(world, database, setup);
+    Oracle unused = new Oracle(world, database, setup.canTruncate());
+    broker = new Broker(world, unused, oracle, setup.config().shards());
+    network = new Network(broker);
+    trees =
+        new PartitionTrees(
+            world,
+            database,
+            name ->
+                broker.tables.of(name) instanceof TableRecord record && record.leaving() != null);
+    losesLog = world.chance(0.2);
+  }
+
+  static Map<String, Long> run(long seed, Path spills) {
+    FamilySimulation simulation = new FamilySimulation(seed, spills);
+    try {
+      simulation.run();
+    } catch (AssertionError e) {
+      throw new AssertionError(
+          "seed " + seed + " with partitions " + e.getMessage(),
+          e.getCause() == null ? e : e.getCause());
+    } finally {
+      simulation.world.end();
+    }
+    return simulation.world.counters;
+  }
+
+  private void run() {
+    while (nodes.size() < setup.nodes()) {
+      startNode();
+    }
+    world.stormy = false;
+    settle();
+    long livePos = database.pos;
+    world.stormy = true;
+    repeat(world.pick(List.of(20, 100)), trees::transact);
+    repeat(world.pick(List.of(150, 600, 2000)), this::alter);
+    repeat(world.pick(List.of(400, 1500, 20_000)), this::fail);
+    repeat(world.pick(List.of(300, 20_000)), this::holdUp);
+    world.runUntil(() -> false, 4000 + world.random.nextInt(8000));
+    world.stormy = false;
+    resume();
+    settle();
+    oracle.settled();
+    // A pending table's truncate is a gap, as is a mark that meets DDL. A move by itself is none.
+    oracle.checkEvents(
+        livePos, name -> database.expiredMicros >= 0 || trees.disturbed.contains(name));
+  }
+
+  private void alter() {
+    trees.alter();
+    oracle.mayBeLate = !trees.unannounced.isEmpty();
+  }
+
+  private void repeat(int meanGapMillis, Runnable action) {
+    world.after(
+        1 + world.random.nextInt(2 * meanGapMillis),
+        () -> {
+          if (world.stormy) {
+            action.run();
+            repeat(meanGapMillis, action);
+          }
+        });
+  }
+
+  private void fail() {
+    Host host = world.pick(nodes).host;
+    long until = world.now() + world.random.nextInt(3000);
+    switch (world.random.nextInt(6)) {
+      case 0 -> {
+        host.dead = true;
+        nodes.removeIf(node -> node.host.equals(host));
+        startNode();
+      }
+      case 1 -> host.pausedUntil = until;
+      case 2 -> host.cutFromSourceUntil = until;
+      case 3 -> host.cutFromKafkaUntil = until;
+      case 4 -> broker.downUntil = until;
+      default -> {
+        if (losesLog) {
+          database.expireLog();
+        }
+      }
+    }
+  }
+
+  /** Makes one table's deletes and repairs late, as those of a large one are. */
+  private void holdUp() {
+    List<Placement> live =
+        broker.shards.stream()
+            .flatMap(shard -> shard.lanes.values().stream())
+            .filter(lane -> lane.state() == TableState.LIVE)
+            .map(LaneProgress::placement)
+            .toList();
+    if (live.isEmpty()) {
+      return;
+    }
+    Placement table = world.pick(live);
+    mark(new Mark.Pause(table, true));
+    if (world.chance(0.4)) {
+      mark(new Mark.Resnapshot(table));
+    }
+    world.after(world.random.nextInt(6000), () -> mark(new Mark.PauseAll(false)));
+  }
+
+  /** It repeats, as a gap can swallow a mark. */
+  private void resume() {
+    mark(new Mark.PauseAll(false));
+    world.after(5000, this::resume);
+  }
+
+  private void mark(Mark mark) {
+    long txid = database.begin();
+    database.log(txid, List.of(log -> log.mark(Slice.of(mark.encode()))));
+    database.running.remove(txid);
+  }
+
+  private void settle() {
+    long pos = database.pos;
+    if (!world.runUntil(() -> isLive(pos), HEALING_MILLIS)) {
+      throw new AssertionError(
+          "did not heal: "
+              + broker.shards.stream()
+                  .flatMap(shard -> shard.lanes.values().stream())
+                  .filter(lane -> lane.state() != TableState.LIVE)
+                  .map(lane ->
+                      "%s %s %s".formatted(lane.placement().id(), lane.state(), lane.error()))
+                  .distinct()
+                  .toList());
+    }
+  }
+
+  private boolean isLive(long pos) {
+    if (broker.shards.stream().anyMatch(one -> one.report == null || one.report.pos() <= pos)) {
+      return false;
+    }
+    List<LaneProgress> active =
+        broker.shards.stream()
+            .flatMap(shard -> shard.lanes.values().stream())
+            .filter(lane -> lane.state() != TableState.RETIRED)
+            .toList();
+    int wanted = 0;
+    for (Relation table : database.relations) {
+      TableRecord record = broker.tables.of(table.name);
+      if (record == null
+          || !record.parents().equals(table.parents)
+          || active.stream()
+                  .filter(lane -> lane.placement().id().equals(record.placement().id()))
+                  .filter(lane -> lane.state() == TableState.LIVE && lane.relation() == table.id)
+                  .count()
+              != record.placement().lanes()) {
+        return false;
+      }
+      wanted += record.placement().lanes();
+    }
+    return active.size() == wanted;
+  }
+
+  private void startNode() {
+    nodes.add(new SimulatedNode("node" + ++started, setup, database, broker, network, spills));
+  }
+}

@@ -1,0 +1,17 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.model.progress.ShardProgress;
+import java.util.List;
+
+/** Sees all that mergers put out, and throws if it breaks a promise. */
+interface Judge {
+  /** A record that may yet be aborted. */
+  void sent(Oracle.Sent sent);
+
+  void committed(int shard, Oracle.Sent sent);
+
+  void reported(ShardProgress report, long boot);
+
+  /** What has been committed to the lane's topics, in order. */
+  List<Oracle.Sent> records(Oracle.LaneId lane);
+}

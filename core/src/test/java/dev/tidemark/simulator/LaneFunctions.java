@@ -1,0 +1,58 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.TableName;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * How rows may be dealt out to lanes. A key decides that by itself. With none it goes by the
+ * columns that the table had at some start, so any that a lane has named may hold.
+ */
+final class LaneFunctions {
+  private static final RowHasher WHOLE = new RowHasher(List.of());
+
+  private final Map<TableName, Map<List<Integer>, RowHasher>> named = new HashMap<>();
+  private final Map<List<Integer>, RowHasher> byKey = new HashMap<>();
+  private final Map<List<Object>, Capture> starts = new HashMap<>();
+  private final Map<List<Object>, Set<RowHasher>> fitting = new HashMap<>();
+
+  void named(Capture capture) {
+    if (capture.shape().key().isEmpty() && capture.hashes() != null) {
+      List<Integer> places =
+          capture.hashes().lane().stream().map(capture.shape()::placeOf).toList();
+      RowHasher.Cells cells = RowHasher.Cells.ofImage(places, 0);
+      named
+          .computeIfAbsent(capture.name(), _ -> new LinkedHashMap<>())
+          .computeIfAbsent(places, _ -> new RowHasher(cells, cells));
+    }
+  }
+
+  void started(Capture capture, long pos) {
+    starts.put(List.of(capture.name(), pos), capture);
+    named(capture);
+  }
+
+  /** Null if no start began that generation. */
+  Capture startOf(TableName table, long generation) {
+    return starts.get(List.of(table, generation));
+  }
+
+  List<RowHasher> of(TableName table, List<Integer> key) {
+    if (!key.isEmpty()) {
+      return List.of(byKey.computeIfAbsent(key, RowHasher::new));
+    }
+    return named.containsKey(table) ? List.copyOf(named.get(table).values()) : List.of(WHOLE);
+  }
+
+  /** Whether one of these has fitted every lane of this generation so far. */
+  boolean agree(List<Object> generation, Set<RowHasher> fits) {
+    Set<RowHasher> common = fitting.computeIfAbsent(generation, _ -> fits);
+    common.retainAll(fits);
+    return !common.isEmpty();
+  }
+}
