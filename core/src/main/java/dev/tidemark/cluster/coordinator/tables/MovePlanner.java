@@ -92,9 +92,9 @@ record MovePlanner(
     Admission admission = record.admission();
     Attachment was = admission == null ? null : admission.attachment();
     boolean gone =
-        admission != null && admission.relation() != table.relation()
+        (admission != null && admission.relation() != table.relation())
             ? !exists.test(admission.relation())
-            : was == null || was.root() != table.attachment().root();
+            : (was == null || was.root() != table.attachment().root());
     return gone && config.settings(table.name(), record.parents(), lanes).keepOnDrop()
         ? Leaving.KEEP
         : Leaving.DELETE;
