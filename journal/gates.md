@@ -46,6 +46,11 @@ A third of the seeds have secret columns, which migrations rename, drop and disg
 | The relay compares a restarted source's log on a tail of its own, which stored gates, and never started again. | That tail only skims. So does the one that passes over a failover's lost stretch. |
 | A table is renamed with its section in one stop, and gains a listed column under its old name. | In a restricted table with no section, a listed name is denied. |
 | A copy has a section, but its original denies a name that no section lists. | Such names hold back sectioned tables too, and outlive a table that is dropped while stopped. |
+| A successor read rows again from before a table's first gate. The table had a route by then, which passed for "captured before any exclusion". | The first step records whether the rows were passing. |
+| A held-up coordinator added a route after a new epoch had voided the gate behind it. | Only the routes that a relay finds at its start count, and it checks the epoch when it reads gates. |
+| A relay read the journal's heads, its predecessor went on, and the difference passed for a gap. | It reads them again. |
+| A table that could not be locked waited for its edit for ever, and never said why it failed. | Only the first edit is waited for. |
+| A table was renamed aside, and its former name was listed later (`operator/purge-misses-renamed-table`). It is live, so no rule for ended topics applied. | `purge` names it. |
 
 ## Grants
 
@@ -55,9 +60,19 @@ A third of the seeds have secret columns, which migrations rename, drop and disg
   Instead the answer carries the server's position, read before the rights, and vouches for all the log below it. A relay that is behind asks once for its whole backlog.
   One that is current asks at most every 5 ms. The hash is kept in the source, so a loss while no node ran shows too.
   A check of the present grants at each start would have needed no stored hash, but made a gap of "stop, list the column, revoke it, start".
+  One answer costs the server 0.045 ms with grants on 100 tables, and 0.46 ms with 4,000 (CPU time of 2,000 calls), as it looks through them for something owned. At 200 a second that is 1% and 9% of a core.
+  What it adds to the lag has not been measured. It takes a sixth reserved connection, so the least `max_connections` is 7.
+- **Not fixed.** A `REVOKE` does not say what it touched, so its trigger still tests every published table.
 
 ## What remains
 
 - **50.** A secret that takes a captured column's name, with all names left as they were, during a dump and restore or in the stop for an upgrade from 0.4.0, is emitted, because the source's catalog is then
   the same as if the application had copied the values.
 - **54.** A secret whose new name the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. Its table is stopped until the config has that name, which bounds the time.
+
+A table that has a section, and that no gate knows under its name, goes by that section alone. The simulator therefore moves secrets only in tables that a gate knows.
+
+## Scripts that were copied
+
+`operator/unexcluded-column-never-copied` now runs `allow`, as a config no longer lets a column in. `postgres/narrowed-grant-loses-rows`, `postgres/writers-wait-behind-a-pinned-page`
+and `restore/upgrade-during-repair-fails-shard` have one more connection, and so the same number of readers.
