@@ -34,6 +34,24 @@ A root's key includes its partition columns, so only DDL hands a key over. A *fa
 A move waits until both placements' shards have passed a mark that followed the list. Otherwise a relay that reads the table's creation again names the new lanes while the old have had it,
 and the events between are repeated. `DETACH CONCURRENTLY` counts as done from its first commit, or `"keep"` would see a leaf that was attached anew, and delete its rows.
 
+## What the simulator found
+
+`FamilySimulation` runs on every fifth seed. It came after the mechanism, and found four bugs in it, all fixed:
+
+- A move's `Created` raced a rename, so events were invented or repeated. It now names the watch that it follows, as a start does.
+- A `Revive` ahead of the join counted as the join.
+- A second DDL during a move led to a `Refuse`, not to a join.
+- Two dropped catch-alls froze each other for good.
+
+| what was removed | seeds of 150 that fail |
+|---|---|
+| The wait for departed leaves (now in `ShortcutsTest`) | 4 |
+| The merger's freeze of a catch-all | 3 |
+| The wait for a lagging catch-all | 0 |
+| The coordinator's fallback for a catch-all that the log did not freeze | 0 |
+
+So the last two rest on the argument above. A new epoch is not simulated with families.
+
 ## What remains
 
 - **3.** If only the leaves have a key and a sink strips `__dbz__physicalTableIdentifier`, it can lose a row: two rows hold one id, the source's last word on that id is a delete, and the sink has one slot, so no order of true events leaves the other row there.
@@ -41,3 +59,4 @@ and the events between are repeated. `DETACH CONCURRENTLY` counts as done from i
 - **6 and 8** stop if an earlier release left the leaves in different Kafka partitions, as Kafka has no order across those. A new `topic` moves them.
 - Bounds are not compared, so a departed leaf whose deletes have failed holds up every new leaf of its family until the remedy. Their events are in `early`.
 - Without event triggers, a detached table that is given a sibling's key before the next list can still delete it.
+- A `Pause` that arrives after its lane was forgotten brings the lane back as pending, with a false gap if the table had moved.
