@@ -30,7 +30,7 @@ The merger knows nothing of it, and its output stays a function of the journal.
 
 ## The bound, and giving up
 
-Past 1 GiB in a lane the coordinator writes an ordinary refusal mark. The lane then makes no more records and announces a gap, what is parked still drains, and the table is repaired afterwards with no `truncate` and no operator.
+Past 1 GiB in a lane the coordinator writes an `Overflow` mark. An ordinary refusal mark would not do, as a refused lane's changes still go to `early`, which may be the topic that refuses. The lane then makes no more records and announces a gap, what is parked still drains, and the table is repaired afterwards with no `truncate` and no operator.
 Dropping the backlog at the bound was the first plan. It would have lost events that were safe, and left a hole in `seq`.
 
 Some records never fit, as under a hosted Kafka's cap. `resnapshot --fresh` writes a mark that gives the backlog up, and carries the position from which that is a gap.
@@ -40,3 +40,12 @@ If Kafka loses parked records, that is a hole in their tables like any other.
 ## What it costs
 
 Nothing while no topic refuses, but that a report travels with the offsets and not with the output. While a track is parked, the other tables in its partition are encoded twice.
+
+On one broker and a node of 512 MB, on a loaded machine, a denied table parked 1.2 GB of rows of 100 kB in 37 s while its neighbour stayed live. It was live and exact 42 s after the right came back.
+
+## What went wrong on the way
+
+- A takeover cannot check a denied partition, so a hole that aborted records had filled could have been written on. Ending the run at the first write there was safe, but cost a takeover. The check is now made in that transaction.
+- The first version drained parked records on top of a hole that the takeover had just found. They are dropped with it now.
+- Topics were looked at after a partition's first record. With the rule for topics that were made again, that record made an empty topic look like another pipeline's. The look now comes first.
+- Claims and pieces had neither an envelope nor a `pos` header, so `destroy` would have taken `_checkpoints` and `_parked` for another program's.

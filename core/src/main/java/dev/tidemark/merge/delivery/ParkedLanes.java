@@ -52,9 +52,12 @@ record ParkedLanes(
             .filter(one ->
                 one.placement().id().equals(lane.placement().id()) && one.lane() == lane.lane())
             .findFirst();
+    // A lane that a new epoch has cut off names a position of the earlier one.
+    long earlierPos = earlier.map(ShardProgress::pos).orElse(0L);
     long eventsTo =
         before
-            .map(one -> Objects.requireNonNullElse(one.eventsTo(), earlier.orElseThrow().pos()))
+            .map(
+                one -> Math.min(earlierPos, Objects.requireNonNullElse(one.eventsTo(), earlierPos)))
             .orElse(0L);
     long bytes = own.stream().mapToLong(Backlog::bytes).sum();
     String why =
