@@ -25,6 +25,9 @@ import java.util.stream.LongStream;
  * lanes are live in one generation, at a commit that is later than the fault.
  */
 final class Excuses {
+  /** Whether the source has gone back to before an epoch began, which no timeline excuses. */
+  boolean predatesAnEpoch;
+
   /** What Kafka has lost of one shard. */
   enum Lost {
     JOURNAL,
@@ -143,7 +146,10 @@ final class Excuses {
                 || losses.stream().anyMatch(loss -> loss.what == Lost.JOURNAL));
     boolean explained =
         halt.isOfAll()
-            ? hasLostCatalog || unproved || (binding.history().isNew() && anyLoss())
+            ? hasLostCatalog
+                || unproved
+                || predatesAnEpoch
+                || (binding.history().isNew() && anyLoss())
             : halt.shards().stream().allMatch(this::hasEverLost);
     Oracle.require(explained || database.partings > 0, "a halt that no fault explains: %s", halt);
   }

@@ -226,6 +226,8 @@ final class Faults {
       backup = database.backUp();
       return;
     }
+    excuses.predatesAnEpoch |=
+        backup.catalogReach() >> Integer.SIZE < database.catalogReach >> Integer.SIZE;
     database.restore(backup);
     simulation.secrets.dropForgotten();
     if (world.chance(0.3)) {

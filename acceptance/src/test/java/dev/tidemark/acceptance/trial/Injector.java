@@ -215,6 +215,13 @@ final class Injector {
       operator.expect(1, "new-epoch", "status", "--wait-live", "60");
       operator.expect(0, "copied again", "new-epoch", "--yes");
     }
+    if (List.of(suffixes).contains("_catalog")) {
+      // Only the catalog knew that their notes are no copies of those that one table excludes.
+      Time.await("a table waits", () -> operator.run("status").output().contains("tidemark allow"));
+      for (Table table : Table.values()) {
+        operator.run("allow", table.toString());
+      }
+    }
   }
 
   private boolean hasStopped(Installation.Result status) {
