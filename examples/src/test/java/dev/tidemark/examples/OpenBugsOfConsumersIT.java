@@ -47,7 +47,6 @@ class OpenBugsOfConsumersIT {
   }
 
   @Test
-  @KnownIssue("a table that is dropped before a roll call finds it leaves no trace")
   void aTableThatCameAndWentIsKnownToConsumers() {
     List<Cut> cuts = new ArrayList<>();
     try (Subscription all = open(rig.bootstrap())) {

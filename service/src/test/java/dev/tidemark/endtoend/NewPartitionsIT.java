@@ -46,12 +46,12 @@ class NewPartitionsIT {
 
       assertThat(await(rig, "scans_13", TableState.LIVE).gap()).isNull();
       assertThat(await(rig, "scans_12", TableState.LIVE).gap()).isNull();
-      assertThat(await(rig, "scans_15", TableState.LIVE).gap()).isNotNull();
+      assertThat(await(rig, "scans_15", TableState.LIVE).gap()).isNull();
       await(rig, "scans_14", TableState.RETIRED);
       rig.run("verify").succeeded();
       assertThat(events(rig, "early", "public.scans_12", "public.scans_13", "public.scans_15"))
           .containsExactlyInAnyOrder(
-              "insert 1", "delete 1", "insert 2", "insert 3", "insert 4", "insert 5", "insert 6");
+              "insert 0", "insert 1", "delete 1", "insert 2", "insert 3", "insert 4", "insert 5", "insert 6");
       assertThat(server.query("SELECT relreplident FROM pg_class WHERE relname = 'scans_old'"))
           .isEqualTo("d");
     }

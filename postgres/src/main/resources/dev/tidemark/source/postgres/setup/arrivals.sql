@@ -214,7 +214,10 @@ BEGIN
     BEGIN
       PERFORM @name@.follow_arrivals(created, altered, namespaces);
       PERFORM @name@.adopt_granted() WHERE granted;
-    EXCEPTION WHEN OTHERS THEN
+    EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+      -- A warning quotes the command, so it could not be sent either. tidemark check names the table.
+      NULL;
+    WHEN OTHERS THEN
       RAISE WARNING 'Tidemark could not look for new tables in this command (%); run tidemark check', SQLERRM;
     END;
   END IF;
