@@ -65,6 +65,9 @@ as ending a subtransaction is slow once a transaction has touched many relations
 - The simulator showed that a lane which has heard of no table cannot take its name for vacant after a lost history. The mark now says so (`afterALoss`), and carries the base for `seq`.
 - It also showed that a table which is born within a gap, and replaced before the next list, has changes after that gap's end. So the shard's own gap (45) stays open until a roll call finds nothing absent.
 
+`year/ordinary-migrations` calls the gap of a `CREATE TABLE AS` needless if its name has been used before. In 0.5.0 that name had no lane, so the rows were missed in silence. The copy of `year_check.py` accepts that one gap
+of that one table, and only if all that it holds is the inserts of the transaction that ends it.
+
 ## What still polls, and why
 
 The roll call stays. The log does not have the tables of a first start, of a wider `include`, of a gap, of hidden DDL, or of the bench's store, and consumers of 0.5.0 rely on `roll_call` for all of those.

@@ -63,7 +63,8 @@ class SecretsIT {
       operator.fetch("status.json");
       operator.ok("status", "--wait-live=120", "--watch", "--json");
       postgres.execute("UPDATE people SET name = name || 'x' WHERE name < 's3cr3t2'");
-      postgres.execute("CREATE TABLE refused AS SELECT 's3cr3t' AS word");
+      postgres.execute(
+          "CREATE TABLE refused AS SELECT 's3cr3t' AS word; ALTER TABLE refused REPLICA IDENTITY DEFAULT");
       operator.ok("resnapshot", "people");
       assertThat(operator.fails(1, "status", "--wait-live=5")).contains("public.refused");
 

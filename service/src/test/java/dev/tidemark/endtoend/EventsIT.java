@@ -88,6 +88,7 @@ class EventsIT {
   @Test
   void ofATableThatStartsLateWhileATransactionIsOpen() throws SQLException {
     create("late");
+    setIdentity("late", "DEFAULT");
     insert("late");
     rig.watch().await("it is refused", () -> isIn("late", "failed"));
     insert("late");

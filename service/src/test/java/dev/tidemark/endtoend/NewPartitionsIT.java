@@ -51,7 +51,14 @@ class NewPartitionsIT {
       rig.run("verify").succeeded();
       assertThat(events(rig, "early", "public.scans_12", "public.scans_13", "public.scans_15"))
           .containsExactlyInAnyOrder(
-              "insert 0", "insert 1", "delete 1", "insert 2", "insert 3", "insert 4", "insert 5", "insert 6");
+              "insert 0",
+              "insert 1",
+              "delete 1",
+              "insert 2",
+              "insert 3",
+              "insert 4",
+              "insert 5",
+              "insert 6");
       assertThat(server.query("SELECT relreplident FROM pg_class WHERE relname = 'scans_old'"))
           .isEqualTo("d");
     }
