@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Blobs implements AutoCloseable {
   private static final Pattern REFERENCE = Pattern.compile("\0blob:([0-9a-f]{64}):([0-9]{1,18})");
   private static final Duration POLL = Duration.ofMillis(100);
+
+  /** These stay below the {@link PollLimit}, at which Kafka's consumer logs an error. */
+  private static final int PIECES_PER_POLL = 16;
 
   private final Topics topics;
   private final TopicPartition partition;
@@ -43,7 +47,9 @@ public final class Blobs implements AutoCloseable {
 
   /** {@code kafka} is as for {@link Subscription#to}. */
   public static Blobs of(String pipeline, Map<String, ?> kafka) {
-    return new Blobs(pipeline, new KafkaTopics(pipeline, Map.copyOf(kafka)));
+    Map<String, Object> settings = new HashMap<>(kafka);
+    settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, PIECES_PER_POLL);
+    return new Blobs(pipeline, new KafkaTopics(pipeline, settings));
   }
 
   /** Whether this value of a row stands for another. No value of the source does. */

@@ -1,7 +1,7 @@
 package dev.tidemark.config;
 
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.model.row.Blob;
+import dev.tidemark.model.blob.Blob;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.SourceProvider;

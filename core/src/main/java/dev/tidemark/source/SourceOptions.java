@@ -1,6 +1,6 @@
 package dev.tidemark.source;
 
-import dev.tidemark.model.row.Blob;
+import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.gate.GateHistories;

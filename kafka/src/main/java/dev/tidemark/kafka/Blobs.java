@@ -7,7 +7,7 @@ import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.model.row.Blob;
+import dev.tidemark.model.blob.Blob;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.tidemark.verify;
 
-import dev.tidemark.model.row.Blob;
+import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.table.TableName;
 import java.util.Collections;
 import java.util.HashMap;

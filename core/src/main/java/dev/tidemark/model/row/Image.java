@@ -44,7 +44,7 @@ public final class Image {
   }
 
   /** Without the trailing NULLs. */
-  static List<@Nullable Slice> cells(Slice image) {
+  public static List<@Nullable Slice> cells(Slice image) {
     List<@Nullable Slice> cells = new ArrayList<>();
     for (ByteReader in = new ByteReader(image); in.hasMore(); ) {
       cells.add(in.readSized());

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Blob;
+import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;

@@ -2,9 +2,9 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Blob;
+import dev.tidemark.model.blob.Blob;
+import dev.tidemark.model.blob.LargeRow;
 import dev.tidemark.model.row.Image;
-import dev.tidemark.model.row.LargeRow;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Wire;

@@ -1,7 +1,7 @@
 package dev.tidemark.source.postgres.read;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.LargeRow;
+import dev.tidemark.model.blob.LargeRow;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;

@@ -2,8 +2,8 @@ package dev.tidemark.source.postgres.read;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.blob.LargeRow;
 import dev.tidemark.model.row.Image;
-import dev.tidemark.model.row.LargeRow;
 import dev.tidemark.source.postgres.connection.Wire;
 
 /** As {@link CopyText}, for a line that is not held in memory. */

@@ -1,8 +1,9 @@
-package dev.tidemark.model.row;
+package dev.tidemark.model.blob;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.SpillFile;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
 import java.security.MessageDigest;

@@ -1,4 +1,4 @@
-package dev.tidemark.model.row;
+package dev.tidemark.model.blob;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.TableName;
