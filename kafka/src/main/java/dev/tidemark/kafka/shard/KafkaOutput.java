@@ -122,7 +122,11 @@ final class KafkaOutput implements Output {
   @Override
   public void schema(Lane lane, long seq, long pos) {
     if (lane.lastReport() != null) {
-      writers.remove(lane.capture().name());
+      // The table may have moved, and the writer of its new lane may be holding rows.
+      Placement.Id ended = lane.capture().placement().id();
+      writers.computeIfPresent(
+          lane.capture().name(),
+          (_, writer) -> writer.lane().capture().placement().id().equals(ended) ? null : writer);
     }
     schemaRecords++;
     Headers.Fixed headers = Headers.of(lane);
