@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -60,11 +61,17 @@ class DroppedPartitionsIT {
       server.execute(
           "CREATE TABLE day1 AS SELECT 1 AS day; ALTER TABLE day1 REPLICA IDENTITY FULL");
       rig.run("status", "--wait-live", "150").succeeded();
-      for (String table : List.of("day0", "day1")) {
-        assertThat(topics.read(Rig.NAME + ".public." + table))
-            .extracting(record -> record.get("seq") + " " + record.get("op").asString())
-            .containsExactly("1 read", "2 truncate", "3 read");
-      }
+      long base = pipeline.catalog().binding().orElseThrow().history().seqBase();
+      Function<String, List<String>> records =
+          table ->
+              topics.read(Rig.NAME + ".public." + table).stream()
+                  .map(record -> record.get("seq") + " " + record.get("op").asString())
+                  .toList();
+      String emptied = (base + 1) + " truncate";
+      String copied = (base + 2) + " read";
+      assertThat(records.apply("day0"))
+          .containsExactly("1 read", "2 truncate", "3 read", emptied, copied);
+      assertThat(records.apply("day1")).containsExactly("1 read", "2 truncate", emptied, copied);
       assertThat(inserted(rig, DAYS + 2)).filteredOn("public.day0"::equals).hasSize(2);
       rig.run("verify").succeeded();
 
