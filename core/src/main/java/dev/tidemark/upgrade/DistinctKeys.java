@@ -35,7 +35,7 @@ final class DistinctKeys implements Step {
   @Override
   public void apply(OldData old) {
     Map<TableName, Boolean> rekeyed = new TreeMap<>();
-    Map<ObjectNode, Capture> plain = new IdentityHashMap<>();
+    IdentityHashMap<ObjectNode, Capture> plain = new IdentityHashMap<>();
     for (OldShard shard : old.shards()) {
       for (ObjectNode lane : shard.lanes()) {
         if (lane.path("capture") instanceof ObjectNode stored) {

@@ -17,7 +17,7 @@ final class LaneMachines implements Step {
     for (ObjectNode lane : old.lanes()) {
       if (!lane.path("damage").asString("NONE").equals("NONE")
           || lane.at("/debts/restatement").asBoolean(false)) {
-        old.refuse(
+        throw new RefusedException(
             Trees.table(lane)
                 + " is recovering from a loss; run the old nodes until tidemark status --wait-live succeeds");
       }

@@ -19,7 +19,7 @@ final class NoPendingLoss {
     int epoch = old.catalog().at("/binding/epoch").asInt(0);
     for (OldShard shard : old.shards()) {
       if (shard.merger().path("epoch").asInt() != epoch) {
-        old.refuse(
+        throw new RefusedException(
             "shard %d has yet to follow a restore; %s"
                 .formatted(shard.index(), RefusedException.RUN_OLD_NODES));
       }
@@ -31,7 +31,8 @@ final class NoPendingLoss {
       if (receipt.path("epoch").asInt() >= epoch
           && offset >= first
           && (record == null || checksum(record) != receipt.path("checksum").asLong())) {
-        old.refuse("Kafka has lost records of the catalog; " + RefusedException.RUN_OLD_NODES);
+        throw new RefusedException(
+            "Kafka has lost records of the catalog; " + RefusedException.RUN_OLD_NODES);
       }
     }
   }

@@ -73,11 +73,6 @@ final class OldData {
         && binding.path("boot").asLong(0) == 0;
   }
 
-  /** Ends the upgrade with nothing changed. */
-  void refuse(String causeAndRemedy) {
-    throw new RefusedException(causeAndRemedy);
-  }
-
   /** The upgrade goes on only with {@code --yes}. This says what the operator must make sure of. */
   void needsConsent(String risk) {
     risks.add(risk);

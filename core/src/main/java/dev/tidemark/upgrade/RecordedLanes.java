@@ -88,8 +88,10 @@ final class RecordedLanes implements Step {
     records.stream()
         .filter(record ->
             old.config().topics().conflict(record.placement(), record.parents()).isEmpty())
-        .filter(record ->
-            captures.get(record.name()) instanceof Capture known && !known.shape().key().isEmpty())
+        .filter(record -> {
+          Capture known = captures.get(record.name());
+          return known != null && !known.shape().key().isEmpty();
+        })
         .flatMap(record -> families.misfit(record.placement()).stream())
         .distinct()
         .forEach(why -> old.needsConsent("Some tables will stop, as " + why + "."));

@@ -166,7 +166,7 @@ final class EventOracle {
     accounts.forEach((id, account) -> {
       for (Commit commit : account.events.keySet()) {
         Long eventsTo = account.progress == null ? null : account.progress.eventsTo();
-        boolean disclaimed = account.isBlank || eventsTo != null && commit.pos > eventsTo;
+        boolean disclaimed = account.isBlank || (eventsTo != null && commit.pos > eventsTo);
         if (isUndone(commit, database.histories.size() - 1)
             && !disclaimed
             && !isInGap(account, commit.pos)) {

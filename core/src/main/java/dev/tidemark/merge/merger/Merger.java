@@ -337,6 +337,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
   }
 
+  // Comparing the tables' columns would cost each row their number.
+  @SuppressWarnings("ReferenceEquality")
   private void apply(LaneState lane, Consumer<LaneState> step) {
     touch(lane);
     Work before = lane.work();
@@ -351,7 +353,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       lane.stop(String.valueOf(e.getMessage()));
     }
     lane.check();
-    if (lane.work() != before && lane.state() != before.state()) {
+    if (lane.state() != before.state()) {
       eventful = true;
       shard.events.moved(lane, before, rows, retracted, merging);
     } else if (table != null && table != lane.table()) {

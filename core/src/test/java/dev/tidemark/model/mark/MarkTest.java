@@ -14,8 +14,9 @@ class MarkTest {
     String json =
         """
         {"mark":"%s","generation":7,"placement":{"table":{"schema":"s","table":"t"},"topic":"x","shared":true,"shards":[1]}}
-        """;
-    Slice stored = Slice.of(Envelope.seal(2, Slice.utf8(json.formatted(kind))));
+        """
+            .formatted(kind);
+    Slice stored = Slice.of(Envelope.seal(2, Slice.utf8(json)));
     assertThat(Mark.decode(stored)).isInstanceOf(Mark.Obsolete.class);
   }
 }

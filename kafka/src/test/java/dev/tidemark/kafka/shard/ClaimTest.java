@@ -30,7 +30,6 @@ class ClaimTest {
             Stream.of(claims)
                 .map(claim ->
                     new ConsumerRecord<>("t", 0, 0, "claim".getBytes(UTF_8), claim.getBytes(UTF_8)))
-                .takeWhile(visitor)
-                .forEach(_ -> {}));
+                .forEach(record -> assertThat(visitor.test(record)).isTrue()));
   }
 }
