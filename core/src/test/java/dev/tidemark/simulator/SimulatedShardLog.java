@@ -220,8 +220,8 @@ final class SimulatedShardLog implements ShardLog, Output {
       long seq = firstSeq + index;
       OutputRow row =
           count > 0
-              ? new OutputRow(seq, pos, Op.READ, count, null, image, 0, 0, origin)
-              : new OutputRow(seq, pos, Op.DELETE, -count, image, null, 0, 0, origin);
+              ? new OutputRow(seq, pos, Op.READ, count, null, image, 0, commitMicros, origin)
+              : new OutputRow(seq, pos, Op.DELETE, -count, image, null, 0, commitMicros, origin);
       send(lane, false, row, index == entries.size() - 1 ? end : RecordFlags.MORE);
     }
   }

@@ -165,6 +165,10 @@ final class LaneMerger {
     output.note(Rows.Fact.WRITTEN);
     if (!copy.retracting()) {
       lane.note(Events.Simple.BARRIER);
+      if (!lane.events().following()) {
+        // The drop may have come before the first of these rows.
+        output.note(Rows.Fact.DROP);
+      }
     }
     KeyedRepairEmitter corrections =
         high.repair() && KeyedRepairEmitter.appliesTo(copy.capture())

@@ -37,7 +37,7 @@ final class LaneStarter {
     // Without truncates, only a lane with rows of its own has any to delete.
     boolean hadRows = output.rows() != Rows.NONE;
     LaneLifecycle.agreeOnRows(lane, start.written());
-    Optional<String> objection = output.obstacle().or(() -> objection(lane, start));
+    Optional<String> objection = output.obstacle().or(() -> objection(lane, start, hadRows));
     if (objection.isPresent()) {
       lane.stop(objection.get());
       return;
@@ -111,7 +111,7 @@ final class LaneStarter {
   }
 
   /** What only an operator can settle. */
-  private static Optional<String> objection(LaneState lane, Mark.Start start) {
+  private static Optional<String> objection(LaneState lane, Mark.Start start, boolean hadRows) {
     LaneOutput output = lane.output;
     Capture next = start.capture();
     if (!output.isStarted() || !output.rows().mayHaveTable()) {
@@ -126,6 +126,7 @@ final class LaneStarter {
     // copy,
     // so a resnapshot that was not meant as the answer must not pass for one.
     return start.replacesDropped()
+            && hadRows
             && output.rows() != Rows.OWED
             && mayLeaveRows(lane, start)
             && !(lane.work() instanceof Work.Retired)

@@ -303,6 +303,22 @@ class KeptRowsTest {
   }
 
   @Test
+  void rowsThatAreCopiedAfterTheDropAreKnownToBeKept() {
+    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
+    table.beginRead();
+    shard.mark(new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false));
+    shard.drop();
+    Chunk part = new Chunk(Range.ALL, 0, 1000);
+    List<Staged> none = List.of(Staged.NOTHING);
+    shard.mark(
+        new Mark.High(PLACEMENT, table.generation, 1, table.token, part, none, false, false));
+    startANamesake();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+  }
+
+  @Test
   void aRenamedTableIsEmptiedByItsRetirementWhateverThatSays() {
     changeAColumn();
     rename();
