@@ -66,7 +66,7 @@ as ending a subtransaction is slow once a transaction has touched many relations
 - It also showed that a table which is born within a gap, and replaced before the next list, has changes after that gap's end. So the shard's own gap (45) stays open until a roll call finds nothing absent.
 
 `year/ordinary-migrations` calls the gap of a `CREATE TABLE AS` needless if its name has been used before. In 0.5.0 that name had no lane, so the rows were missed in silence. The copy of `year_check.py` accepts that one gap
-of that one table, and only if all that it holds is the inserts of the transaction that ends it.
+of that one table, and only if all that it holds is the inserts of the transaction that ends it. It also accepts the gap of the table that is filled while unlogged, which now begins at its creation and not at 0, if no logged change is in it.
 
 ## What still polls, and why
 
