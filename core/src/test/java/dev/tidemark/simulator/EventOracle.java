@@ -133,7 +133,9 @@ final class EventOracle {
         world.count("refused before its start");
         // Nothing is owed of a first table that has left the name before it was started.
         account.settledPos =
-            database.isLate(id.table()) ? 0 : Objects.requireNonNullElse(lane.eventsTo(), 0L);
+            database.isLate(id.table())
+                ? 0
+                : Objects.requireNonNullElse(lane.eventsTo(), lane.generation());
       } else if (account.settledPos < 0 && lane.settings() != null) {
         boolean late = database.isLate(lane.placement().table());
         world.count(late ? "late start" : "start on time");
