@@ -13,8 +13,8 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test that shows a bug from the README's known issues. The test runs, and one of its
- * assertions must fail. If it passes, or ends in any other exception, the build fails.
+ * Marks a test that shows a bug from docs/known-issues.md. The test runs, and one of its assertions
+ * must fail. If it passes, or ends in any other exception, the build fails.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -46,7 +46,9 @@ public @interface KnownIssue {
         System.out.printf("Known issue: %s%n%s%n", issue, shown.getMessage());
         return;
       }
-      fail("This no longer shows, so remove its mark and its entry in the README: " + issue);
+      fail(
+          "This no longer shows, so remove its mark and its entry in docs/known-issues.md: "
+              + issue);
     }
   }
 }

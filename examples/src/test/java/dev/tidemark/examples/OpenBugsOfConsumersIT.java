@@ -21,7 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues that the client shows. No node runs during the tests. */
+/** Known issues that the client shows. No node runs during the tests. */
 class OpenBugsOfConsumersIT {
   private static Rig rig;
 

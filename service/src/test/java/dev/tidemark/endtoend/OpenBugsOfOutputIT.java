@@ -19,7 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues that show in a debezium pipeline's topics with no fault. */
+/** Known issues that show in a debezium pipeline's topics with no fault. */
 class OpenBugsOfOutputIT {
   private static Rig rig;
   private static PostgresServer server;
