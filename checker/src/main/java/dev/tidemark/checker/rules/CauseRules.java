@@ -21,7 +21,9 @@ record CauseRules(String table, Causes causes, Consumer<String> broken) {
 
   void checkReports(Timeline timeline, long reached) {
     for (Stretch gap : timeline.gaps()) {
-      if (CAUSES_OF_GAPS.stream().noneMatch(kind -> covers(kind, gap.from(), gap.to()))) {
+      // A lane that starts blank cannot know where its last event was.
+      boolean blank = gap.from() == 0 && causes.declares(Causes.Kind.LOST_TOPIC, table, gap.to());
+      if (!blank && CAUSES_OF_GAPS.stream().noneMatch(kind -> covers(kind, gap.from(), gap.to()))) {
         broken.accept("a gap from " + gap.from() + " to " + gap.to() + " without a cause");
       }
     }
