@@ -225,6 +225,37 @@ class ColumnGrantsIT {
   }
 
   @Test
+  void alsoIfItsTableIsReleasedBeforeTheRelayLooks() {
+    database.execute(
+        "GRANT pg_read_all_data TO " + administrator.role(),
+        "REVOKE SELECT (id) ON t FROM " + administrator.role());
+
+    assertThat(
+            rows(
+                afterALossOfRights(
+                    "REVOKE pg_read_all_data FROM @role; INSERT INTO t VALUES (0, 'm');"
+                        + Names.of(database.name).sql("ALTER PUBLICATION @name@ DROP TABLE t"))))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP OWNED BY @role_group", "ALTER SCHEMA public OWNER TO postgres"})
+  void aCommandThatRevokesWithoutSayingSoIsFollowedToo(String command) {
+    String before =
+        command.startsWith("DROP")
+            ? "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO @role_group"
+            : CLOSE_THE_SCHEMA
+                + "; ALTER SCHEMA public OWNER TO @role_group; CREATE SCHEMA other AUTHORIZATION @role_group";
+    database.execute(
+        ("CREATE ROLE @role_group ROLE @role;" + before).replace("@role", administrator.role()));
+
+    List<Event> events = logOf(command, "INSERT INTO t VALUES (0, 'm')");
+
+    assertThat(rows(events)).isEmpty();
+    assertThat(refusals(events)).isNotEmpty().allMatch(reason -> reason.contains("may not read"));
+  }
+
+  @Test
   void aTableThatIsMovedToAClosedSchemaKeepsTheEventsBeforeThat() {
     database.execute(
         "CREATE TABLE u (id int); ALTER TABLE u REPLICA IDENTITY FULL",

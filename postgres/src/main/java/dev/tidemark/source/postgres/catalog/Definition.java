@@ -88,6 +88,15 @@ public record Definition(
 
   /** Grants matter only while the log has the table's rows. */
   public TableColumns columns() {
+    return columns(published);
+  }
+
+  /** For a backlog, which has rows even of a table that has since left the publication. */
+  public TableColumns columnsAsIfPublished() {
+    return columns(true);
+  }
+
+  private TableColumns columns(boolean hasRows) {
     List<TableColumns.Member> members =
         attributes.stream()
             .map(each ->
@@ -97,9 +106,9 @@ public record Definition(
                     each.inputs() == null ? Set.of() : Set.copyOf(each.inputs()),
                     each.fields() == null ? Set.of() : Set.copyOf(each.fields()),
                     !isLogged(each),
-                    published && each.ungranted() && isLogged(each)))
+                    hasRows && each.ungranted() && isLogged(each)))
             .toList();
-    return new TableColumns(relation, name(), parents, members, published && closed);
+    return new TableColumns(relation, name(), parents, members, hasRows && closed);
   }
 
   /** Before version 18 the log has no generated columns. */

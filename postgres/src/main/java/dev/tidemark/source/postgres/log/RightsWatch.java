@@ -83,7 +83,7 @@ final class RightsWatch implements AutoCloseable {
                 WHERE c.oid = ANY (?::bigint[]::oid[]) AND definition IS NOT NULL AND NOT (
                   has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
                 """),
-            row -> Definition.parse(row.getString(1)).columns(),
+            row -> Definition.parse(row.getString(1)).columnsAsIfPublished(),
             followed);
     // Ownership also ends with a role's last table, which takes no right from it.
     List<Long> gone =

@@ -165,11 +165,11 @@ BEGIN
   FOR given IN SELECT DISTINCT * FROM unnest(catalogs, objects) given (classid, objid) WHERE classid <> classes
   LOOP
     IF given.classid <> types THEN
-      -- A table's new name must come before its next rows.
-      described := described || ARRAY(
+      -- A table's new name, or its parent's, must come before its next rows.
+      described := described || @name@.family(ARRAY(
         SELECT c.oid FROM pg_depend d JOIN pg_class c ON d.classid = classes AND c.oid = d.objid
         WHERE refclassid = given.classid AND refobjid = given.objid
-          AND (refclassid = 'pg_namespace'::regclass OR @name@.mine(c.xmin)));
+          AND (refclassid = 'pg_namespace'::regclass OR @name@.mine(c.xmin))));
     ELSIF tag = 'ALTER TYPE' AND @name@.relabelled(given.objid, labels) THEN
       differing := differing || @name@.dependants(types, ARRAY[given.objid], claims);
       CONTINUE;

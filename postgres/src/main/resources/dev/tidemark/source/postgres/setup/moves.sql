@@ -43,3 +43,20 @@ BEGIN
   END IF;
   RETURN @name@.latest('@name@.family(%L)', tops::text)::oid[];
 END $$;
+
+-- These partitioned tables, if the command has renamed them or moved them to another schema, and all
+-- below them. The command's own snapshot has the old name, and the server's cache the new one.
+CREATE OR REPLACE FUNCTION @name@.under_new_names(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+DECLARE
+  parents CONSTANT oid[] := ARRAY(
+    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid = ANY (relations) AND CASE WHEN relkind = 'p' THEN ARRAY[nspname, relname]::text[]
+      <> (pg_identify_object_as_address('pg_class'::regclass, c.oid, 0)).object_names END);
+BEGIN
+  IF parents = '{}' THEN
+    RETURN '{}';
+  END IF;
+  RETURN @name@.latest('@name@.family(%L)', parents::text)::oid[];
+END $$;

@@ -20,8 +20,12 @@ DECLARE
   moved oid[];
   found record;
 BEGIN
+  -- A partition answers to the exclusions of its parents' names. ALTER INDEX can rename a table too.
+  IF tag IN ('ALTER TABLE', 'ALTER INDEX') THEN
+    moved := @name@.under_new_names(objects);
+  END IF;
   IF tag = 'ALTER TABLE' THEN
-    moved := @name@.moved(objects);
+    moved := moved || @name@.moved(objects);
   END IF;
   IF tag = 'ALTER TYPE' THEN
     labels := nullif(current_setting('@name@.own_labels', true), '');
@@ -171,6 +175,12 @@ BEGIN
   WHEN 'commit' THEN
     PERFORM @name@.latest('@name@.announce_deferred(%s)', tag);
   ELSE
+    -- These revoke without saying so. A schema that keeps its name has another owner.
+    IF tag = 'DROP OWNED' OR tag = 'ALTER SCHEMA'
+       AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE @name@.keeps_name(objid)) THEN
+      PERFORM @name@.follow_revoke();
+      RETURN;
+    END IF;
     IF tag = 'REVOKE' THEN
       IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA')) THEN
         PERFORM @name@.follow_revoke();
@@ -197,6 +207,14 @@ END $$;
 
 -- Runs inside the application's DDL, behind which writers may be queued.
 CREATE OR REPLACE FUNCTION @name@.on_ddl() RETURNS event_trigger
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET lock_timeout = '500ms' AS $$
+BEGIN
+  PERFORM @name@.follow(TG_EVENT, TG_TAG);
+END $$;
+
+-- The same under another name, as a change to the triggers that guard() counts would cost a gap.
+CREATE OR REPLACE FUNCTION @name@.on_drop_owned() RETURNS event_trigger
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET lock_timeout = '500ms' AS $$
 BEGIN
