@@ -1,5 +1,6 @@
 package dev.tidemark.recovery;
 
+import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Halt;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -12,8 +13,13 @@ public final class Restarter {
   /** Shards find a common loss one by one, and are best started together. */
   private static final long INTERVAL_MILLIS = 2000;
 
+  private final Config config;
   private Optional<Halt> seen = Optional.empty();
   private long nextMillis = Long.MIN_VALUE;
+
+  public Restarter(Config config) {
+    this.config = config;
+  }
 
   public void step(NewEpoch epoch, long nowMillis) {
     if (nowMillis < nextMillis) {
@@ -22,7 +28,11 @@ public final class Restarter {
     nextMillis = nowMillis + INTERVAL_MILLIS;
     Optional<Halt> before = seen;
     seen = epoch.halt();
-    if (seen.isPresent() && (seen.get().isOfAll() || seen.equals(before))) {
+    if (config.excludesColumns() && seen.equals(Optional.of(Halt.LOST_CATALOG))) {
+      if (!seen.equals(before)) {
+        LOG.warn("Only the catalog knew which excluded columns were renamed, so nothing restarts");
+      }
+    } else if (seen.isPresent() && (seen.get().isOfAll() || seen.equals(before))) {
       Prospect prospect = epoch.prospect();
       // Such a table's owner has asked to be the one who lets its new columns in.
       if (prospect.halt().isPresent() && prospect.reshaped().isEmpty()) {

@@ -38,13 +38,14 @@ final class CoordinatorRoles {
   private final CoordinatorState coordinatorState;
   private final Strain strain;
   private final Brake brake;
-  private final Restarter restarter = new Restarter();
+  private final Restarter restarter;
   private volatile boolean opened;
 
   CoordinatorRoles(
       String self, Config config, Pipeline pipeline, Gate gate, CoordinatorState coordinatorState) {
     this.self = self;
     this.config = config;
+    restarter = new Restarter(config);
     this.pipeline = pipeline;
     this.gate = gate;
     this.coordinatorState = coordinatorState;

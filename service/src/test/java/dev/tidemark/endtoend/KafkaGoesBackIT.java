@@ -73,6 +73,26 @@ class KafkaGoesBackIT {
   }
 
   @Test
+  void theyDoEvenIfALostHistoryIsToRestartByItself() {
+    rig.set("on_lost_history", "restart");
+    secrets.createCards("cards");
+    secrets.exclude(Map.of("cards", List.of("pan")));
+    backup.take();
+    start();
+    secrets.sql("ALTER TABLE cards RENAME pan TO pan_old; ALTER TABLE cards ADD pan text");
+    secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
+    backup.putBack();
+
+    Programs.await(
+        "the node has declined or copied",
+        () ->
+            rig.nodes().getLast().log().contains("nothing restarts")
+                || rig.run("tail", "cards").out().contains("visible"));
+    assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
+    assertThat(rig.run("new-epoch").out()).contains("are in holder, pan_old of public.cards");
+  }
+
+  @Test
   void aRelayWithNoCoordinatorLeavesProofOfWhatItHasLearned() {
     secrets.createCards("cards");
     secrets.exclude(Map.of("cards", List.of("pan")));
