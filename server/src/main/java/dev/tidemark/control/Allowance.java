@@ -144,7 +144,8 @@ public final class Allowance {
       }
     }
     Set<String> held = new TreeSet<>();
-    if (rules.excludesAny()) {
+    // A table goes on waiting after the last exclusion has gone.
+    if (rules.excludesAny() || rules.view().gate(table.relation()) != null) {
       Edit none = Edit.of(table.relation(), List.of(), List.of());
       for (Cell cell : rules.next(table, none).present()) {
         if (wanted.isEmpty()

@@ -123,6 +123,44 @@ class MovingExclusionsIT {
   }
 
   @Test
+  void partitionsAnswerAtOnceToTheSectionOfTheNameThatTheirTableTakes() {
+    secrets.sql("CREATE SCHEMA stage; CREATE SCHEMA blue");
+    for (String table : List.of("public.shadow", "stage.moved", "blue.scans")) {
+      secrets.sql(
+          """
+          CREATE TABLE %s (holder text, pan text) PARTITION BY LIST (holder);
+          CREATE TABLE %s_1 PARTITION OF %1$s DEFAULT; ALTER TABLE %2$s_1 REPLICA IDENTITY FULL
+          """
+              .formatted(table, table.split("[.]")[1]));
+    }
+    Map<String, List<String>> list = Map.of("exclude_columns", List.of("pan"));
+    secrets.rig.set(
+        "tables",
+        Map.of(
+            "public.cards", list, "public.swapped", list, "public.moved", list, "green.*", list));
+    secrets.rig.startNodes();
+    List<String> partitions = List.of("shadow_1", "moved_1", "scans_1");
+    for (String partition : partitions) {
+      secrets.await(partition, lane -> lane.error() != null || lane.state() == TableState.LIVE);
+      secrets.rig.run("allow", "public." + partition).succeeded();
+      secrets.await(partition, lane -> lane.state() == TableState.LIVE);
+    }
+
+    secrets.sql(
+        """
+        ALTER TABLE shadow RENAME TO swapped; INSERT INTO swapped VALUES ('visible', 'withheld');
+        ALTER TABLE stage.moved SET SCHEMA public; INSERT INTO moved VALUES ('visible', 'withheld');
+        ALTER SCHEMA blue RENAME TO green; INSERT INTO green.scans VALUES ('visible', 'withheld')
+        """);
+
+    for (String partition : partitions) {
+      secrets.await(
+          partition, lane -> lane.state() == TableState.LIVE && lane.digest().rows() == 1);
+    }
+    secrets.assertNoLeak();
+  }
+
+  @Test
   void theBacklogStaysCleanWhenASectionIsRenamedWithItsTable() {
     start();
     secrets.rig.killNodes();
@@ -176,6 +214,20 @@ class MovingExclusionsIT {
     secrets.rig.run("verify").succeeded();
     assertThat(filesThatHold(secrets.rig, "withheld")).anyMatch(file -> file.contains("cards"));
     assertThat(secrets.lanes("cards").getFirst().gap()).isNull();
+  }
+
+  @Test
+  void aTableThatWaitsCanBeAllowedAfterTheLastExclusionHasGone() {
+    start();
+    secrets.createCards("backup");
+    secrets.await("backup", lane -> lane.error() != null);
+    secrets.rig.killNodes();
+    secrets.sql("ALTER TABLE cards DROP pan");
+    secrets.exclude(Map.of());
+    secrets.rig.startNodes();
+
+    assertThat(secrets.rig.run("allow", "public.backup").out()).contains("Let in pan");
+    secrets.awaitLive();
   }
 
   @Test

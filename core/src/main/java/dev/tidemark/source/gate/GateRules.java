@@ -43,6 +43,10 @@ public record GateRules(ColumnLists lists, GateView view) {
           freed && old.cell(column.id()).isEmpty()
               ? State.DOUBTED
               : carried(old, column, hasSection);
+      if (state == State.SUSPECT && hasSection && hasMoved(old, table) && isUnlisted(column)) {
+        // The section that it has come under was not written for it.
+        state = State.DOUBTED;
+      }
       if (edit.allow().contains(column.id())
           || (state == State.SUSPECT && (edit.covered() || (hasSection && fits)))) {
         state = State.ALLOWED;
@@ -79,8 +83,11 @@ public record GateRules(ColumnLists lists, GateView view) {
     if (earlier != null) {
       return denied.anyMatch(cell -> !earlier.denied().contains(cell.name()));
     }
-    return !(occasion instanceof Edit edit && !edit.emitted())
-        && denied.anyMatch(cell -> view.deniedBySiblings(table, cell.name()).isEmpty());
+    if (occasion == Occasion.Logged.ARRIVAL) {
+      // A new partition has no records, and its siblings answer for those of ended ones.
+      denied = denied.filter(cell -> view.deniedBySiblings(table, cell.name()).isEmpty());
+    }
+    return !(occasion instanceof Edit edit && !edit.emitted()) && denied.findAny().isPresent();
   }
 
   private State carried(Gate old, Member column, boolean hasSection) {
@@ -108,13 +115,24 @@ public record GateRules(ColumnLists lists, GateView view) {
     if (!gate.newcomer()) {
       return State.ALLOWED;
     }
-    Stream<String> names = Stream.concat(Stream.of(column.name()), column.fields().stream());
     if (hasSection) {
-      return names.anyMatch(view::isUnlisted) ? State.DOUBTED : State.ALLOWED;
+      return isUnlisted(column) ? State.DOUBTED : State.ALLOWED;
     }
-    return names.anyMatch(name -> lists.all().contains(name) || view.denies(name))
+    return names(column).anyMatch(name -> lists.all().contains(name) || view.denies(name))
         ? State.SUSPECT
         : State.ALLOWED;
+  }
+
+  private boolean isUnlisted(Member column) {
+    return names(column).anyMatch(view::isUnlisted);
+  }
+
+  private static Stream<String> names(Member column) {
+    return Stream.concat(Stream.of(column.name()), column.fields().stream());
+  }
+
+  private static boolean hasMoved(Gate old, TableColumns table) {
+    return !old.name().equals(table.name()) || !old.parents().equals(table.parents());
   }
 
   /** What stands in for the last gate of a table that has none. */

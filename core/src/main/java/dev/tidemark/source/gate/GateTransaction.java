@@ -116,7 +116,7 @@ final class GateTransaction {
 
   /** The same, after others have written. They may have made this very step, or have purged. */
   List<GateHistory> recordsAfter(List<GateHistory> stored, long confirmedPos) {
-    return records(new GateView(stored, pos - 1, rules.lists()), confirmedPos);
+    return records(view.of(stored, pos - 1), confirmedPos);
   }
 
   private List<GateHistory> records(GateView stored, long confirmedPos) {

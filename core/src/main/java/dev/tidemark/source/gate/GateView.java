@@ -13,11 +13,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All gates as they stand at one place in the log. For one thread. */
 public final class GateView {
   private final ColumnLists lists;
+  private final Predicate<TableName> included;
   private final Map<Long, GateHistory> histories = new HashMap<>();
   private final Map<TableName, GateHistory> former = new HashMap<>();
   private final Map<Long, Gate> gates = new HashMap<>();
@@ -31,8 +33,9 @@ public final class GateView {
   private final Set<Long> stopped = new HashSet<>();
 
   /** After all transactions up to {@code pos}. */
-  GateView(List<GateHistory> stored, long pos, ColumnLists lists) {
+  GateView(List<GateHistory> stored, long pos, ColumnLists lists, Predicate<TableName> included) {
     this.lists = lists;
+    this.included = included;
     for (GateHistory history : stored) {
       Gate gate = history.at(pos);
       if (history.relation() != 0) {
@@ -43,6 +46,10 @@ public final class GateView {
         count(gate, 1);
       }
     }
+  }
+
+  GateView of(List<GateHistory> stored, long pos) {
+    return new GateView(stored, pos, lists, included);
   }
 
   public @Nullable Gate gate(long relation) {
@@ -98,6 +105,11 @@ public final class GateView {
     return !stopped.isEmpty();
   }
 
+  /** Whether its gate makes new tables wait whatever their names. */
+  public boolean holdsOthersBack(long relation) {
+    return shut.contains(relation) || stopped.contains(relation);
+  }
+
   /** The column, if all other partitions of the table's root deny it. */
   Optional<Cell> deniedBySiblings(TableColumns table, String name) {
     Optional<Cell> found = Optional.empty();
@@ -127,6 +139,7 @@ public final class GateView {
       byRoot.computeIfAbsent(gate.parents().getLast(), _ -> new TreeMap<>()).put(relation, gate);
     }
     if (gate != null
+        && included.test(gate.name())
         && gate.cells().stream()
             .anyMatch(cell -> cell.state() == State.UNLISTED || cell.state() == State.DOUBTED)) {
       stopped.add(relation);

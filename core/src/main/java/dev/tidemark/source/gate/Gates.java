@@ -23,7 +23,7 @@ public record Gates(ColumnLists lists, Predicate<TableName> included, GateStore 
 
   /** With the latest gates that are stored now. */
   public GateRules latest() {
-    return new GateRules(lists, new GateView(store.gates(), Long.MAX_VALUE, lists));
+    return new GateRules(lists, new GateView(store.gates(), Long.MAX_VALUE, lists, included));
   }
 
   /**

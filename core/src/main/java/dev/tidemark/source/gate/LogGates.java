@@ -80,9 +80,14 @@ public final class LogGates {
     if (stretch.followsGap() && gates.latest().excludesAny()) {
       GateView view = gates.latest().view();
       shut(
-          routed().keySet().stream().filter(relation -> view.gate(relation) == null).toList(),
+          routed().keySet().stream().filter(relation -> mayBeListed(view.gate(relation))).toList(),
           stretch.startPos());
     }
+  }
+
+  /** A gap can hide that a table has become a partition, and its rows do not say whose. */
+  private boolean mayBeListed(@Nullable Gate gate) {
+    return gate == null || !Collections.disjoint(gate.logged(), gates.lists().all());
   }
 
   /** Until {@link #open}, the tail is read only for its commits: nothing passes or changes. */
@@ -173,7 +178,9 @@ public final class LogGates {
       return passage;
     }
     boolean harmless =
-        (sameColumns || !(gate.guards() || gate.newcomer()))
+        (sameColumns
+                || (!(gate.guards() || gate.newcomer())
+                    && Collections.disjoint(columns, gates.lists().all())))
             && gates.lists().of(name, gate.parents()).stream()
                 .noneMatch(one -> columns.contains(one) && !passage.denied().contains(one));
     return harmless ? passage : Passage.refused(Objections.unseen(name));
@@ -280,7 +287,9 @@ public final class LogGates {
         var _ = routed();
       }
       GateRules read =
-          new GateRules(gates.lists(), new GateView(gates.store().gates(), pastPos, gates.lists()));
+          new GateRules(
+              gates.lists(),
+              new GateView(gates.store().gates(), pastPos, gates.lists(), gates.included()));
       if (read.excludesAny() && !inEpoch.getAsBoolean()) {
         throw new GatesChangedException();
       }

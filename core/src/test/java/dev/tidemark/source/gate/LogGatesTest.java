@@ -47,6 +47,15 @@ class LogGatesTest {
   }
 
   @Test
+  void eachPartitionThatGetsItsFirstGateIsOwedAPurge() {
+    for (long relation : List.of(8L, 9L)) {
+      log.edit(table(relation, "cards_" + relation + "<cards 1:id 2:pan"));
+
+      assertThat(log.purgeBelow(relation)).isEqualTo(log.pos);
+    }
+  }
+
+  @Test
   void onlyAllowLetsAColumnInAndOnlyIfTheRelaysConfigDoesToo() {
     assertThat(log.edit(CARDS, 3).denied()).containsExactly("pan");
     list();
@@ -173,6 +182,23 @@ class LogGatesTest {
     assertThat(log.alter(DISGUISED).refusal()).isNotNull();
     log.edit(DISGUISED);
     assertThat(log.write(DISGUISED)).isEqualTo("id");
+  }
+
+  @Test
+  void aTableThatMayHaveBecomeAPartitionInAGapPassesNoListedName() {
+    TableColumns loose = table(8, "loose 1:id 2:pan");
+    TableColumns other = table(10, "other 1:id");
+    log.start(loose);
+    log.start(table(9, "narrow 1:id"));
+    log.start(other);
+
+    log.open(new LogStretch(500, log.pos, log.pos));
+
+    assertThat(log.write(loose)).startsWith("refused");
+    assertThat(log.write(table(9, "narrow 1:id 2:pan"))).startsWith("refused");
+    assertThat(log.write(other)).isEqualTo("id");
+    log.edit(table(8, "loose<cards 1:id 2:pan"));
+    assertThat(log.write(loose)).isEqualTo("id");
   }
 
   @Test

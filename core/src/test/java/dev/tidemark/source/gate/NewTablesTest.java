@@ -70,6 +70,15 @@ class NewTablesTest {
   }
 
   @Test
+  void onceThatTableIsLeftOutOnlyThoseWithItsNamesDo() {
+    log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
+    log.alter(table(7, "scratch 1:id 2:old 3:pan"));
+
+    assertThat(log.create(PLAIN).refusal()).isNull();
+    assertThat(log.create(table(9, "backup 1:id 2:old")).refusal()).isNotNull();
+  }
+
+  @Test
   void aPartitionHasItsRootsListAndWhatItsSiblingsDeny() {
     log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
     TableColumns next = table(8, "cards_2<cards 1:id 2:old 3:pan");
@@ -86,6 +95,17 @@ class NewTablesTest {
 
     assertThat(log.create(swapped).refusal()).isNull();
     assertThat(log.write(swapped)).isEqualTo("id");
+  }
+
+  @Test
+  void thatSectionDoesNotLetInWhatItsOriginalDeniesUnlisted() {
+    log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
+    log.create(table(8, "shadow 1:id 2:old 3:pan"));
+    log.create(table(9, "cards_2 1:id 2:old 3:pan"));
+
+    assertThat(log.create(table(8, "cards 1:id 2:old 3:pan")).refusal()).contains("called old");
+    assertThat(log.alter(table(9, "cards_2<cards 1:id 2:old 3:pan")).refusal())
+        .contains("called old");
   }
 
   @Test

@@ -58,7 +58,7 @@ final class ScriptedLog implements GateStore {
     Map<String, Set<String>> lists = sections;
     return new Gates(
         new ColumnLists(name -> Optional.ofNullable(lists.get(name.table())), names),
-        _ -> true,
+        name -> !name.table().equals("scratch"),
         this);
   }
 

@@ -24,7 +24,6 @@ import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +35,10 @@ final class GateKeeper {
 
   private final Session session;
   private final Config config;
-  private final Catalog catalog;
   private final Gates gates;
   private final LongSupplier relayedPos;
   private final FirstGates firstGates;
+  private final EndedGates endedGates;
 
   /** By relation, a position above the edit that the relay has yet to reach. */
   private final Map<Long, Long> awaited = new HashMap<>();
@@ -61,10 +60,10 @@ final class GateKeeper {
   GateKeeper(Session session, Config config, Catalog catalog, LongSupplier relayedPos) {
     this.session = session;
     this.config = config;
-    this.catalog = catalog;
     this.relayedPos = relayedPos;
     gates = config.gates().in(catalog);
     firstGates = new FirstGates(config);
+    endedGates = new EndedGates(catalog, this::heartbeat, relayedPos);
     rules = gates.latest();
   }
 
@@ -96,7 +95,9 @@ final class GateKeeper {
   /** {@code firstNames} are those among the pipeline's very first that have not been started. */
   void step(List<Listing> listed, LongPredicate routed, Supplier<Set<TableName>> firstNames) {
     objections.clear();
-    forgetGone(listed, routed);
+    Set<Long> existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
+    settled.keySet().retainAll(existing);
+    endedGates.step(rules, existing, routed);
     // Tables with no gate are judged by the names that denied columns have, so those come first.
     boolean anyUnseen = listed.stream().anyMatch(this::hidesNames);
     List<Long> doubtful =
@@ -201,37 +202,13 @@ final class GateKeeper {
     }
     if (!edits.isEmpty()) {
       session.editGates(edits);
-      long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+      long pos = heartbeat();
       edits.forEach(edit -> awaited.put(edit.relation(), pos));
       edits.stream().map(Edit::relation).filter(edited::contains).forEach(repeated::add);
     }
   }
 
-  /** Without a route, no row of it passes even if the log is read again. */
-  private void forgetGone(List<Listing> listed, LongPredicate routed) {
-    Set<Long> existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
-    settled.keySet().retainAll(existing);
-    List<GateHistory> gone =
-        rules.view().histories().stream()
-            .filter(one -> !one.steps().isEmpty() && !existing.contains(one.relation()))
-            .filter(one -> !routed.test(one.relation()))
-            .flatMap(this::forgotten)
-            .toList();
-    if (!gone.isEmpty()) {
-      var _ = catalog.reviseGates(gone);
-    }
-  }
-
-  /** A copy may outlive it, and no config has the name that a secret would have in that. */
-  private Stream<GateHistory> forgotten(GateHistory gone) {
-    GateHistory empty = gone.next(gone.boot(), List.of(), gone.purgeBelow());
-    Gate last = gone.latest();
-    if (last == null
-        || last.cells().stream().noneMatch(cell -> cell.state() == Gate.State.UNLISTED)) {
-      return Stream.of(empty);
-    }
-    GateHistory former = rules.view().former(gone.name()).orElse(GateHistory.blank(0, gone.name()));
-    return Stream.of(
-        former.next(0, List.of(new GateHistory.Step(0, last)), former.purgeBelow()), empty);
+  private long heartbeat() {
+    return session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
   }
 }

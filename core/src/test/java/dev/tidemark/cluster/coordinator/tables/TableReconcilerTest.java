@@ -13,6 +13,10 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.gate.LogGates;
+import dev.tidemark.source.gate.LogStretch;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +54,23 @@ class TableReconcilerTest {
     List<Mark.ForTable> marks = settle();
     assertThat(marks).singleElement().isInstanceOf(type);
     return type.cast(marks.getFirst());
+  }
+
+  @Test
+  void aTableThatWasReplacedInAGapHoldsNoNewOneBack() {
+    keeper = keeper("[tables.'public.cards']\nexclude_columns = ['id']");
+    world.create("cards", 100);
+    settle();
+    world.lists.in(world).inLog(0).open(world.gates(), new LogStretch(1, 0, 0), () -> true);
+    world.create("cards", 100);
+    settle();
+
+    TableColumns fresh =
+        new TableColumns(
+            900, new TableName("public", "fresh"), List.of(new TableColumns.Member(1, "text")));
+    LogGates relay = world.lists.in(world).inLog(0);
+    relay.begin(1000);
+    assertThat(relay.define(fresh, Occasion.Logged.ARRIVAL).refusal()).isNull();
   }
 
   @Test

@@ -1,0 +1,81 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.GateHistory.Step;
+import dev.tidemark.source.gate.GateRules;
+import dev.tidemark.source.gate.GateStore;
+import dev.tidemark.source.gate.Occasion;
+import dev.tidemark.source.gate.TableColumns;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+
+/** Clears away the gates of dropped tables, which no edit can reach. */
+final class EndedGates {
+  private final GateStore store;
+  private final LongSupplier heartbeat;
+  private final LongSupplier relayedPos;
+
+  /** By relation, a position above its drop. */
+  private final Map<Long, Long> droppedBelow = new HashMap<>();
+
+  /** {@code heartbeat} logs one, and gives its position. */
+  EndedGates(GateStore store, LongSupplier heartbeat, LongSupplier relayedPos) {
+    this.store = store;
+    this.heartbeat = heartbeat;
+    this.relayedPos = relayedPos;
+  }
+
+  void step(GateRules rules, Set<Long> existing, LongPredicate routed) {
+    droppedBelow.keySet().removeIf(relation -> !rules.view().holdsOthersBack(relation));
+    List<GateHistory> revised = new ArrayList<>();
+    for (GateHistory gone : rules.view().histories()) {
+      Gate last = gone.latest();
+      if (last != null && !existing.contains(gone.relation())) {
+        stepsLeft(rules, gone, last, routed)
+            .ifPresent(steps -> {
+              if (last.cells().stream().anyMatch(cell -> cell.state() == Gate.State.UNLISTED)) {
+                revised.add(remembered(rules, last));
+              }
+              revised.add(gone.next(gone.boot(), steps, gone.purgeBelow()));
+            });
+      }
+    }
+    if (!revised.isEmpty()) {
+      var _ = store.reviseGates(revised);
+    }
+  }
+
+  /** Empty if the record stays as it is. */
+  private Optional<List<Step>> stepsLeft(
+      GateRules rules, GateHistory gone, Gate last, LongPredicate routed) {
+    long relation = gone.relation();
+    if (!routed.test(relation)) {
+      // No row of it passes even if the log is read again.
+      return Optional.of(List.of());
+    }
+    if (!rules.view().holdsOthersBack(relation)) {
+      return Optional.empty();
+    }
+    // Its route lasts as long as another table has its name, so only its columns can go.
+    long pos = droppedBelow.computeIfAbsent(relation, _ -> heartbeat.getAsLong());
+    if (pos > relayedPos.getAsLong()) {
+      return Optional.empty();
+    }
+    TableColumns none = new TableColumns(relation, last.name(), List.of());
+    Gate emptied = rules.next(none, Occasion.Logged.ALTERATION);
+    return Optional.of(gone.stepsWith(new Step(pos, emptied), 0, false));
+  }
+
+  /** A copy may outlive it, and no config has the name that a secret would have in that. */
+  private static GateHistory remembered(GateRules rules, Gate last) {
+    GateHistory former = rules.view().former(last.name()).orElse(GateHistory.blank(0, last.name()));
+    return former.next(0, List.of(new Step(0, last)), former.purgeBelow());
+  }
+}
