@@ -149,7 +149,8 @@ public record GateRules(ColumnLists lists, GateView view) {
     boolean hasSection = lists.hasSection(table.name(), table.parents());
     boolean unseen =
         hasSection
-            ? occasion == Occasion.Logged.ARRIVAL && view.isAnyShut()
+            ? (occasion == Occasion.Logged.ARRIVAL && view.isAnyShut())
+                || (occasion instanceof Edit && !lists.of(table).isEmpty() && view.isAnyUnclaimed())
             : !vetted && (occasion instanceof Edit || view.isAnyShut() || view.isAnyUnlisted());
     List<Cell> cells = new ArrayList<>();
     for (Member column : table.columns()) {

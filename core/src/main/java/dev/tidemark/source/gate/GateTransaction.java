@@ -30,6 +30,7 @@ final class GateTransaction {
   private final long journaledPos;
   private final Map<Long, Optional<Gate>> before = new TreeMap<>();
   private final Set<Long> open = new HashSet<>();
+  private final Set<Long> regranted = new HashSet<>();
   private final Set<Long> shutOut = new HashSet<>();
   private final Set<Long> deniesMore = new HashSet<>();
   private final Map<Long, Refusal> hidden = new TreeMap<>();
@@ -168,8 +169,12 @@ final class GateTransaction {
 
   /** A mere alteration gives no right back, as moving a table makes it seem to have them all. */
   private Gate keepingLosses(long relation, Gate next, Occasion occasion) {
+    if (occasion != Occasion.Logged.ALTERATION) {
+      // The grants are told once more at the commit, as an alteration.
+      regranted.add(relation);
+    }
     Gate earlier = before.getOrDefault(relation, Optional.empty()).orElse(null);
-    return earlier == null || occasion != Occasion.Logged.ALTERATION
+    return earlier == null || regranted.contains(relation)
         ? next
         : next.withCells(cell ->
             !cell.unlogged() && earlier.cell(cell.id()).filter(Cell::ungranted).isPresent()

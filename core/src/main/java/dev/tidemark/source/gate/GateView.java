@@ -83,6 +83,13 @@ public final class GateView {
     return Optional.ofNullable(former.get(name));
   }
 
+  /** Whether a restricted table of an earlier epoch may be back under another name. */
+  boolean isAnyUnclaimed() {
+    return former.values().stream()
+        .map(GateHistory::latest)
+        .anyMatch(gate -> gate != null && !gate.denied().isEmpty());
+  }
+
   boolean deniesAny() {
     return !denied.isEmpty();
   }
