@@ -20,7 +20,7 @@ class EditedExclusionsIT {
   private int inserts;
 
   @ParameterizedTest(name = "from [{0}] to [{1}], in turn: {2}")
-  @CsvSource({",pan,true", "pan,,false", "pan,cvv,false"})
+  @CsvSource({",pan,false", ",pan,true", "pan,,false", "pan,,true", "pan,cvv,false"})
   void everyChangeIsAnEvent(String before, String after, boolean inTurn) {
     for (String table : TABLES) {
       secrets.sql(

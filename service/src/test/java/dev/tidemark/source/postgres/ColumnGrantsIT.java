@@ -225,7 +225,20 @@ class ColumnGrantsIT {
   }
 
   @Test
-  void alsoIfItsTableIsReleasedBeforeTheRelayLooks() {
+  void aRightThatIsBackWithAMembershipCostsARestartAndNoEvent() {
+    String commands = "REVOKE ALL ON t FROM @role; GRANT pg_read_all_data TO @role; @write";
+    assertThatThrownBy(() -> logOf("BEGIN", withWrite(commands), "COMMIT"))
+        .hasMessageContaining("rights of Tidemark's role");
+
+    List<Event> events =
+        database.closeLater(new LogRecorder(administrator.source().tail("next"))).events(session);
+
+    assertThat(rows(events)).hasSize(1);
+    assertThat(refusals(events)).isEmpty();
+  }
+
+  @Test
+  void aLostRightCountsThoughItsTableIsReleasedBeforeTheRelayLooks() {
     database.execute(
         "GRANT pg_read_all_data TO " + administrator.role(),
         "REVOKE SELECT (id) ON t FROM " + administrator.role());
