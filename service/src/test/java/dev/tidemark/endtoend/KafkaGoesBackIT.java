@@ -197,7 +197,8 @@ class KafkaGoesBackIT {
           } catch (SourceException e) {
             assertThat(e.isCrowded()).isTrue();
           }
-          return crowd.size() == places;
+          // The relay keeps one, on which it asks for its rights.
+          return crowd.size() == places - 1;
         });
     return crowd.getFirst();
   }
