@@ -68,6 +68,9 @@ as ending a subtransaction is slow once a transaction has touched many relations
 `year/ordinary-migrations` calls the gap of a `CREATE TABLE AS` needless if its name has been used before. In 0.5.0 that name had no lane, so the rows were missed in silence. The copy of `year_check.py` accepts that one gap
 of that one table, and only if all that it holds is the inserts of the transaction that ends it. It also accepts the gap of the table that is filled while unlogged, which now begins at its creation and not at 0, if no logged change is in it.
 
+A lane used to announce a gap if its table was renamed, written to and altered again before the old name retired, as the new name might never get a lane. The acceptance trial then showed that gap
+for the interim name of a swap. The new name has a lane from the rename now, so that rule is deleted.
+
 ## What still polls, and why
 
 The roll call stays. The log does not have the tables of a first start, of a wider `include`, of a gap, of hidden DDL, or of the bench's store, and consumers of 0.5.0 rely on `roll_call` for all of those.

@@ -80,8 +80,7 @@ final class LaneMachines implements Step {
     if (!flag(lane, "vacant")) {
       return number(lane, "/generation") == 0 ? state("Unseen") : state("Missing").put("to", to);
     }
-    String renamed = flag(lane, "strayed") ? "STRAYED" : "RENAMED";
-    String gone = flag(lane, "dropped") ? "DROPPED" : renamed;
+    String gone = flag(lane, "dropped") ? "DROPPED" : "RENAMED";
     return state("Vacant").put("to", to).put("departure", is(lane, "RETIRED") ? "RETIRED" : gone);
   }
 

@@ -136,6 +136,7 @@ final class EventOracle {
             database.isLate(id.table())
                 ? 0
                 : Objects.requireNonNullElse(lane.eventsTo(), lane.generation());
+        account.firstPos = account.settledPos;
       } else if (account.settledPos < 0 && lane.settings() != null) {
         boolean late = database.isLate(lane.placement().table());
         world.count(late ? "late start" : "start on time");

@@ -48,8 +48,6 @@ sealed interface Events {
   /** How a name came to be vacant. */
   enum Departure {
     RENAMED,
-    /** Renamed, and it may have had changes since. Those are left to its new name's lane. */
-    STRAYED,
     DROPPED,
     RETIRED,
     /** The name has other lanes now, which account for whatever table has it. */
@@ -80,8 +78,6 @@ sealed interface Events {
     BARRIER,
     RENAME,
     DROP,
-    CHANGE,
-    DDL,
     RETIRE,
     MOVE
   }
@@ -112,9 +108,6 @@ sealed interface Events {
           case Simple.BARRIER -> this instanceof Joining ? new Steady() : this;
           case Simple.RENAME -> leaving(Departure.RENAMED, to);
           case Simple.DROP -> leaving(Departure.DROPPED, to);
-          case Simple.CHANGE -> left(Departure.RENAMED) ? new Vacant(to, Departure.STRAYED) : this;
-          // It may lose its new name too before that has a lane.
-          case Simple.DDL -> left(Departure.STRAYED) ? new Missing(to) : this;
           case Simple.RETIRE -> new Vacant(to, Departure.RETIRED);
           case Simple.MOVE -> new Vacant(to, Departure.MOVED);
         };

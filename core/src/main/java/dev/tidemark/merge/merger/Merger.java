@@ -253,8 +253,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     for (LaneState lane : lanes.of(row.relation())) {
       if (lane.follows(row.relation())) {
         apply(lane, same -> LaneMerger.row(same, row));
-      } else {
-        SourceChanges.changed(lane, row.relation());
       }
     }
   }

@@ -26,8 +26,9 @@ final class SourceChanges {
       disown(lane);
     }
     if (!lane.follows(relation)) {
-      changed(lane, relation);
-    } else if (!mayPassTruncateOn(lane, relation)) {
+      return;
+    }
+    if (!mayPassTruncateOn(lane, relation)) {
       // Nor can early hold a truncate. With no place for the event, it becomes a gap.
       lane.announceGap(lane.shard.pos() - 1, lane.shard.pos());
     } else {
@@ -42,13 +43,6 @@ final class SourceChanges {
       } else {
         lane.freeze();
       }
-    }
-  }
-
-  /** The relation has, or may have, a change that the lane does not take. */
-  static void changed(LaneState lane, long relation) {
-    if (lane.isOf(relation)) {
-      lane.note(Events.Simple.CHANGE);
     }
   }
 
@@ -81,11 +75,6 @@ final class SourceChanges {
     }
     if (lane.follows(relation)) {
       followed(lane, altered);
-    } else if (lane.isOf(relation)) {
-      lane.note(Events.Simple.DDL);
-      if (altered.now() instanceof Description.Refused) {
-        changed(lane, relation);
-      }
     }
     if (dropped
         && lane.isOf(relation)

@@ -217,33 +217,13 @@ class ConsumerFactsTest implements Output {
         .isEqualTo(new LaneProgress.Gap(101, 104));
   }
 
+  /** That name has had a lane since the rename. */
   @Test
-  void soDoesATableThatIsRenamedWrittenToAndDropped(@TempDir Path spills) {
+  void aRenamedTablesChangesAreLeftToItsNewName() {
     commit(renamedTo("aside"));
     insert();
-    merger = resume(merger.save(), spills);
-    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
-
-    assertThat(merger.report(pos, true).lanes().getFirst().gap())
-        .isEqualTo(new LaneProgress.Gap(101, 105));
-  }
-
-  @Test
-  void soDoesOneThatIsTruncatedBetweenTwoRenames() {
-    commit(renamedTo("aside"));
     commit(new Entry.Truncate(1, RELATION));
-    commit(renamedTo("excluded"));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
-
-    assertThat(merger.report(pos, true).lanes().getFirst().gap())
-        .isEqualTo(new LaneProgress.Gap(101, 105));
-  }
-
-  @Test
-  void aTableThatKeepsItsNewNameLeavesTheGapToThatName() {
-    commit(renamedTo("aside"));
-    insert();
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();

@@ -4,8 +4,11 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
@@ -19,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RenamedAndUnpublishedTest {
   private static final TableName ASIDE = new TableName("public", "aside");
 
+  private static final Placement NEW = new Placement(ASIDE, "aside", false, List.of(0));
+
   private ScriptedShard shard;
 
   @BeforeEach
@@ -27,24 +32,28 @@ class RenamedAndUnpublishedTest {
     ScriptedTable table = new ScriptedTable(shard);
     table.goLive();
     List<Column> columns = table.capture.shape().columns();
-    shard.rewrite(new Shape(ASIDE, 1, 1, columns, List.of(), List.of()));
+    Shape renamed = new Shape(ASIDE, 1, 1, columns, List.of(), List.of());
+    shard.rewrite(renamed);
+    Capture capture = new Capture(renamed, NEW, table.capture.settings(), List.of());
+    shard.mark(new Mark.Created(capture, false, true, false, null));
   }
 
   @Test
-  void itsOldNameHasAGap() {
+  void itsNewNameHasTheEvent() {
     shard.insert("logged");
     dropAndRetire();
 
-    assertThat(shard.lane().gap()).isNotNull();
+    assertThat(lane(NEW).earlySeq()).isEqualTo(1);
+    assertThat(shard.gaps).isEmpty();
   }
 
   @Test
-  void soItHasIfTheTableLostItsIdentityFirst() {
+  void orAGapIfTheTableLostItsIdentityFirst() {
     shard.alter(new Description.Refused(ASIDE, "no identity"));
     // Its writes from here on are not logged.
     dropAndRetire();
 
-    assertThat(shard.lane().gap()).isNotNull();
+    assertThat(lane(NEW).gap()).isNotNull();
   }
 
   /** As after a move to a closed schema, which the log tells of once more at its commit. */
@@ -54,14 +63,23 @@ class RenamedAndUnpublishedTest {
     shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
     shard.settle();
 
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-    assertThat(shard.lane().gap()).isNull();
+    assertThat(lane(PLACEMENT).state()).isEqualTo(TableState.RETIRED);
+    assertThat(lane(PLACEMENT).gap()).isNull();
   }
 
   private void dropAndRetire() {
     shard.drop();
     shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.mark(new Mark.Retire(NEW, Long.MAX_VALUE, false, true));
     shard.settle();
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(List.of(lane(PLACEMENT), lane(NEW)))
+        .allMatch(lane -> lane.state() == TableState.RETIRED);
+  }
+
+  private LaneProgress lane(Placement table) {
+    return shard.lanes().stream()
+        .filter(lane -> lane.placement().equals(table))
+        .findFirst()
+        .orElseThrow();
   }
 }

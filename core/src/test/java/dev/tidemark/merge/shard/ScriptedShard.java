@@ -279,7 +279,11 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   LaneProgress lane() {
-    return progress.shard(0).orElseThrow().lanes().getFirst();
+    return lanes().getFirst();
+  }
+
+  List<LaneProgress> lanes() {
+    return progress.shard(0).orElseThrow().lanes();
   }
 
   @Override
