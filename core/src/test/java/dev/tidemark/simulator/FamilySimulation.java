@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * One seed's run with {@link PartitionTrees}, whose DDL goes on while nodes fail. In the calm that
@@ -44,7 +45,7 @@ final class FamilySimulation {
             world,
             database,
             name ->
-                broker.tables.of(name) instanceof TableRecord record && record.leaving() != null);
+                Optional.ofNullable(broker.tables.of(name)).map(TableRecord::leaving).isPresent());
     losesLog = world.chance(0.2);
   }
 

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class ProgressSkipIT extends OnOneBroker {
   private static final String REPORT =
       """
-      {"version":1,"shard":0,"epoch":0,"pos":%d,"ts":0,"changes":0,"full":%b,"lanes":[%s]}\
+      {"version":1,"shard":0,"epoch":0,"pos":%d,"ts":1,"changes":0,"full":%b,"lanes":[%s]}\
       """;
   private static final String LANE =
       """

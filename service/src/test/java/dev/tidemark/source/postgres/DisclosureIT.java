@@ -2,7 +2,6 @@ package dev.tidemark.source.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.bytes.Envelope;
@@ -14,7 +13,6 @@ import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.Session;
-import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.HexFormat;
@@ -45,22 +43,27 @@ class DisclosureIT {
   }
 
   @Test
-  void aMarkThatWasLoggedInClearStillArrives() {
+  void aMarkThatWasLoggedInClearIsIgnored() {
     database.events();
     byte[] mark = Envelope.seal(1, Slice.utf8("{\"mark\":\"PauseAll\",\"paused\":true}"));
     String call =
         "SELECT @name@.mark(ARRAY[decode('" + HexFormat.of().formatHex(mark) + "', 'hex')])";
     database.execute(Names.of(database.name).sql(call));
-    assertThat(database.events()).containsExactly(new LogRecorder.Marked(Slice.of(mark)));
+    assertThat(database.events()).isEmpty();
   }
 
   @Test
-  void aSessionThatOutlivesTheSecretLogsNoMark() {
+  void aSessionThatOutlivesTheSecretLogsMarksThatArrive() {
     Session old = database.session();
     old.mark(List.of(new byte[1]));
     database.source().admin().destroy(true);
     old.setUp();
-    assertThatThrownBy(() -> old.mark(List.of(new byte[1]))).isInstanceOf(SourceException.class);
+    database.events();
+    byte[] mark = "after".getBytes(UTF_8);
+
+    old.mark(List.of(mark));
+
+    assertThat(database.events()).containsExactly(new LogRecorder.Marked(Slice.of(mark)));
   }
 
   @Test
@@ -96,10 +99,11 @@ class DisclosureIT {
         .containsExactly(inserted(shape, "1", "2"), inserted(shape, "2", "4"));
 
     database.execute("ALTER TABLE people ALTER again DROP EXPRESSION");
-    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
-    Shape wider = database.capture("people");
+    // It still has the values that were generated, so only an operator can let it in.
+    assertThat(database.alterations(shape)).noneMatch(Altered::imagesChanged);
+    assertThat(database.capture("people").columns()).isEqualTo(shape.columns());
     database.execute("INSERT INTO people (id, again) VALUES (3, 'plain')");
-    assertThat(database.events()).containsExactly(inserted(wider, "3", "6", "plain"));
+    assertThat(database.events()).containsExactly(inserted(shape, "3", "6"));
   }
 
   @Test
