@@ -78,7 +78,8 @@ class SetUpIT {
         }
         secured.execute("INSERT INTO " + quoted + " SELECT generate_series(1, 200000)");
         assertThat(log.events(session).size()).isEqualTo(200_000);
-        assertThat(secured.query("SELECT count(*) FROM pg_stat_ssl WHERE ssl")).isEqualTo("3");
+        // The tail has a second connection, on which it asks for its role's rights.
+        assertThat(secured.query("SELECT count(*) FROM pg_stat_ssl WHERE ssl")).isEqualTo("4");
         assertThat(session.protection().yieldToWriters()).isZero();
         secured.execute("DROP TABLE " + quoted);
         assertThat(log.events(session)).isNotEmpty();
