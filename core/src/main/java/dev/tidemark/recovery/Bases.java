@@ -50,9 +50,12 @@ public final class Bases {
 
   /**
    * The mark for a fresh copy of a table with these lanes, some of which may be damaged or parked.
+   *
+   * @param reportedPos how far all its shards had reported before the lanes were read. Any lane may
+   *     have parked records above that by the time that it meets the mark.
    */
   public static Mark.FreshCopy freshCopy(
-      Placement table, List<LaneProgress> lanes, long seqBase, boolean emptied) {
+      Placement table, long reportedPos, List<LaneProgress> lanes, long seqBase, boolean emptied) {
     List<Long> failedAt = new ArrayList<>(Collections.nCopies(table.lanes(), 0L));
     lanes.stream()
         .filter(lane -> lane.state() == TableState.FAILED)
@@ -60,7 +63,7 @@ public final class Bases {
     Optional<Long> parkedPos =
         lanes.stream()
             .filter(lane -> lane.parked() != null)
-            .map(lane -> requireNonNull(lane.eventsTo()))
+            .map(lane -> Math.min(reportedPos, requireNonNull(lane.eventsTo())))
             .min(Long::compare);
     return new Mark.FreshCopy(table, seqBase, emptied, failedAt, parkedPos.orElse(null));
   }

@@ -2,6 +2,11 @@ package dev.tidemark.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Samples;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,6 +36,18 @@ class BasesTest {
     long late = Instant.parse("2090-01-01T00:00:00Z").toEpochMilli();
 
     assertThat(Bases.seq(List.of(), 0, late)).isLessThan(1L << 53);
+  }
+
+  /** That lane may have parked records of any position that its shard had yet to reach. */
+  @Test
+  void parkedRecordsAreGivenUpFromWhereTheSlowestShardHadReported() {
+    Placement table = new Placement(new TableName("public", "t"), "p.t", false, List.of(0, 1));
+    LaneProgress live = Samples.live(Samples.capture(table, Format.JSON), 1);
+    List<LaneProgress> lanes = List.of(live.parkedSince(live, 400, 10, "denied"));
+
+    assertThat(Bases.freshCopy(table, 230, lanes, 5000, false).parkedPos()).isEqualTo(230);
+    assertThat(Bases.freshCopy(table, 450, lanes, 5000, false).parkedPos()).isEqualTo(400);
+    assertThat(Bases.freshCopy(table, 230, List.of(live), 5000, false).parkedPos()).isNull();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -88,6 +89,9 @@ final class Excuses {
   private boolean hasRefusedWrites;
   private final Map<TableName, Long> overflowMicros = new HashMap<>();
 
+  /** The marks that reports have called for. The topic may take the records before one arrives. */
+  private final Set<Mark.Overflow> dueOverflows = new HashSet<>();
+
   private record Live(long generation, long micros) {}
 
   /** A shard's last saved state, and a position below its last transaction. */
@@ -111,8 +115,9 @@ final class Excuses {
   }
 
   /** A report has shown more parked than the bound. */
-  void overflow(TableName table) {
-    overflowMicros.put(table, database.micros());
+  void overflow(LaneProgress lane) {
+    overflowMicros.put(lane.placement().table(), database.micros());
+    dueOverflows.add(new Mark.Overflow(lane.placement(), lane.generation()));
   }
 
   boolean hasOverflowed(TableName table) {
@@ -289,6 +294,9 @@ final class Excuses {
   private boolean isInterrupted(Placement table) {
     return isRecent(table, database.expiredMicros)
         || isRecent(table, overflowMicros)
+        || dueOverflows.stream()
+            .filter(mark -> mark.placement().equals(table))
+            .anyMatch(mark -> isRecent(table, database.overflowMarks.getOrDefault(mark, NEVER)))
         || isCopiedAfresh(table)
         || isRecent(table, database.alteredMicros)
         || suffers(table, loss -> table.shards().contains(loss.shard));

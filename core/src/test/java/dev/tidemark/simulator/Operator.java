@@ -95,7 +95,7 @@ final class Operator {
             .distinct()
             .toList();
     for (Placement table : failed) {
-      Slice mark = Slice.of(remedy(table, progress.lanes(table)).encode());
+      Slice mark = Slice.of(remedy(table, progress.pos(table), progress.lanes(table)).encode());
       long txid = database.begin();
       database.log(txid, List.of(log -> log.mark(mark)));
       database.running.remove(txid);
@@ -103,7 +103,7 @@ final class Operator {
   }
 
   /** An operator knows whether a table was swapped or dropped, though the log may not. */
-  private Mark remedy(Placement table, List<LaneProgress> lanes) {
+  private Mark remedy(Placement table, long reportedPos, List<LaneProgress> lanes) {
     for (LaneProgress lane : lanes) {
       if (KeptRowsOracle.asksWhetherRowsStay(lane)) {
         world.count("asked whether rows stay");
@@ -118,7 +118,7 @@ final class Operator {
       world.count("parked records given up");
       table.shards().forEach(shard -> broker.oracle.excuses.lose(shard, Excuses.Lost.OUTPUT));
     }
-    return Bases.freshCopy(table, lanes, base, false);
+    return Bases.freshCopy(table, reportedPos, lanes, base, false);
   }
 
   /** Only a clock can tell how far a restored Kafka had come, so it must then be right. */

@@ -90,6 +90,7 @@ final class Oracle implements Judge {
 
   private final World world;
   private final Database database;
+  private final boolean canTruncate;
   private final Map<RecordId, Sent> everSent = new HashMap<>();
   private final Map<LaneId, Mirror> mirrors = new LinkedHashMap<>();
 
@@ -109,6 +110,7 @@ final class Oracle implements Judge {
   Oracle(World world, Database database, boolean canTruncate) {
     this.world = world;
     this.database = database;
+    this.canTruncate = canTruncate;
     events = new EventOracle(world, database);
     arrivals = new ArrivalOracle(world, database, events);
     excuses = new Excuses(database, canTruncate);
@@ -158,6 +160,7 @@ final class Oracle implements Judge {
     }
     world.trace(sent);
     Mirror mirror = mirror(sent.id());
+    beginAtBase(sent.id(), mirror, row.seq() - 1);
     boolean truncate = row.op() == Op.TRUNCATE;
     boolean inOrder = mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos;
     boolean jump = truncate && row.seq() > mirror.seq + 1;
@@ -208,6 +211,13 @@ final class Oracle implements Judge {
     }
   }
 
+  /** With no truncate to jump at, a lane that has had no record begins right above its base. */
+  private void beginAtBase(LaneId id, Mirror mirror, long seq) {
+    if (!canTruncate && mirror.records.isEmpty() && excuses.isBase(id.table(), seq)) {
+      mirror.seq = seq;
+    }
+  }
+
   /** As far as reports have named it. */
   private Placement placement(Sent sent, int shard) {
     TableName table = sent.id().table();
@@ -249,6 +259,7 @@ final class Oracle implements Judge {
       Mirror mirror = counted.computeIfAbsent(id, _ -> new Mirror());
       LaneProgress earlier = mirror.progress;
       mirror.progress = lane;
+      beginAtBase(id, mirror, lane.freshSeq() - 1);
       // The gap of a late start grows until the transactions that were open then have ended.
       if (earlier != null && earlier.settings() != null) {
         require(
@@ -311,7 +322,7 @@ final class Oracle implements Judge {
         world.count("lane shown as parked");
         if (lane.parked().bytes() > Mark.Overflow.BYTES) {
           world.count("too much parked");
-          excuses.overflow(id.table());
+          excuses.overflow(lane);
         }
         require(excuses.allowsParking(), "nothing was refused: %s", lane);
         require(

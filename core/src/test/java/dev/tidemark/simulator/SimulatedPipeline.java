@@ -16,6 +16,7 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.TopicReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +141,15 @@ record SimulatedPipeline(Broker broker, Host host)
       }
     }
     return seq;
+  }
+
+  /** The simulated records are not encoded, so only a lane that has none can be scanned. */
+  @Override
+  public void scan(Lane lane, Consumer<TopicReader.Stored> sink) {
+    Oracle.LaneId id = new Oracle.LaneId(lane.capture().name(), lane.index());
+    if (!broker.call(host, () -> broker.judge.records(id).isEmpty())) {
+      OutputReader.super.scan(lane, sink);
+    }
   }
 
   private Broker.Topics topics(int shard) {

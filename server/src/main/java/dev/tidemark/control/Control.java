@@ -82,8 +82,7 @@ public final class Control implements AutoCloseable {
   /** Throws, with nothing written, if one of the tables needs another remedy. */
   public void resnapshot(List<Placement> tables, Remedy remedy, Duration timeout) {
     ProgressView progress = pipeline().progress();
-    List<Mark> marks =
-        tables.stream().map(table -> remedy.mark(table, progress.lanes(table))).toList();
+    List<Mark> marks = tables.stream().map(table -> remedy.mark(table, progress)).toList();
     if (remedy.isFresh()) {
       pipeline().readoptTopics(tables);
     }

@@ -2,6 +2,7 @@ package dev.tidemark.control;
 
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.recovery.Bases;
@@ -25,7 +26,9 @@ public enum Remedy {
   }
 
   /** Throws if a lane would only ignore it. */
-  Mark mark(Placement table, List<LaneProgress> lanes) {
+  Mark mark(Placement table, ProgressView progress) {
+    long reportedPos = progress.pos(table);
+    List<LaneProgress> lanes = progress.lanes(table);
     if (asksFor(lanes, "--keep-rows")) {
       if (this != KEEP_ROWS && this != DELETE_ROWS) {
         throw new IllegalStateException(
@@ -42,7 +45,7 @@ public enum Remedy {
       // A table that has failed may have used any seq.
       boolean failed = lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED);
       long base = failed ? Bases.seq(lanes, 0, System.currentTimeMillis()) : 0;
-      return Bases.freshCopy(table, lanes, base, this == EMPTIED);
+      return Bases.freshCopy(table, reportedPos, lanes, base, this == EMPTIED);
     }
     if (lanes.stream().anyMatch(lane -> lane.parked() != null)) {
       throw new IllegalStateException(

@@ -56,6 +56,26 @@ final class LaneLifecycle {
     }
   }
 
+  /**
+   * The others say nothing to a new lane. They can come after their lane was forgotten, and one
+   * that they brought back would stand for a table whose changes were never seen.
+   */
+  static boolean makesALane(Mark.ForTable mark) {
+    return switch (mark) {
+      case Mark.Start _,
+          Mark.Created _,
+          Mark.Blocked _,
+          Mark.Watch _,
+          Mark.Refuse _,
+          Mark.Retire _,
+          Mark.Revive _,
+          Mark.FreshCopy _ ->
+          true;
+      case Mark.Pause pause -> pause.paused();
+      default -> false;
+    };
+  }
+
   /** Whether a mark of the coordinator that was based on this generation still holds. */
   static boolean heeds(LaneState lane, long basis) {
     return lane.generation() <= basis && !lane.work().awaitsOperator();

@@ -282,15 +282,21 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         }
         eventful = true;
       }
+      // The lost stretch may have announced another table under the name, whose events are owed.
+      case Mark.Start start when gap.save() != null ->
+          markTable(start.confirmed(start.describedAfter(), true));
       case Mark.ForTable one -> markTable(one);
     }
   }
 
   private void markTable(Mark.ForTable mark) {
-    LaneState lane = lanes.of(mark.placement());
     if (mark instanceof Mark.High high) {
       stagingFloor.saw(high.stagedFor(shard.index), shard.pos());
     }
+    if (!lanes.has(mark.placement()) && !LaneLifecycle.makesALane(mark)) {
+      return;
+    }
+    LaneState lane = lanes.of(mark.placement());
     boolean wasStarted = lane.output.isStarted();
     Work before = lane.work();
     apply(lane, _ -> LaneLifecycle.mark(lane, mark));

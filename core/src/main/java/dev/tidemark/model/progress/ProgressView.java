@@ -12,6 +12,11 @@ public interface ProgressView {
   /** The shard's position, or zero. Cheaper than {@link #shard}. */
   long pos(int shard);
 
+  /** The lowest position of the table's shards. */
+  default long pos(Placement table) {
+    return table.shards().stream().mapToLong(this::pos).min().orElseThrow();
+  }
+
   /** The table's lanes that have reported, in lane order. */
   List<LaneProgress> lanes(Placement placement);
 }

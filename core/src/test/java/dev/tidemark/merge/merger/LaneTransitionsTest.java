@@ -83,6 +83,7 @@ class LaneTransitionsTest {
     placement = new Placement(new TableName("public", "t"), "p.t", shared, List.of(0));
     settings = new Settings(format, stop, false, false, false, false, keep);
     ScriptedMerger first = new ScriptedMerger(spills, MergerState.EMPTY);
+    first.mark(new Mark.Pause(placement, true));
     first.mark(new Mark.Pause(placement, false));
     Deque<Reached> open = new ArrayDeque<>(List.of(new Reached(first.merger.save(), List.of())));
     Set<List<Object>> seen = new HashSet<>();

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -93,6 +95,17 @@ final class Departures {
         && table != null
         && record.placement().id().equals(leaf.id())
         && !record.excludes(table.relation(), table.attachment());
+  }
+
+  /**
+   * Whether it is a member, and under the parents that it was placed by. Once two roots have
+   * swapped names, its topic gets the other's leaves, whose keys are no different from its own.
+   */
+  boolean stays(Placement leaf) {
+    return isMember(leaf)
+        && requireNonNull(placements.record(leaf.table()))
+            .parents()
+            .equals(requireNonNull(listed.get(leaf.table())).parents());
   }
 
   boolean isCatchAll(TableName name) {

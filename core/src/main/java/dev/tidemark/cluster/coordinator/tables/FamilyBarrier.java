@@ -128,7 +128,7 @@ final class FamilyBarrier {
             .map(TableRecord::name);
     return new Debts(
         sight.isBehind(lanes)
-            || owing.stream().anyMatch(lane -> !departures.isMember(lane.placement())),
+            || owing.stream().anyMatch(lane -> !departures.stays(lane.placement())),
         names(
                 owing.stream()
                     .filter(lane ->

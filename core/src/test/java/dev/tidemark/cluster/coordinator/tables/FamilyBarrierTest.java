@@ -1,0 +1,73 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.TableRecord.Admission;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Session.Listing;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A new leaf comes to a topic in which an older one has rows. */
+class FamilyBarrierTest {
+  private static final TableName ROOT = new TableName("public", "orders");
+  private static final Attachment OLD = new Attachment(100, "a", false, true);
+
+  @Test
+  void itStartsBesideASibling() {
+    assertThat(starts(ROOT, new Attachment(100, "b", false, true))).isTrue();
+  }
+
+  @Test
+  void itWaitsForALeafOfTheRootThatHadTheNameBefore() {
+    TableName renamed = new TableName("public", "orders_old");
+
+    assertThat(starts(renamed, new Attachment(200, "b", false, true))).isFalse();
+  }
+
+  private static boolean starts(TableName rootOfOlder, Attachment attachment) {
+    Capture older = leaf("older");
+    Capture newer = leaf("newer");
+    TableRecord record = TableRecord.of(newer.placement(), false).withRelation(8);
+    FakeWorld world = new FakeWorld();
+    world.reports = true;
+    TableRecord admitted =
+        TableRecord.of(older.placement(), false)
+            .withRelation(7)
+            .with(new Admission(7, OLD, List.of()));
+    world.write(List.of(admitted.withVersion(1), record.withVersion(1)));
+    LaneProgress live = FakeWorld.lane(older, 0, TableState.LIVE, 1);
+    world.lanes.put(older.name(), List.of(FakeWorld.with(live, TableState.LIVE, 3, 0)));
+    Listing stayer = new Listing(older.name(), 7, 1, 1, 0, false, List.of(rootOfOlder), OLD);
+    Listing comer = new Listing(newer.name(), 8, 1, 1, 0, false, List.of(ROOT), attachment);
+
+    Placements placements = new Placements(world, 1);
+    Sightings sightings = new Sightings(world, world);
+    Departures departures = new Departures(placements, world, sightings);
+    sightings.listed(Map.of(stayer.name(), stayer, comer.name(), comer));
+    departures.look(List.of(stayer, comer));
+    sightings.mark();
+    world.merge();
+    Decision start = new Decision(newer.placement(), new Mark.Start(newer, 1, 0, false, 0, 0), 0);
+    return new FamilyBarrier(placements, departures, world, sightings, new CatalogSight(world))
+        .review(new PendingTable(comer, record, List.of(), RequiredAction.START), start)
+        .equals(start);
+  }
+
+  private static Capture leaf(String name) {
+    Placement placement =
+        new Placement(new TableName("public", name), "n.orders", true, List.of(0), List.of(ROOT));
+    return Samples.capture(placement.inFamily(List.of(0), null), Format.DEBEZIUM);
+  }
+}
