@@ -138,7 +138,7 @@ final class FamilySimulation {
     if (world.chance(0.4)) {
       mark(new Mark.Resnapshot(table));
     }
-    world.after(world.random.nextInt(6000), () -> mark(new Mark.PauseAll(false)));
+    world.after(world.random.nextInt(6000), () -> mark(new Mark.Pause(table, false)));
   }
 
   /** It repeats, as a gap can swallow a mark. */
