@@ -98,6 +98,10 @@ final class Oracle implements Judge {
   private final Map<LaneId, Mirror> counted = new LinkedHashMap<>();
 
   private final Map<LaneId, Long> earlySeqs = new HashMap<>();
+
+  /** What those were when Kafka was restored. A new-epoch under way may have read them before. */
+  private final Map<LaneId, Long> undoneEarlySeqs = new HashMap<>();
+
   private final EventOracle events;
   private final ArrivalOracle arrivals;
   final KeptRowsOracle kept;
@@ -307,7 +311,10 @@ final class Oracle implements Judge {
       require(
           lane.earlySeq() <= earlySeq
               || excuses.mayHaveLostParked(report.shard())
-              || excuses.isBase(id.table(), lane.earlySeq()),
+              || excuses.isBase(id.table(), lane.earlySeq())
+              || (lane.settings() == null
+                  && excuses.hasBeenBlank(report.shard())
+                  && lane.earlySeq() <= undoneEarlySeqs.getOrDefault(id, 0L)),
           "progress is ahead of early: %s",
           lane);
       // A lane that has started blank counts nothing until its start has been delivered.
@@ -406,7 +413,10 @@ final class Oracle implements Judge {
             Backups.of(histories, history -> history),
             events.backUp(),
             excuses.backUp());
-    return () -> steps.forEach(Runnable::run);
+    return () -> {
+      earlySeqs.forEach((id, seq) -> undoneEarlySeqs.merge(id, seq, Math::max));
+      steps.forEach(Runnable::run);
+    };
   }
 
   private void count(LaneId id, long throughSeq) {
