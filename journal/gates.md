@@ -52,6 +52,13 @@ A third of the seeds have secret columns, which migrations rename, drop and disg
 | A table that could not be locked waited for its edit for ever, and never said why it failed. | Only the first edit is waited for. |
 | A table was renamed aside, and its former name was listed later (`operator/purge-misses-renamed-table`). It is live, so no rule for ended topics applied. | `purge` names it. |
 
+Two more concern a new epoch.
+
+| found | fix |
+|---|---|
+| A restricted table is back under another name in a new epoch, and a pattern's section fits it. | While a gate of the last epoch is unclaimed, a table whose section lists columns waits. |
+| A copy was born in a new epoch before the restricted tables had been looked at, and went live. | The last epoch's gates are stored shut, until they are claimed or every table has a gate. |
+
 ## Grants
 
 - **57.** `lost_grants.sql` rebuilt access lists under the command's snapshot. Now a `REVOKE` that has narrowed the role's rights logs a bare flag, and that transaction's changes

@@ -282,7 +282,9 @@ class MovingExclusionsIT {
     secrets.sql(ASIDE, "INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
     secrets.rig.startNodes();
 
-    secrets.await("cards", lane -> lane.error() != null || lane.digest().rows() == 2);
+    secrets.await(
+        "cards",
+        lane -> String.valueOf(lane.error()).contains("pan_old") || lane.digest().rows() == 2);
     secrets.assertNoLeak();
     assertThat(secrets.lanes("cards").getFirst().error()).contains("pan_old");
   }
@@ -295,7 +297,7 @@ class MovingExclusionsIT {
     secrets.createCards("cards");
     secrets.sql(ASIDE, backUp("early"));
     secrets.rig.startNodes();
-    secrets.await("cards", lane -> lane.error() != null);
+    secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
 
     secrets.sql(backUp("late"), "ALTER TABLE cards DROP pan_old");
 
@@ -304,6 +306,22 @@ class MovingExclusionsIT {
       assertThat(secrets.lanes(backup).getFirst().error()).as(backup).contains("pan_old");
     }
     secrets.assertNoLeak();
+  }
+
+  @Test
+  void aRestrictedTableThatTheNewSourceLacksHoldsNoLaterTableBack() {
+    String create = "CREATE TABLE %s (id int PRIMARY KEY); ALTER TABLE %1$s REPLICA IDENTITY FULL";
+    secrets.sql(create.formatted("orders"));
+    start();
+    secrets.replaceSource();
+    secrets.sql(create.formatted("orders"), "INSERT INTO orders VALUES (1)");
+    secrets.rig.startNodes();
+    secrets.await("orders", lane -> lane.state() == TableState.LIVE && lane.digest().rows() == 1);
+
+    secrets.sql(create.formatted("later"), "INSERT INTO later VALUES (1)");
+
+    secrets.await("later", lane -> lane.error() != null || lane.digest().rows() == 1);
+    assertThat(secrets.lanes("later").getFirst().error()).isNull();
   }
 
   private static String backUp(String suffix) {

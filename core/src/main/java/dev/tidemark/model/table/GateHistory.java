@@ -71,14 +71,17 @@ public record GateHistory(
         otherPurgeBelow);
   }
 
-  /** For a source whose ids and positions mean other things now. */
+  /**
+   * For a source whose ids and positions mean other things now, and whose names nobody has seen.
+   */
   public GateHistory withoutRelation() {
+    Gate last = latest();
     return new GateHistory(
         0,
         version,
         name,
         0,
-        steps.isEmpty() ? steps : List.of(new Step(0, latest(), false)),
+        last == null ? List.of() : List.of(new Step(0, last.shutUntil(1))),
         purgeBelow == 0 ? 0 : Long.MAX_VALUE);
   }
 }

@@ -147,11 +147,14 @@ public record GateRules(ColumnLists lists, GateView view) {
             : occasion == Occasion.Logged.ALTERATION || !excludesAny();
     // No log shows what the denied columns were called when such a table was made.
     boolean hasSection = lists.hasSection(table.name(), table.parents());
+    boolean namesUnknown = view.isAnyShut() || !view.unclaimed().isEmpty();
     boolean unseen =
         hasSection
-            ? (occasion == Occasion.Logged.ARRIVAL && view.isAnyShut())
-                || (occasion instanceof Edit && !lists.of(table).isEmpty() && view.isAnyUnclaimed())
-            : !vetted && (occasion instanceof Edit || view.isAnyShut() || view.isAnyUnlisted());
+            ? (occasion == Occasion.Logged.ARRIVAL && namesUnknown)
+                || (occasion instanceof Edit
+                    && !lists.of(table).isEmpty()
+                    && !view.unclaimed().isEmpty())
+            : !vetted && (occasion instanceof Edit || namesUnknown || view.isAnyUnlisted());
     List<Cell> cells = new ArrayList<>();
     for (Member column : table.columns()) {
       Optional<State> state = view.deniedBySiblings(table, column.name()).map(Cell::state);

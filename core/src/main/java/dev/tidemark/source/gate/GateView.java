@@ -83,11 +83,12 @@ public final class GateView {
     return Optional.ofNullable(former.get(name));
   }
 
-  /** Whether a restricted table of an earlier epoch may be back under another name. */
-  boolean isAnyUnclaimed() {
+  /** The restricted tables of an earlier epoch that nobody has looked for in this one. */
+  public List<GateHistory> unclaimed() {
     return former.values().stream()
-        .map(GateHistory::latest)
-        .anyMatch(gate -> gate != null && !gate.denied().isEmpty());
+        .filter(history ->
+            history.latest() instanceof Gate gate && gate.shut() && !gate.denied().isEmpty())
+        .toList();
   }
 
   boolean deniesAny() {

@@ -38,4 +38,15 @@ class EditsTest {
 
     assertThat(log.write(renamed)).startsWith("refused").contains("old");
   }
+
+  @Test
+  void soDoesOneThatIsBornBeforeTheRestrictedOnesHaveBeenLookedAt() {
+    log.configure(Map.of("cards", Set.of("pan")));
+    log.start(table(7, "cards 1:id 2:pan"));
+    log.stored.forgetRelations();
+
+    assertThat(log.create(table(8, "backup 1:id 2:old")).refusal()).isNotNull();
+    log.start(table(9, "cards 1:id 2:pan"));
+    assertThat(log.create(table(10, "later 1:id")).refusal()).isNull();
+  }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.GateHistory.Step;
@@ -46,6 +48,19 @@ final class EndedGates {
               revised.add(gone.next(gone.boot(), steps, gone.purgeBelow()));
             });
       }
+    }
+    if (!revised.isEmpty()) {
+      var _ = store.reviseGates(revised);
+    }
+  }
+
+  /** Once every table has a gate, those of an earlier epoch that none has claimed are gone. */
+  void endSearch(GateRules rules) {
+    List<GateHistory> revised = new ArrayList<>();
+    for (GateHistory gone : rules.view().unclaimed()) {
+      Gate last = requireNonNull(gone.latest());
+      Gate lifted = new Gate(last.name(), last.parents(), last.cells(), last.newcomer(), 0);
+      revised.add(gone.next(0, List.of(new Step(0, lifted)), gone.purgeBelow()));
     }
     if (!revised.isEmpty()) {
       var _ = store.reviseGates(revised);

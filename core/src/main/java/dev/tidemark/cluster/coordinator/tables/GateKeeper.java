@@ -98,6 +98,9 @@ final class GateKeeper {
     Set<Long> existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
     settled.keySet().retainAll(existing);
     endedGates.step(rules, existing, routed);
+    if (listed.stream().noneMatch(this::awaitsFirstGate)) {
+      endedGates.endSearch(rules);
+    }
     // Tables with no gate are judged by the names that denied columns have, so those come first.
     boolean anyUnseen = listed.stream().anyMatch(this::hidesNames);
     List<Long> doubtful =
@@ -148,6 +151,12 @@ final class GateKeeper {
         && !last.denied().isEmpty()
         && config.includes(table.name())
         && (last.shut() || rules.view().gate(table.relation()) == null);
+  }
+
+  private boolean awaitsFirstGate(Listing table) {
+    return rules.view().gate(table.relation()) == null
+        && config.includes(table.name())
+        && (!repeated.contains(table.relation()) || hidesNames(table));
   }
 
   private @Nullable Gate lastGate(Listing table) {
