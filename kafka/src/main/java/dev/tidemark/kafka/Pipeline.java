@@ -23,6 +23,7 @@ import dev.tidemark.kafka.readback.KafkaOutputReader;
 import dev.tidemark.kafka.readback.KafkaProgress;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.readback.SharedReads;
+import dev.tidemark.kafka.shard.Checkpoints;
 import dev.tidemark.kafka.shard.KafkaJournalWriter;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
@@ -194,7 +195,7 @@ public final class Pipeline implements Remains, AutoCloseable {
 
   @Override
   public void rebuildCatalog(Catalog.Binding binding) {
-    new CatalogRecovery(topics).restore(catalog, binding);
+    new CatalogRecovery(topics).restore(catalog, binding, Checkpoints.tables(topics));
   }
 
   @Override

@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -219,6 +221,11 @@ class WentBackIT {
     operator.cluster().nodes().forEach(JavaProcess::kill);
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
       admin.deleteTopics(List.of("orders._catalog", "orders.progress")).all().get();
+      // Or it would depend on the time whether the journal still has the table's start.
+      RecordsToDelete all = RecordsToDelete.beforeOffset(-1);
+      for (int shard = 0; shard < 2; shard++) {
+        admin.deleteRecords(Map.of(new TopicPartition("orders._journal", shard), all)).all().get();
+      }
     }
     source.execute("INSERT INTO ledger VALUES (2)");
     operator.ok("up", "--nodes=1");

@@ -50,6 +50,12 @@ class LostDeletesIT {
       Programs.delete(disk.resolve(one));
       Programs.copy(rig.directory().resolve(one), disk.resolve(one));
     });
+    Programs.await(
+        "both have failed", () -> rig.run("status").out().split("Kafka has lost").length == 3);
+    assertThat(rig.run("status").err()).contains("public.cards", "resnapshot --fresh");
+    assertThat(cardsDownstream()).isNotEmpty();
+
+    rig.run("resnapshot", "--fresh", "public.cards", "public.notes").succeeded();
     Programs.await("both are forgotten again", () -> lastReports().size() >= 5);
 
     assertThat(cardsDownstream()).isEmpty();

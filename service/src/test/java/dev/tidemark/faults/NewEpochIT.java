@@ -83,8 +83,10 @@ class NewEpochIT {
         "BEGIN; CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1); INSERT INTO days VALUES (1); COMMIT",
         "BEGIN; CREATE TABLE kept (id int); INSERT INTO kept VALUES (9); COMMIT");
     awaitLive();
-    assertThat(earlySeqs("day1")).containsExactly(1L);
-    assertThat(earlySeqs("kept")).singleElement().matches(seq -> seq > 1_000_000);
+    long base = seqs("strict").get(2) - 1;
+    assertThat(base).isGreaterThan(1_000_000);
+    assertThat(earlySeqs("day1")).containsExactly(base + 1);
+    assertThat(earlySeqs("kept")).containsExactly(base + 1);
     assertThat(ops(records("kept"))).containsExactly("read", "read", "truncate", "read");
     rig.run("verify").succeeded();
   }

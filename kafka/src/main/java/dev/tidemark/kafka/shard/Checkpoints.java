@@ -9,6 +9,13 @@ import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.topics.CatalogRecovery;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.shard.SavedTables;
+import dev.tidemark.model.table.Placement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -90,6 +97,16 @@ public final class Checkpoints {
   /** For one who owns nothing. It waits for an open transaction. */
   static Optional<Found> read(CommittedReads reads, TopicPartition partition) {
     return latest(visitor -> reads.committed(partition, 0, visitor));
+  }
+
+  /** The tables of every state that is left, committed or not, so it waits for no transaction. */
+  public static List<Placement> tables(Topics topics) {
+    List<Placement> tables = new ArrayList<>();
+    for (int shard = 0; shard < topics.shards(); shard++) {
+      topics.readIntact(Topic.CHECKPOINTS, shard, STATE::equals,
+          CatalogRecovery.ifIntact(sealed -> tables.addAll(SavedTables.of(open(sealed).body()))));
+    }
+    return tables;
   }
 
   private static Optional<Found> latest(Consumer<Predicate<ConsumerRecord<byte[], byte[]>>> read) {

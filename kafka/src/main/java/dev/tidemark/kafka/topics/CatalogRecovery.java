@@ -12,6 +12,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.SchemaJson;
@@ -27,7 +28,7 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Finds again where each table lives. A table that can have output was started by a mark, which
- * stays in the journal until the progress topic tells of it.
+ * stays in the journal until the progress topic and the shard's checkpoint tell of it.
  */
 public final class CatalogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
@@ -40,7 +41,7 @@ public final class CatalogRecovery {
     this.topics = topics;
   }
 
-  /** The tables that a restore would find. It passes over damage. */
+  /** The tables that a restore would find without the checkpoints. It passes over damage. */
   static Set<TableName> startedTables(Topics topics) {
     CatalogRecovery search = new CatalogRecovery(topics);
     Set<TableName> names = new HashSet<>();
@@ -69,7 +70,7 @@ public final class CatalogRecovery {
     }
   }
 
-  private static Consumer<Slice> ifIntact(Consumer<Slice> sink) {
+  public static Consumer<Slice> ifIntact(Consumer<Slice> sink) {
     return value -> {
       try {
         sink.accept(value);
@@ -79,10 +80,15 @@ public final class CatalogRecovery {
     };
   }
 
-  /** It does not wait for an open transaction, as no merger can end one without the catalog. */
-  public void restore(KafkaCatalog catalog, Catalog.Binding binding) {
+  /**
+   * It does not wait for an open transaction, as no merger can end one without the catalog.
+   *
+   * @param saved the tables in the shards' checkpoints
+   */
+  public void restore(KafkaCatalog catalog, Catalog.Binding binding, List<Placement> saved) {
     readIntact(Topic.JOURNAL, this::batch);
     readIntact(Topic.PROGRESS, this::report);
+    saved.forEach(table -> routes.add(new Route(0, table)));
     // With relation zero, it takes back no route that a table with the name may need now.
     List<Tombstone> tombstones =
         DroppedTables.read(topics, _ -> true).values().stream()

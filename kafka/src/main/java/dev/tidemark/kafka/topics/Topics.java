@@ -272,22 +272,31 @@ public final class Topics {
 
   /** Gives the value of each record of a fixed topic's partition, whether committed or not. */
   public void readAll(Topic topic, int shard, Consumer<Slice> sink) {
-    read(topic, shard, sink, false);
+    read(topic, shard, record -> sink.accept(record.value()), false);
   }
 
   /** As {@link #readAll}, but passes over each batch that fails Kafka's checksum. */
   public void readIntact(Topic topic, int shard, Consumer<Slice> sink) {
-    read(topic, shard, sink, true);
+    readIntact(topic, shard, _ -> true, sink);
   }
 
-  private void read(Topic topic, int shard, Consumer<Slice> sink, boolean passesOverDamage) {
+  /** Only the records with such a key. */
+  public void readIntact(Topic topic, int shard, Predicate<Slice> key, Consumer<Slice> sink) {
+    read(topic, shard, record -> {
+      if (key.test(record.key())) {
+        sink.accept(record.value());
+      }
+    }, true);
+  }
+
+  private void read(Topic topic, int shard, Consumer<Fetches.Fetched> sink, boolean passesOverDamage) {
     TopicPartition partition = names.partition(topic, shard);
     id(partition.topic());
     Consumer<Fetches.Fetched> own =
         record -> {
           // In a public topic, a record without that header is another program's.
           if (record.hasPos() || (topic != Topic.PROGRESS && topic != Topic.SCHEMAS)) {
-            sink.accept(record.value());
+            sink.accept(record);
           }
         };
     fromLeader(

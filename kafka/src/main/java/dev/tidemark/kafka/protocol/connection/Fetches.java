@@ -52,7 +52,7 @@ public final class Fetches {
   private final Runnable recreateTopics;
 
   /** A transaction's marker has an empty value. */
-  public record Fetched(long offset, Slice value, boolean hasPos) {}
+  public record Fetched(long offset, Slice key, Slice value, boolean hasPos) {}
 
   public Fetches(BrokerClient brokerClient, Runnable recreateTopics) {
     this.brokerClient = brokerClient;
@@ -235,6 +235,10 @@ public final class Fetches {
     }
   }
 
+  private static Slice slice(ByteBuffer bytes) {
+    return new Slice(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+  }
+
   private static List<Fetched> parse(Records stored, long offset) {
     List<Fetched> records = new ArrayList<>();
     long[] openedBytes = {0};
@@ -247,11 +251,10 @@ public final class Fetches {
                       ? record.value()
                       : ByteBuffer.allocate(0);
               openedBytes[0] += value.remaining();
-              int start = value.arrayOffset() + value.position();
               records.add(
                   new Fetched(
                       record.offset(),
-                      new Slice(value.array(), start, value.remaining()),
+                      slice(record.hasKey() ? record.key() : ByteBuffer.allocate(0)), slice(value),
                       ForeignRecords.hasPos(record.headers())));
             }
             return openedBytes[0] < OPENED_BYTES;

@@ -1,0 +1,15 @@
+package dev.tidemark.merge.shard;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Placement;
+import java.util.List;
+
+/** Where a shard's tables live, by its checkpoint. A lost catalog can be rebuilt from that. */
+public final class SavedTables {
+  private SavedTables() {}
+
+  /** Those that were started. Throws if the state is damaged. */
+  public static List<Placement> of(Slice state) {
+    return Checkpoint.decode(state).merger().started();
+  }
+}
