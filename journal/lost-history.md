@@ -23,7 +23,8 @@ The one place is `Resumption`, with `PresentEntries` for what shows later in the
 | Who makes a shard blank? | The command commits the blank checkpoint. | A merger that sees an older epoch starts blank. It then cannot tell "never committed in this epoch" from "committed, and lost again" without inferring it, and the command needs a producer for the last reports anyway. |
 | One shard's loss | The shard starts blank in the same epoch, at the source's present position. The others go on. | A new epoch copies 30 TB for one lost checkpoint. An epoch that rises while other lanes go on is 0.5.0's two-counter epoch again. |
 | Which starts carry the base? | All, and the lane decides. A shard ignores a start with a lower base than its blank checkpoint's. | The coordinator decides by the reports. They trail, so a start with no base could reach a blank lane, which would count from 1. |
-| A table made after the loss | It counts from 1, unless its name has a tombstone, which the relay raises to the base. Every table of a blank shard gets one. | A base for every new table is safe even for a name that Kafka has wholly forgotten. But it is issue 41 again: every later partition begins with a truncate, and in `debezium` is never `exact`. |
+| A table made after the loss | It counts from the base, as its name may have records that Kafka has wholly forgotten. Its changes have events from its first row. The cost: every later table begins like a fresh copy, so in `debezium` it is never `exact`. | Counting from 1 unless the name has a tombstone, as first built. A name that was used only in what Kafka lost then used its seqs again. |
+| Where a lost catalog's tables are found | In the journal's start marks, the reports and the checkpoints. | Without the checkpoints. With `progress` lost too, a table's own topic passed for another program's as soon as the journal had been trimmed, so `WentBackIT` failed on a slow machine. It now empties the journal itself. |
 | A source that restarts before the first batch | The binding says `isNew` until every shard has a batch. Until then a relay just takes the next epoch. | To infer it from an empty journal, as 0.5.0 did. A lost journal looks the same. |
 | A failover whose log is short | The relay pads the log up to the journal's head. | After 30 s 0.5.0 called it a restore, which would now stop a pipeline for a fault that must heal. Waiting has no bound on an idle database. An offset on positions would break "`pos` is the LSN". |
 | Last reports | Every lane gets one: `pending` if it will start again, else `retired` with an error. | Only absent tables. A client that was behind then met a first report with no lanes, and dropped the old epoch's events of a shared topic as strays. |

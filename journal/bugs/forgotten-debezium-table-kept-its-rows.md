@@ -15,4 +15,6 @@ Reports have `fresh_seq`, and a tombstone counts it as rows that may be left. So
 
 **Cost.** Each such lane reads its partition once. The namesake of any `debezium` table that had a fresh copy now has `fresh_seq`, as it already had if the table was not forgotten in between.
 
+**Since 0.6.0** such a lane comes back as `failed`, and waits for `resnapshot --fresh` ([lost-history.md](../lost-history.md)).
+
 **Test.** `LostDeletesIT`, `HolesTest`.

@@ -25,7 +25,16 @@ public sealed interface Description {
   record Usable(Shape shape) implements Description {}
 
   /** The table cannot be captured safely. The reason names the remedy. */
-  record Refused(TableName name, String reason) implements Description {}
+  record Refused(TableName name, String reason) implements Description {
+    /** Of a relation to which anything may have happened, a rename included. */
+    public static Refused nameless(long relation, String reason) {
+      return new Refused(new TableName("", Long.toString(relation)), reason);
+    }
+
+    public boolean lacksName() {
+      return name.schema().isEmpty();
+    }
+  }
 
   /** The table has been dropped. */
   record Dropped() implements Description {}

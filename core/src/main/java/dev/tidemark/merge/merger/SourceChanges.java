@@ -76,6 +76,13 @@ final class SourceChanges {
     if (lane.follows(relation)) {
       followed(lane, altered);
     }
+    if (altered.now() instanceof Description.Refused refused
+        && refused.lacksName()
+        && lane.isOf(relation)
+        && lane.events().left(Events.Departure.RENAMED)) {
+      // No other name's lane can be counted on to take its changes.
+      lane.unfollow();
+    }
     if (dropped
         && lane.isOf(relation)
         && lane.work().awaitsOperator()

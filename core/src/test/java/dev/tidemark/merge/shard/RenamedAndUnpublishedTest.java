@@ -3,6 +3,7 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -25,21 +26,18 @@ class RenamedAndUnpublishedTest {
   private static final Placement NEW = new Placement(ASIDE, "aside", false, List.of(0));
 
   private ScriptedShard shard;
+  private ScriptedTable table;
 
   @BeforeEach
-  void renameALiveTable(@TempDir Path spills) {
+  void startATable(@TempDir Path spills) {
     shard = new ScriptedShard(spills);
-    ScriptedTable table = new ScriptedTable(shard);
+    table = new ScriptedTable(shard);
     table.goLive();
-    List<Column> columns = table.capture.shape().columns();
-    Shape renamed = new Shape(ASIDE, 1, 1, columns, List.of(), List.of());
-    shard.rewrite(renamed);
-    Capture capture = new Capture(renamed, NEW, table.capture.settings(), List.of());
-    shard.mark(new Mark.Created(capture, false, true, false, null));
   }
 
   @Test
   void itsNewNameHasTheEvent() {
+    renameAndArrive();
     shard.insert("logged");
     dropAndRetire();
 
@@ -49,6 +47,7 @@ class RenamedAndUnpublishedTest {
 
   @Test
   void orAGapIfTheTableLostItsIdentityFirst() {
+    renameAndArrive();
     shard.alter(new Description.Refused(ASIDE, "no identity"));
     // Its writes from here on are not logged.
     dropAndRetire();
@@ -59,12 +58,54 @@ class RenamedAndUnpublishedTest {
   /** As after a move to a closed schema, which the log tells of once more at its commit. */
   @Test
   void oneThatKeepsItsNewNameLeavesTheGapToThatName() {
+    renameAndArrive();
     shard.alter(new Description.Refused(ASIDE, "no grant"));
     shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
     shard.settle();
 
     assertThat(lane(PLACEMENT).state()).isEqualTo(TableState.RETIRED);
     assertThat(lane(PLACEMENT).gap()).isNull();
+  }
+
+  @Test
+  void ifTheTriggerFailedItsOldNameHasAGap() {
+    assertThatAWriteIsInAGapAfter(() -> shard.alter(Description.Refused.nameless(1, "unknown")));
+  }
+
+  @Test
+  void soItHasIfOnlyTheArrivalFailed() {
+    rename();
+
+    assertThatAWriteIsInAGapAfter(() -> shard.alter(Description.Refused.nameless(1, "unknown")));
+  }
+
+  @Test
+  @KnownIssue("the triggers of 0.5.0 log no arrival, and the old name's lane cannot tell")
+  void orIfItsTriggersLogNoArrival() {
+    assertThatAWriteIsInAGapAfter(this::rename);
+  }
+
+  private void assertThatAWriteIsInAGapAfter(Runnable ddl) {
+    ddl.run();
+    shard.insert("logged");
+    long pos = shard.cursor.pos();
+    shard.drop();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.settle();
+
+    assertThat(shard.gaps).anyMatch(gap -> gap.from() < pos && pos <= gap.to());
+  }
+
+  private Shape rename() {
+    List<Column> columns = table.capture.shape().columns();
+    Shape renamed = new Shape(ASIDE, 1, 1, columns, List.of(), List.of());
+    shard.rewrite(renamed);
+    return renamed;
+  }
+
+  private void renameAndArrive() {
+    Capture capture = new Capture(rename(), NEW, table.capture.settings(), List.of());
+    shard.mark(new Mark.Created(capture, false, true, false, null));
   }
 
   private void dropAndRetire() {

@@ -1,7 +1,6 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
@@ -88,8 +87,7 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
     } else if (cause == Cause.UNKNOWN) {
       listener.altered(
           relation,
-          new Description.Refused(
-              new TableName("", Long.toString(relation)),
+          Description.Refused.nameless(relation,
               "Tidemark's event trigger could not follow a command; the table will be read again"),
           true);
     } else {
