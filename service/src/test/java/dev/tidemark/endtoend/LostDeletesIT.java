@@ -52,7 +52,8 @@ class LostDeletesIT {
     });
     Programs.await(
         "both have failed", () -> rig.run("status").out().split("Kafka has lost").length == 3);
-    assertThat(rig.run("status", "--wait-live=6").err()).contains("public.cards", "resnapshot --fresh");
+    assertThat(rig.run("status", "--wait-live=6").err())
+        .contains("public.cards", "resnapshot --fresh");
     assertThat(cardsDownstream()).isNotEmpty();
 
     rig.run("resnapshot", "--fresh", "public.cards", "public.notes").succeeded();

@@ -5,18 +5,18 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
-import dev.tidemark.merge.delivery.Offsets;
-import dev.tidemark.merge.shard.ShardLog;
-import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.topics.CatalogRecovery;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.shard.SavedTables;
+import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -103,7 +103,10 @@ public final class Checkpoints {
   public static List<Placement> tables(Topics topics) {
     List<Placement> tables = new ArrayList<>();
     for (int shard = 0; shard < topics.shards(); shard++) {
-      topics.readIntact(Topic.CHECKPOINTS, shard, STATE::equals,
+      topics.readIntact(
+          Topic.CHECKPOINTS,
+          shard,
+          STATE::equals,
           CatalogRecovery.ifIntact(sealed -> tables.addAll(SavedTables.of(open(sealed).body()))));
     }
     return tables;

@@ -282,14 +282,19 @@ public final class Topics {
 
   /** Only the records with such a key. */
   public void readIntact(Topic topic, int shard, Predicate<Slice> key, Consumer<Slice> sink) {
-    read(topic, shard, record -> {
-      if (key.test(record.key())) {
-        sink.accept(record.value());
-      }
-    }, true);
+    read(
+        topic,
+        shard,
+        record -> {
+          if (key.test(record.key())) {
+            sink.accept(record.value());
+          }
+        },
+        true);
   }
 
-  private void read(Topic topic, int shard, Consumer<Fetches.Fetched> sink, boolean passesOverDamage) {
+  private void read(
+      Topic topic, int shard, Consumer<Fetches.Fetched> sink, boolean passesOverDamage) {
     TopicPartition partition = names.partition(topic, shard);
     id(partition.topic());
     Consumer<Fetches.Fetched> own =

@@ -254,7 +254,8 @@ public final class Fetches {
               records.add(
                   new Fetched(
                       record.offset(),
-                      slice(record.hasKey() ? record.key() : ByteBuffer.allocate(0)), slice(value),
+                      slice(record.hasKey() ? record.key() : ByteBuffer.allocate(0)),
+                      slice(value),
                       ForeignRecords.hasPos(record.headers())));
             }
             return openedBytes[0] < OPENED_BYTES;

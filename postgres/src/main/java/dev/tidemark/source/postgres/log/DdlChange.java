@@ -87,7 +87,8 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
     } else if (cause == Cause.UNKNOWN) {
       listener.altered(
           relation,
-          Description.Refused.nameless(relation,
+          Description.Refused.nameless(
+              relation,
               "Tidemark's event trigger could not follow a command; the table will be read again"),
           true);
     } else {
