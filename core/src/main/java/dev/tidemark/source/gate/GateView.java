@@ -86,8 +86,10 @@ public final class GateView {
   /** The restricted tables of an earlier epoch that nobody has looked for in this one. */
   public List<GateHistory> unclaimed() {
     return former.values().stream()
-        .filter(history ->
-            history.latest() instanceof Gate gate && gate.shut() && !gate.denied().isEmpty())
+        .filter(history -> {
+          Gate gate = history.latest();
+          return gate != null && gate.shut() && !gate.denied().isEmpty();
+        })
         .toList();
   }
 
