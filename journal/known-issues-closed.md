@@ -1,0 +1,197 @@
+# What became of 0.5.0's known issues 1 to 58
+
+These 58 entries of 0.5.0's README were wrong rows, lost events and leaks. [record-dont-infer.md](record-dont-infer.md) has the design that was to close them.
+This page is a second opinion, by a model that wrote none of the changes. It compares each test at bf17824f with the one of 0.5.0 (35a32f09), and asks whether it shows the outcome for the original trigger.
+
+The verdicts come from reading. Twelve of the unit test classes of `core` that the table names were also run, at b8debe63, and passed. No test on real processes was run for this page.
+Rows marked † were not judged here: they repeat what their authors reported.
+
+| outcome | meaning | count |
+|---|---|---|
+| gone | The trigger does no harm any more. | 29 |
+| stop | A table, a command or the pipeline stops and says why. | 13 |
+| remainder | A narrower case is left. | 9 |
+| limit | It stays, and the manual says so. | 6 |
+| not shown | No test has the claimed outcome for the original trigger. | 1 |
+
+Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 15, 30, 40 and 46 fall short of the plan.
+
+## The 58
+
+| | trigger | outcome | test |
+|---|---|---|---|
+| 1† | Promotion soon after a slot's first sync | gone | `CopiedSlotIT.soItIsIfTheAdministratorMayNotListSnapshots`. It is an announced gap. |
+| 2 | A superuser hides DDL | limit | `SourceHazardsIT.aHiddenRewriteIsAnnouncedBeforeTheNextChange`, still marked |
+| 3 | A row enters one partition before it leaves another | remainder | `FamiliesIT.rowsThatAreCopiedOutOfTheDefaultPartitionSurviveTheirDelete`, `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` |
+| 4 | A drop precedes its successor's attach | gone | `FamiliesIT.aTableThatWasFilledFirstMovesInWhenItIsAttached`. Only under `{root}`: the old test named the topic by a pattern. |
+| 5 | A drop deletes a key whose other record has expired | gone | `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` shows that the two keys now differ. No test has both the shared id and the expiry. |
+| 6 | Partitions that 0.4.0 placed apart | stop | `MovePlannerTest.leavesWithRowsOnDifferentShardsStopUntilTheConfigGivesThemAnotherTopic`, `RecordedLanesTest.leavesOnDifferentShardsNeedConsent`. The remedy has never run. |
+| 7 | A table placed apart from later siblings | remainder | none |
+| 8 | Partitions are switched to `debezium` | gone | `MovePlannerTest.leavesThatAreSwitchedToDebeziumMoveToTheSameShards`. It shows the plan, and no output. |
+| 9 | A table comes back with its key reordered | gone | `RowHashesTest.theOrderOfAKeysColumnsDoesNotCount` |
+| 10 | A key is reordered while one partition is empty | gone | the same, and `MovePlannerTest.aNewLeafJoinsThoseThatHaveRowsAndTakesTheirKey` |
+| 11 | `decimal_strings` is changed | gone | `RowHashesTest.norDoTrailingZerosWhateverTheTypeAndTheSettings` |
+| 12 | An old table's key gains trailing zeros | stop | `MovePlannerTest.soDoesATableWhoseEqualNumbersAreInDifferentLanes`. With one lane it is gone. The remedy has never run. |
+| 13 | A kept table is swapped in a gap | stop | `KeptRowsTest.aSwapInAGapIsRepairedThoughTheOldTableIsGone`, `EmptyingIT.aKeptNameThatIsTakenInAGapAsksWhatBecomesOfItsRows` |
+| 14 | A kept table's drop meets a loss in Kafka | stop | In two parts: `LostShardTest.itStopsAndThenGoesOnAboveTheBase`, `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord`. The last report's figures may still be off, but it has an `error`. |
+| 15 | A drop just after the parent got `"keep"` | remainder | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`. The test supplies the parents, so their recording at a late attach is not shown. |
+| 16 | A drop just after the parent got `"delete"` | gone | `RetirementsTest.itTakesItsParentsDelete` |
+| 17 | A kept table is dropped while not live | limit | `KeptRowsTest.earlyChangesReachTheTopicOfADroppedTable`, still marked |
+| 18 | A kept table is dropped in its new copy | gone | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. |
+| 19 | A kept table's `TRUNCATE` lies in a gap | limit | `UnseenTruncateTest.itIsEmptiedAllTheSame`, still marked |
+| 20 | A kept table that 0.4.0 forgot | gone | `OldStateTest.keptRowsAreCountedInTheirTombstoneAndInANamesakeThatHasYetToStart`, `UpgradeIT.outputGoesOnAsThatReleaseWouldHave` |
+| 21 | Two roots exchange names | gone | `FamiliesIT.twoRootsExchangeTheirTopicsWithTheirNames` |
+| 22 | A table comes and goes unseen | gone | `OpenBugsOfConsumersIT.aTableThatCameAndWentIsKnownToConsumers` |
+| 23 | A table is excluded or kept in the stop for a restore | gone | `NewEpochIT.afterTheSourceIsReplacedAbsentTablesKeepTheirRecordsAndTheOthersAreCopied`. A retirement that Kafka loses has no test of its own. |
+| 24 | Kafka goes back to when a kept table was empty | gone | `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord` |
+| 25 | A kept table's id is reused, and checkpoints are lost | gone | As 23. It loses no checkpoints, and does not assert that the id is reused. No lane crosses an epoch, so neither should matter. |
+| 26 | Expired rows' deletes fail, and the table is excluded | stop | `KeptRowsTest.itIsNotRetiredInSilenceIfThoseDeletesFail`, `KeptRowsTest.inATopicOfItsOwnATruncateTakesThePlaceOfThoseDeletes` |
+| 27 | Source and Kafka are both restored | gone | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. It needs a right clock. |
+| 28 | A `"stop"` table is altered during a loss | stop | As 23, which replaces the source where the trigger is a loss in Kafka. `new-epoch` names the table, and `--yes` copies it with its new columns. |
+| 29 | The slot is dropped, and Kafka restored | limit | `SlotPositionIT.theLastConfirmationOutlastsTheSlot`, still marked |
+| 30 | Most brokers are cut off and replaced | not shown | `ClaimTest.checkpointsWithoutTheOwnersClaimAreNotBelieved` covers checkpoints. For an old end, the marked test was given another premise. |
+| 31 | Another pipeline makes a running one's topic again | stop | `TopicsIT.soDoesARunningNode`, `RemadeTopicIT.oneThatHasRecordsIsTakenOnlyAtTheOperatorsWord` |
+| 32 | The client of 0.3.0 misses a forgotten table | limit | none. The option that avoided it is gone. |
+| 33 | A refilled hole expires before a takeover | stop | `RefilledHoleTest.soIsOneThatNoOwnerHasSeen` |
+| 34 | `"auto"`: a batch lands on a hole | gone | `DefaultsTest.noConfigTakesOutputOutOfTransactions` |
+| 35 | `"auto"`: a held-up request comes twice | gone | the same |
+| 36† | Another table excludes a renamed column's name | gone | `LogGatesTest.anotherTablesExclusionsDoNotConcernIt` |
+| 37 | A new table is written before it is published | remainder | `OpenBugsOfOutputIT.aNewTableHasEventsFromItsFirstRow`, `ArrivalsIT` |
+| 38† | `exclude_columns` is edited with several lanes | gone | `EditedExclusionsTest.severalLanesGoOnWithOrWithoutAKey`, `EditedExclusionsTest.aColumnThatIsLetInAndThenRenamedCostsNoEvent` |
+| 39† | A column is added and listed in one stop | gone | `LogGatesTest.rowsFromBeforeAListedColumnWasAddedPass`, `LogGatesTest.soDoThoseFromBeforeAnExcludedOneWasRenamed` |
+| 40 | A topic refuses a record | remainder | `PassingDenialIT.aRecordThatWasTooLargeArrivesOnceTheLimitIsRaised`, `DeniedTopicsIT.deniedTopicsHoldUpNoOtherAndLoseNothing`. Both are stricter than before. |
+| 41 | New partitions after a loss | gone | `LostShardTest.aTableThatIsMadeLaterHasEventsFromItsFirstRow`, and as 23 |
+| 42 | A new pipeline's coordinator is replaced | gone | `TableReconcilerTest.aFirstTableIsOnTimeThoughAPredecessorStartedAnother` |
+| 43† | An excluded column is replaced and unlisted | gone | `LogGatesTest.aNewColumnThatTakesAnUnlistedNameIsCapturedAtOnce` |
+| 44† | A standby syncs beside overlapping writes | gone | `CopiedSlotIT.theSlotCatchesUpWithANewCopyBesideOverlappingWrites`, which now allows 20 s |
+| 45 | A failover undoes a forgotten table's drop | gone | `UndoneDropTest.soDoesAForgottenOne`, `EventsTest.aForgottenTableHasItsShardsLaterGapsAndNoEarlierOne`. Consumers must read the report's own `gap`. |
+| 46 | A row of over 32 MiB | remainder | `LargeWritesIT.aRowOfAnySizeIsAnEvent`, `LargeRowsIT.aRowOverTheLimitHasBlobsThatVerifyLooksFor` |
+| 47 | A change is too large for the relay's heap | stop | `LargeRowsIT.anUpdateOfALargeRowIsAnEvent`, `LargeRowsIT.anUpdateThatIsTooLargeForTheHeapWaitsForALargerOne`. Below 512 MB, all tables can wait. |
+| 48 | PostgreSQL cannot send a change | limit | `LargeWritesIT.aChangeThatCannotBeSentCostsOtherTablesNoEvent`, still marked |
+| 49 | Kafka loses a chunk that was sent in part | stop | `LostChunkTest.theSeqsOfOneThatWasSentInPartAreNotGivenToOtherRows` |
+| 50† | Names are exchanged in the stop for an upgrade | remainder | `OldGatesTest.otherNamesHoldTheTableBack`, `LogGatesTest.aNewEpochTakesTheGateOverOnlyIfAllNamesAreAsTheyWere` |
+| 51† | `purge` misses a dropped partition's old name | stop | `PurgeAfterMigrationsIT.aDroppedPartitionKeepsItsRowsUntilTheOperatorDeletesThem`. The exact triggers were not rebuilt. |
+| 52† | So it does with no known relative | stop | `PurgeAfterMigrationsIT.soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed`. Nor was this one. |
+| 53† | `pg_read_all_data` forges marks | remainder | `ForgeryIT`, `ForgedDdlIT` |
+| 54† | Kafka and the source forget the exclusions | remainder | `KafkaGoesBackIT.aRenameStopsItsTableUntilTheConfigAloneWouldKeepTheColumnOut` |
+| 55† | A failover undoes an excluded column's drop | gone | `LogGatesTest.aFailoverThatUndoesADropLetsNothingThroughThoughItIsDroppedAgain` |
+| 56† | A secret is copied to a new table in a gap | gone | `LateRelayIT.soItIsIfThatLogIsLost`. The table waits. |
+| 57† | A revoke above `READ COMMITTED` | stop | `ColumnGrantsIT.alsoIfItWasPublishedAfterThatTransactionsSnapshot`. It is a gap. |
+| 58† | A right goes with a membership | gone | `ColumnGrantsIT.aColumnThatGoesWithAMembershipLeavesTheLog` |
+
+## The remainders
+
+- **3.** If only the leaves have a key and a sink strips `__dbz__physicalTableIdentifier`, it can lose a row, because two rows then have one slot.
+- **7.** In a topic of unrelated tables nothing is promised across tables, because two may hold one key at once.
+- **15.** A table that is attached and dropped between two of the coordinator's lists takes its own `on_drop`, and so can be emptied under a parent that keeps.
+- **30.** With most brokers cut off, a node that has yet to write can still read an old end, which its author expects to cause only a false stop.
+- **37.** The rows of `CREATE TABLE AS` come in the copy, as PostgreSQL writes them before any trigger runs, and a table that waits for a grant or behind an exclusion has a gap.
+- **40.** Once a lane has parked 1 GiB, its further changes are an announced gap and a repair.
+- **46.** A row or update that takes over 94 MiB as JSON still fails its table, and stock sinks do not fetch blobs.
+- **50†.** A secret that takes a captured column's name, with all names left as they were, in a restore from a dump or the stop for an upgrade from 0.4.0, is emitted, because the catalog then looks as if the values had been copied.
+- **53†.** A role that can read the source's secret can announce false DDL, which costs a gap or a copy or stops the relay, because the triggers must sign while no node runs.
+- **54†.** A renamed secret that the config still lacks is emitted if Kafka loses the catalog and the operator confirms `new-epoch`, because only the catalog knew it.
+
+## Tests that are weaker
+
+These guard less than their predecessors, and the fault model does not ask for that.
+
+1. **`SharedKeysIT` (deleted) → `FamiliesIT`, `FamilySimulation`: probably a regression.** The old class also named topics by a pattern, as in `tables."public.scans_*".topic`, which 0.5.0's manual advised. The new ones use only `{root}`.
+   Under a pattern, `Families.place` leaves a detached table in its root's topic, outside the family and on other shards (seen in a scratch call). Its drop should then delete its successor's keys in a sink (not run).
+   0.5.0 passed that case as `aKeyThatAnAttachedTableHasTakenSurvivesTheDropOfTheDetachedOne`, and `upgrade` asks no consent for it. The manual and the changelog now warn of it. Keys under `debezium_schemas` are no longer tested there either.
+2. **`TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOtherOnceThatHasAcknowledgedAWrite`** is the marked test of 30, made to pass by starting at another broker. The original case should come back, marked.
+3. **`FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired`** gives the two partitions no key in common, which was the trigger of 5.
+4. **`RenamedAndUnpublishedTest.orIfItsTriggersLogNoArrival`** passed in 0.5.0 as `itsOldNameHasAGap`, and is now marked. A rename in the stop for the upgrade can lose events with no gap.
+5. **`Excuses.allowsDamage`** lets any table of a shard fail, with any error, for the rest of a run in which that shard lost output or staging. The operator then copies it afresh, which hides the cause. Before, no lasting failure passed.
+   Giving up parked records counts as such a loss. So "damage costs only that table" is not checked.
+6. **`Excuses.predatesAnEpoch`** excuses a halt after a failover to a descendant timeline from before the last `new-epoch`. The fault model says that no such failover stops the pipeline.
+7. **`Oracle`** lets `pos` fall at every jump once the source has had a second history. Before, each restore excused one fall. `Excuses.bound` accepts any halt once a history has parted.
+8. **The simulator's faults.** `debezium` seeds no longer lose the catalog, so no new epoch is simulated in that format. Seeds that restore Kafka get right clocks, where they were up to 2 h off: the design now depends on the operator's clock.
+9. **`FreshCopyIT.aTableThatWasDroppedMeanwhileGetsNoRecord`** expected an empty sink, and now accepts all the old rows. `Simulation.endedWithItsHistory` does the same. That is the design, but it is not "exact after one command" under `on_drop = "delete"`.
+10. **The checker.** `CauseRules` accepts any gap from 0 that ends under a lost topic, and `FullEvidence` skips the rules of causes for a table that has moved.
+    `Progress` takes any later report with `ts` 0 for a blank start, without asking whether a loss was declared.
+11. **Deleted with no replacement:** two cases of `HolesTest` (a forgotten table is no longer told of a hole in `early`), the case of `KeptRowsTest` that showed 17's `error` after a drop during a copy,
+    the repairs of 32 MiB rows at 256 MB in `LargeRowsIT`, and the reading of a saved catalog of 0.5.0 with exclusions in `CatalogStateTest`. Switching partitions to `debezium` has lost its test on real processes.
+
+## Tests that are looser by a decision, or as strict
+
+- **A stop where 0.5.0 healed, then the same end:** `LostHistoryIT`, `LostDeletesIT`, `WentBackIT`, `RestoreDetectorTest`, `LostChunkTest`, `HolesTest`, `LongWindowTest`, `CompactionIT`, the acceptance trial's `Injector`, and the outside scripts that now run `new-epoch` or `resnapshot --fresh`.
+  `FreshCopyIT.ifAColumnHasChangedTooItStopsUntilTheSinkIsEmptied` needs a second command. `LostChunkAndRestoredKafkaTest` ends at the stop, and `LostShardTest` has the remedy.
+- **Gone with their mechanism:** the tests and simulated faults of `"auto"`, of salvage, of restated rows, and of replaying an old journal by old rules.
+- **By the new rules for marks and gates:** three cases of `DisclosureIT` expect other outcomes, each as exactly as before. The one of a generated column stops short of `allow`.
+- **Narrow new excuses:** an overflow mark may come late, an empty `debezium` lane may begin above a base, and an unstarted lane may count early records that a restore undid. `FamilySimulation` excuses every gap of a table that ever met DDL during a move.
+- **For the remainder of 37:** the outside script of a year's migrations accepts a gap that holds only the rows of `CREATE TABLE AS`, or no logged change.
+- **As strict or stricter:** `PassingDenialIT`, `DeniedTopicsIT`, `TopicLimitsIT`, `NewPartitionsIT`, `SourceFailoverIT`, `RetentionIT`, `PartitionGoesBackIT`, `KeptRowsOracle`, and the rule that `seq` jumps only to a chosen base.
+  `EventsIT`, `SecretsIT`, `ProgressSkipIT`, `LostMarkersIT` and `MovedLeaderIT` changed only their set-up. For a keyless table the oracles accept any lane function that its lanes have named, but all lanes must agree.
+
+## Open points
+
+These are what the authors and testers reported when each finished. Few have a marked test, and a later commit may have closed some. A seed draws differently at another commit.
+
+### Lost histories
+
+- **Wrong rows, seen on real processes:** a `debezium` leaf that is detached or dropped while the pipeline is halted, or whose root is renamed then, leaves its rows in the root's topic after `new-epoch`. Nothing stops, and `verify` exits 0.
+- In a new epoch, or after Kafka has lost records, a keyless `debezium` table's old rows get no deletes and no truncate event. Keys of lost records may stay in a sink. Only `fresh_seq` tells.
+- A blank `debezium` lane deletes every key under its name, also those that `"keep"` had left of an earlier namesake (read in `LaneOutput.giveUp`).
+- A name that was used only within what Kafka lost counts from 1 again. After a restore of Kafka, only the operator's clock puts the base above the lost `seq`s.
+- After a lost catalog in a pipeline with exclusions, every table without `exclude_columns` waits for `allow`.
+- Seed 7667 at b2e96e2a: a table with lanes on a blank shard and on another failed with "the log deletes a row that the copy did not find". The cause is unknown.
+- `LongTrialsIT.withLostTopics` has not passed: 208 findings in each trial, of which those printed were gaps from 0. The checker was then loosened (10 above), and the trial not run again.
+- Issue 79 stays, as that search is the only detector of a catalog that goes back with its receipts.
+
+### Delivery and parking
+
+- The parked records of a placement that a table has left cannot be given up, and `new-epoch` drops all parked records.
+- Parking holds a refused record several times in memory, and nothing above 1.4 MB was tried. The bound of 1 GiB has only the simulator and one scratch run.
+- A remade topic that is still empty is adopted unasked, though its live tables fail.
+- With `REFUSE_WRITES` in every seed, 17 of 1,500 failed at f5dd51f0. Most had several lanes and nothing parked. In one, a pending lane had neither an event nor a gap after a swap. That sweep was not repeated after the [later fixes](simulator-sweep.md), with which about 1 ordinary seed in 8,000 still fails.
+- Not run by its author: the copy's benchmark (a shard now has one sender, not two), 30 with most real brokers cut off, and giving up parked `debezium` records in the simulator. The outside scripts on a reused topic and on a stop that outlasts retention gave no result.
+
+### Lanes and emptying
+
+- `resnapshot --fresh` of a compacted topic that also has a retention does not notice expired keys.
+- 18 ends as 17 if Kafka loses the scan after the drop, or if rows are too large to scan and their reader dies after it.
+- The truncate event is not simulated, and no stock sink was run against it. A drop during the folds was not run on real processes.
+- `LaneMachines` has no unit test. `LaneState`, `LaneCopy` and `Merger` have over 300 lines each.
+
+### Families and moves
+
+- A `pause` that races the end of a move can bring the old lane back, with a false gap. A pause is not carried over a move.
+- Bounds are not compared, so a departed leaf that has failed holds back all new leaves of its family.
+- Without the triggers, a detached table can delete a sibling's key before the next list. DDL between a move's `Watch` and its `Created` costs a gap.
+- After a loss, `"keep"` in `debezium` replaces rows without passing the barrier.
+- An archived tombstone keeps only the latest placement, and `KafkaShardLog.forgottenIn` sees only one of a table's two. `Placement.partitions` is stored and unused.
+- The simulator does not catch the removal of the wait for a lagging catch-all, or of `Departures.exposed`. A new epoch with families is not simulated.
+
+### New tables
+
+- Issues 91 and 92 stay, with their marked tests.
+- A table whose trigger failed at its creation, and that leaves its name before any list shows it, has no events and no gap. That is a narrow case of 22.
+- 4,000 new tables in one transaction take about 90 s. `ShortTrialIT` was not run again after the fix of its gap without a cause.
+- These cost an announced gap: a `TRUNCATE` before a table's first start, and a `GRANT` to a table that was written earlier or is not among the newest 500 relations. So does a table that the relay places before a new pipeline's first list, to all first tables.
+- Roll calls and `CatalogSight` stay. The bench's store announces no new tables. `ATTACH` and `DETACH` read the parent's list of children.
+
+### Upgrades and large rows
+
+- Running the set-up script before `upgrade` locks old nodes out, and a refusal then has no remedy. Only the messages and the manual guard the order.
+- An old release's aborted records can come again with other headers. A shard that used `"auto"` does not notice a loss in a partition until its next write there.
+- An indexed value of over 16 KiB, in a row with over 32 values near 1 MiB, would be ordered by its reference.
+- The rekeying of issue 84 misses an infinite key whose records have all expired.
+- At b81225ac only 0.4.0 with `debezium` was upgraded under load. 0.4.0 with `json` and 0.5.0 with `arrow` never were. A refusal after late DDL was not provoked, and several brokers under ACLs have only `ReplicasIT`.
+- The simulator models neither the upgrade nor blobs, and the checker checks references but not their pieces. The client's smaller polls for blobs were only compiled.
+
+### Gates
+
+- A table with a section, which Tidemark has not seen under that name, goes by the section. A secret that was renamed in it unseen is emitted if another column took the listed name, unless some gate knows the new one.
+  The case of a new epoch is fixed (`EditsTest`), but the simulator is still narrowed to leave it out.
+- If a held-up relay's late batches are the last of every shard, the next relay shuts the gates, and tables with exclusions get a needless gap.
+- The simulator has no grants, no partitions with secrets, no table without a section, and no edit that takes a captured column out.
+- A `REVOKE` still tests every published table in its trigger. What the watch on rights adds to the lag was not measured.
+- The gate is a record of its own, and no field of `TableRecord`.
+
+### Trust
+
+- A forged announcement with null fields can stop the relay. A forged drop with a forged namesake gets its gap only after progress has passed it.
+- Forged definitions feed gates and `schemas`, so `"evolve"` must not take an announcement as proof.
+- `status` gives no reason while a read is silent.
+- Not run: forgeries in the simulator or against `debezium` tables and gates, Spock, pgactive, BDR and Aurora. The `BEGIN` inside a transaction was not reproduced, and is now refused.
