@@ -94,6 +94,8 @@ class RestartInANewHistoryTest {
   private Database.Backup restoreLater() {
     Database.Backup backup = database.backUp();
     run(1000);
+    // There is nothing to undo until a relay has got through Kafka's failures once.
+    world.runUntil(() -> !epochsWithTransactions().isEmpty(), 1000);
     database.restore(backup, false);
     world.runUntil(() -> false, database.downUntil - world.now());
     return backup;
