@@ -15,6 +15,6 @@ Reports have `fresh_seq`, and a tombstone counts it as rows that may be left. So
 
 **Cost.** Each such lane reads its partition once. The namesake of any `debezium` table that had a fresh copy now has `fresh_seq`, as it already had if the table was not forgotten in between.
 
-**Since 0.6.0** such a lane comes back as `failed`, and waits for `resnapshot --fresh` ([lost-history.md](../lost-history.md)).
+**Since 0.6.0** such a lane comes back as `failed`, and waits for `resnapshot --fresh` ([lost-history.md](../lost-history.md)). At first it came back with no capture, so that command retired it with no deletes and no `truncate`. It now takes the capture of its last report, unless its rows were kept.
 
 **Test.** `LostDeletesIT`, `HolesTest`.

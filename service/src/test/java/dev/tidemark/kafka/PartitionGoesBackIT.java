@@ -137,7 +137,9 @@ class PartitionGoesBackIT {
       one.takeOver(List.of());
       Set<String> topics = one.takeOver(List.of()).findings.holes().topics();
       assertThat(topics).containsExactly(one.table.topic());
-      assertThat(one.log.forgottenIn(topics)).containsExactly(one.table);
+      assertThat(one.log.forgottenIn(topics))
+          .map(lane -> lane.capture().placement())
+          .containsExactly(one.table);
       assertThat(one.log.forgottenIn(Set.of("another"))).isEmpty();
     }
   }

@@ -9,6 +9,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
@@ -75,6 +76,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       apply(lanes.of(table), lane -> Damage.inflict(lane, reason, Math.min(soundPos, shard.pos())));
     }
     eventful |= !tables.isEmpty();
+  }
+
+  /** Brings a forgotten lane back as it ended. No replay leads here, so {@link #damage} follows. */
+  public void recall(Lane ended) {
+    Tombstones.recall(lanes.of(ended.capture().placement()), ended);
   }
 
   /** Kafka has lost early records. No row depends on those, so nothing is copied again. */

@@ -1,5 +1,8 @@
 package dev.tidemark.merge.merger;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
@@ -74,6 +77,23 @@ final class Tombstones {
             List.of(LaneReporter.report(lane)));
     lane.output.emitter.schema(
         new Lane(described.capture(), lane.index, described.freshSeq(), last), null);
+  }
+
+  /**
+   * Kafka may have lost the records that emptied its topic, and only a lane with a capture can emit
+   * those again. Rows that were kept are the only copy, so such a lane is given no means to.
+   */
+  static void recall(LaneState lane, Lane ended) {
+    LaneProgress last = requireNonNull(ended.lastReport()).lanes().getFirst();
+    if (lane.hasTable() || last.settings() == null || last.keepsOnDrop()) {
+      return;
+    }
+    revive(
+        lane,
+        Tombstone.of(lane.placement, List.of())
+            .raised(lane.index, last.seq(), last.earlySeq(), true));
+    lane.output.setCapture(ended.capture());
+    lane.setTable(ended.capture());
   }
 
   /** A lane that was not forgotten is at or beyond the tombstone, and stays as it is. */

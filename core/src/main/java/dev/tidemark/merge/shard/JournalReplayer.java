@@ -12,6 +12,7 @@ import dev.tidemark.merge.merger.Novelty;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -277,7 +278,11 @@ final class JournalReplayer implements AutoCloseable {
   /** Their records end in no known place, so they fail before any more is made. */
   private void failHoled(Holes holes) {
     if (!holes.topics().isEmpty()) {
-      List<Placement> tables = new ArrayList<>(log.forgottenIn(holes.topics()));
+      List<Placement> tables = new ArrayList<>();
+      for (Lane ended : log.forgottenIn(holes.topics())) {
+        merger.recall(ended);
+        tables.add(ended.capture().placement());
+      }
       started.stream()
           .filter(table -> holes.tables().contains(table.table().toString()))
           .forEach(tables::add);

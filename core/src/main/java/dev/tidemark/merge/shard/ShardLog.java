@@ -6,6 +6,7 @@ import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +33,8 @@ public interface ShardLog extends AutoCloseable {
   /** What the shard's reports add up to. Empty only if there is no sign of an earlier commit. */
   Optional<ShardProgress> lastReport();
 
-  /** The tables in these topics whose lanes the shard has forgotten. */
-  default List<Placement> forgottenIn(Set<String> topics) {
+  /** The lanes in these topics that the shard has forgotten, each with its last report. */
+  default List<Lane> forgottenIn(Set<String> topics) {
     return List.of();
   }
 

@@ -101,6 +101,20 @@ class HolesTest {
   }
 
   @Test
+  void itsRemedyEmptiesItsTopicAgain() {
+    dropAndForget();
+    find(IN_ITS_TOPIC);
+
+    table.copyAfresh();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("old", "truncate", "truncate");
+    assertThat(shard.committed).map(Sent::seq).isSorted().doesNotHaveDuplicates();
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  @Test
   void aNamesakeThatHasYetToStartBeginsWithATruncate() {
     Tombstone dead = dropAndForget();
     shard.mark(new Mark.Revive(dead));

@@ -297,11 +297,10 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public List<Placement> forgottenIn(Set<String> topics) {
+  public List<Lane> forgottenIn(Set<String> topics) {
     return described.reversed().stream()
         .filter(lane -> lane.lastReport() != null)
         .limit(1)
-        .map(lane -> lane.capture().placement())
         .toList();
   }
 

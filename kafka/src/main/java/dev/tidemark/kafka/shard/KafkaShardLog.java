@@ -37,6 +37,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.TopicReader.Stored;
@@ -228,15 +229,15 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public List<Placement> forgottenIn(Set<String> tableTopics) {
-    Map<TableName, Placement> found = new TreeMap<>();
+  public List<Lane> forgottenIn(Set<String> tableTopics) {
+    Map<TableName, Lane> found = new TreeMap<>();
     readOwn(
         Topic.SCHEMAS,
         value ->
-            SchemaJson.lastReport(Slice.of(value)).stream()
-                .flatMap(report -> report.lanes().stream())
-                .filter(lane -> lane.seq() > 0 && tableTopics.contains(lane.placement().topic()))
-                .forEach(lane -> found.put(lane.placement().table(), lane.placement())));
+            SchemaJson.ended(Slice.of(value))
+                .filter(lane -> tableTopics.contains(lane.capture().placement().topic()))
+                .filter(lane -> requireNonNull(lane.lastReport()).lanes().getFirst().seq() > 0)
+                .ifPresent(lane -> found.put(lane.capture().name(), lane)));
     return List.copyOf(found.values());
   }
 
