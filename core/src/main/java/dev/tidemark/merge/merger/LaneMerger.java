@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
@@ -156,6 +157,12 @@ final class LaneMerger {
       // table must start again.
       lane.freeze();
       output.foundEmpty();
+      return;
+    }
+    if (copy.capture().chunkColumns().isEmpty() && !high.chunk().range().equals(Range.ALL)) {
+      // This lane began by waiting for a whole copy, and so cannot place a row between bounds. The
+      // planning lane had no rows to protect, as after the loss of its shard. Now neither has.
+      lane.freeze();
       return;
     }
     Optional<List<Segment>> rows = fetch(lane, copy, high);
