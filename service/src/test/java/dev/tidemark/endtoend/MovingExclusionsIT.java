@@ -131,7 +131,7 @@ class MovingExclusionsIT {
           CREATE TABLE %s (holder text, pan text) PARTITION BY LIST (holder);
           CREATE TABLE %s_1 PARTITION OF %1$s DEFAULT; ALTER TABLE %2$s_1 REPLICA IDENTITY FULL
           """
-              .formatted(table, table.split("[.]")[1]));
+              .formatted(table, table.substring(table.indexOf('.') + 1)));
     }
     Map<String, List<String>> list = Map.of("exclude_columns", List.of("pan"));
     secrets.rig.set(
