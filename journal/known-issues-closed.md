@@ -1,20 +1,21 @@
 # What became of 0.5.0's known issues 1 to 58
 
 These 58 entries of 0.5.0's README were wrong rows, lost events and leaks. [record-dont-infer.md](record-dont-infer.md) has the design that was to close them.
-This page is a second opinion, by a model that wrote none of the changes. It compares each test at bf17824f with the one of 0.5.0 (35a32f09), and asks whether it shows the outcome for the original trigger.
+This page is a second opinion, by a model that wrote none of the changes. It compares each test at 74157148 with the one of 0.5.0 (35a32f09), and asks whether it shows the outcome for the original trigger.
 
 The verdicts come from reading. Twelve of the unit test classes of `core` that the table names were also run, at b8debe63, and passed. No test on real processes was run for this page.
 Rows marked † were not judged here: they repeat what their authors reported.
 
 | outcome | meaning | count |
 |---|---|---|
-| gone | The trigger does no harm any more. | 29 |
+| gone | The trigger does no harm any more. | 28 |
 | stop | A table, a command or the pipeline stops and says why. | 13 |
-| remainder | A narrower case is left. | 9 |
+| remainder | A narrower case is left. | 10 |
 | limit | It stays, and the manual says so. | 6 |
 | not shown | No test has the claimed outcome for the original trigger. | 1 |
 
-Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 15, 30, 40 and 46 fall short of the plan.
+Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 5, 15, 30, 40 and 46 fall short of the plan.
+The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` or the parent names. Testers have since seen [wrong rows](#wrong-rows-that-testers-saw) outside that.
 
 ## The 58
 
@@ -24,7 +25,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 2 | A superuser hides DDL | limit | `SourceHazardsIT.aHiddenRewriteIsAnnouncedBeforeTheNextChange`, still marked |
 | 3 | A row enters one partition before it leaves another | remainder | `FamiliesIT.rowsThatAreCopiedOutOfTheDefaultPartitionSurviveTheirDelete`, `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` |
 | 4 | A drop precedes its successor's attach | gone | `FamiliesIT.aTableThatWasFilledFirstMovesInWhenItIsAttached`. Only under `{root}`: the old test named the topic by a pattern. |
-| 5 | A drop deletes a key whose other record has expired | gone | `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` shows that the two keys now differ. No test has both the shared id and the expiry. |
+| 5 | A drop deletes a key whose other record has expired | remainder | `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` shows that the two keys now differ. No test has both the shared id and the expiry. |
 | 6 | Partitions that 0.4.0 placed apart | stop | `MovePlannerTest.leavesWithRowsOnDifferentShardsStopUntilTheConfigGivesThemAnotherTopic`, `RecordedLanesTest.leavesOnDifferentShardsNeedConsent`. The remedy has never run. |
 | 7 | A table placed apart from later siblings | remainder | none |
 | 8 | Partitions are switched to `debezium` | gone | `MovePlannerTest.leavesThatAreSwitchedToDebeziumMoveToTheSameShards`. It shows the plan, and no output. |
@@ -82,6 +83,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 ## The remainders
 
 - **3.** If only the leaves have a key and a sink strips `__dbz__physicalTableIdentifier`, it can lose a row, because two rows then have one slot.
+- **5.** A tester saw that after an upgrade, keys that only the leaves have do not gain the identifier, so such leaves still delete each other's keys.
 - **7.** In a topic of unrelated tables nothing is promised across tables, because two may hold one key at once.
 - **15.** A table that is attached and dropped between two of the coordinator's lists takes its own `on_drop`, and so can be emptied under a parent that keeps.
 - **30.** With most brokers cut off, a node that has yet to write can still read an old end, which its author expects to cause only a false stop.
@@ -96,8 +98,8 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 
 These guard less than their predecessors, and the fault model does not ask for that.
 
-1. **`SharedKeysIT` (deleted) → `FamiliesIT`, `FamilySimulation`: probably a regression.** The old class also named topics by a pattern, as in `tables."public.scans_*".topic`, which 0.5.0's manual advised. The new ones use only `{root}`.
-   Under a pattern, `Families.place` leaves a detached table in its root's topic, outside the family and on other shards (seen in a scratch call). Its drop should then delete its successor's keys in a sink (not run).
+1. **`SharedKeysIT` (deleted) → `FamiliesIT`, `FamilySimulation`: it hid a regression.** The old class also named topics by a pattern, as in `tables."public.scans_*".topic`, which 0.5.0's manual advised. The new ones use only `{root}`.
+   Under a pattern, `Families.place` leaves a detached table in its root's topic, outside the family and on other shards (seen in a scratch call). Its drop then deletes its successor's keys in a sink, as a tester confirmed on real processes.
    0.5.0 passed that case as `aKeyThatAnAttachedTableHasTakenSurvivesTheDropOfTheDetachedOne`, and `upgrade` asks no consent for it. The manual and the changelog now warn of it. Keys under `debezium_schemas` are no longer tested there either.
 2. **`TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOtherOnceThatHasAcknowledgedAWrite`** is the marked test of 30, made to pass by starting at another broker. The original case should come back, marked.
 3. **`FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired`** gives the two partitions no key in common, which was the trigger of 5.
@@ -122,29 +124,41 @@ These guard less than their predecessors, and the fault model does not ask for t
 - **Narrow new excuses:** an overflow mark may come late, an empty `debezium` lane may begin above a base, and an unstarted lane may count early records that a restore undid. `FamilySimulation` excuses every gap of a table that ever met DDL during a move.
 - **For the remainder of 37:** the outside script of a year's migrations accepts a gap that holds only the rows of `CREATE TABLE AS`, or no logged change.
 - **As strict or stricter:** `PassingDenialIT`, `DeniedTopicsIT`, `TopicLimitsIT`, `NewPartitionsIT`, `SourceFailoverIT`, `RetentionIT`, `PartitionGoesBackIT`, `KeptRowsOracle`, and the rule that `seq` jumps only to a chosen base.
-  `EventsIT`, `SecretsIT`, `ProgressSkipIT`, `LostMarkersIT` and `MovedLeaderIT` changed only their set-up. For a keyless table the oracles accept any lane function that its lanes have named, but all lanes must agree.
+  `EventsIT`, `SecretsIT`, `ProgressSkipIT`, `LostMarkersIT` and `MovedLeaderIT` changed only their set-up. `SetUpIT` counts the relay's new connection.
+  `RestartInANewHistoryTest` waits up to 1 s more for a transaction that the restore can undo, with the same seeds and assertions. For a keyless table the oracles accept any lane function that its lanes have named, but all lanes must agree.
 
 ## Open points
 
 These are what the authors and testers reported when each finished. Few have a marked test, and a later commit may have closed some. A seed draws differently at another commit.
 
+### Wrong rows that testers saw
+
+All are in `debezium`, with a sink that goes by key, and were seen on real processes. So is the pattern's topic, above.
+
+- **The upgrade loses rows.** A partition that was detached under 0.5.0 moves out afterwards, and its deletes remove the keys that live siblings have taken. So it is for a renamed root whose name was reused, and for such DDL in the stop.
+- A leaf that is detached or dropped while the pipeline is halted, or whose root is renamed then, leaves its rows in the root's topic after `new-epoch`. Nothing stops, and `verify` exits 0.
+- A leaf that has ever moved gets no deletes at a new epoch, so the sink keeps rows that a restore undid. The likely cause is the tombstone that `TableRecord.movedTo` leaves.
+- A key that is changed during a halt leaves the old keys. A table that is dropped then leaves its rows under its namesake.
+- Under `"keep"`, a detached partition writes to the root's topic until it is moved.
+
 ### Lost histories
 
-- **Wrong rows, seen on real processes:** a `debezium` leaf that is detached or dropped while the pipeline is halted, or whose root is renamed then, leaves its rows in the root's topic after `new-epoch`. Nothing stops, and `verify` exits 0.
 - In a new epoch, or after Kafka has lost records, a keyless `debezium` table's old rows get no deletes and no truncate event. Keys of lost records may stay in a sink. Only `fresh_seq` tells.
 - A blank `debezium` lane deletes every key under its name, also those that `"keep"` had left of an earlier namesake (read in `LaneOutput.giveUp`).
 - A name that was used only within what Kafka lost counts from 1 again. After a restore of Kafka, only the operator's clock puts the base above the lost `seq`s.
 - After a lost catalog in a pipeline with exclusions, every table without `exclude_columns` waits for `allow`.
 - Seed 7667 at b2e96e2a: a table with lanes on a blank shard and on another failed with "the log deletes a row that the copy did not find". The cause is unknown.
 - `LongTrialsIT.withLostTopics` has not passed: 208 findings in each trial, of which those printed were gaps from 0. The checker was then loosened (10 above), and the trial not run again.
+- A crash of the source just after `new-epoch` can halt the pipeline needlessly (seed 15600).
 - Issue 79 stays, as that search is the only detector of a catalog that goes back with its receipts.
 
 ### Delivery and parking
 
+- **A partition that loses its last record while its lane is parked gets the rest on top of the hole** (seed 16221). It is akin to 33, and has no scripted test.
 - The parked records of a placement that a table has left cannot be given up, and `new-epoch` drops all parked records.
 - Parking holds a refused record several times in memory, and nothing above 1.4 MB was tried. The bound of 1 GiB has only the simulator and one scratch run.
 - A remade topic that is still empty is adopted unasked, though its live tables fail.
-- With `REFUSE_WRITES` in every seed, 17 of 1,500 failed at f5dd51f0. Most had several lanes and nothing parked. In one, a pending lane had neither an event nor a gap after a swap. That sweep was not repeated after the [later fixes](simulator-sweep.md), with which about 1 ordinary seed in 8,000 still fails.
+- With `REFUSE_WRITES` in every seed, 17 of 1,500 failed at f5dd51f0. Most had several lanes and nothing parked. In one, a pending lane had neither an event nor a gap after a swap. That sweep was not repeated after the [later fixes](simulator-sweep.md), after most of which 10 of 18,000 ordinary seeds still failed.
 - Not run by its author: the copy's benchmark (a shard now has one sender, not two), 30 with most real brokers cut off, and giving up parked `debezium` records in the simulator. The outside scripts on a reused topic and on a stop that outlasts retention gave no result.
 
 ### Lanes and emptying
