@@ -150,6 +150,8 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 - Seed 7667 at b2e96e2a: a table with lanes on a blank shard and on another failed with "the log deletes a row that the copy did not find". The cause is unknown.
 - `LongTrialsIT.withLostTopics` has not passed: 208 findings in each trial, of which those printed were gaps from 0. The checker was then loosened (10 above), and the trial not run again.
 - A crash of the source just after `new-epoch` can halt the pipeline needlessly (seed 15600).
+- From reading: after a loss every later `debezium` table begins at the base, and so has `fresh_seq` and no `exact`. If catalog, progress, journal and checkpoints are all lost, tables fail as another program's.
+- From reading: a forgotten table under `"keep"` that a rename emptied is not emptied again after its topic loses those records.
 - Issue 79 stays, as that search is the only detector of a catalog that goes back with its receipts.
 
 ### Delivery and parking
@@ -181,7 +183,7 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 
 - Issues 91 and 92 stay, with their marked tests.
 - A table whose trigger failed at its creation, and that leaves its name before any list shows it, has no events and no gap. That is a narrow case of 22.
-- 4,000 new tables in one transaction take about 90 s. `ShortTrialIT` was not run again after the fix of its gap without a cause.
+- 4,000 new tables in one transaction take about 90 s.
 - These cost an announced gap: a `TRUNCATE` before a table's first start, and a `GRANT` to a table that was written earlier or is not among the newest 500 relations. So does a table that the relay places before a new pipeline's first list, to all first tables.
 - Roll calls and `CatalogSight` stay. The bench's store announces no new tables. `ATTACH` and `DETACH` read the parent's list of children.
 
