@@ -113,13 +113,17 @@ class OpenBugsOfKeyedSinksIT {
   private static Collection<String> sink(String table) {
     Map<String, String> rows = new HashMap<>();
     new TopicAccess(rig)
-        .forEachRecord("rig.public." + table, record -> {
-          JsonNode after = JsonMapper.shared().readTree(record.value()).path("after");
-          rows.compute(
-              record.key(),
-              (_, _) ->
-                  after.isObject() ? after.get("id") + " " + after.get("note").asString() : null);
-        });
+        .forEachRecord(
+            "rig.public." + table,
+            record -> {
+              JsonNode after = JsonMapper.shared().readTree(record.value()).path("after");
+              rows.compute(
+                  record.key(),
+                  (_, _) ->
+                      after.isObject()
+                          ? after.get("id") + " " + after.get("note").asString()
+                          : null);
+            });
     return rows.values();
   }
 }
