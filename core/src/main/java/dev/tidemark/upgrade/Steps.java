@@ -13,6 +13,7 @@ final class Steps {
         new DistinctKeys(),
         new OneRecordEach(),
         new RecordedLanes(),
+        new KeyedFamilies(),
         new LaneMachines());
   }
 }

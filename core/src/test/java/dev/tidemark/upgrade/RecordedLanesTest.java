@@ -69,6 +69,15 @@ class RecordedLanesTest {
         .contains("p.public.root", "another topic");
   }
 
+  @Test
+  void soDoesEachKeyedFamilyWhoseDetachedLeavesMayMoveOut() {
+    OldData old = upgrade(leaf("one", List.of(0), "text", false));
+
+    new KeyedFamilies().apply(old);
+
+    assertThat(old.risks()).singleElement().asString().contains("p.public.root", "--fresh");
+  }
+
   private static OldData upgrade(Capture... captures) {
     ObjectNode catalog = Trees.object();
     catalog.putArray("tombstones");
