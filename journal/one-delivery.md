@@ -41,3 +41,15 @@ The review also wanted the vote in `TopicMetadata` deleted. It stays, for want o
 Without the vote, one cut-off broker would show old ends and stop tables, and that fault must heal. So the vote now only prevents false stops, and it begins at the broker that has acknowledged the process's last write.
 
 The script `history/history-run` set `"auto"` by default. Its copy has `"always"`, and judges the same.
+
+## Lag after the change
+
+`./tidemark bench --brief lag-per-table brokers=3 stock=on`: 4,000 topics at 60,000 writes/s, on an otherwise idle virtual machine of 32 cores. The two commits took turns, and all six runs were exact.
+
+| commit | p99 in ms, in the order of the runs | worst change |
+|---|---|---|
+| 0.5.0 (35a32f09) | 31,228, 2,710, 2,693 | 32,080, 3,146, 3,027 |
+| 382cf82c | 3,760, 2,763, 2,929 | 4,366, 3,123, 3,219 |
+
+In each commit's first run the machine waited for its host's CPUs (235 s and 19 s), so those say little of the code. In the quiet runs the new code is 2 to 9% slower.
+Three runs cannot tell that from noise. The source is the store, so the relay's watch on its rights is not in these figures.

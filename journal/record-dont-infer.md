@@ -68,3 +68,14 @@ Every detector writes a halt to the catalog, and does nothing else. `new-epoch` 
 above everything that it can find, and stores both. A merger with a checkpoint of an earlier epoch starts blank. Each table that exists gets
 a fresh start with that base. Damage to one table fails that table, and `resnapshot --fresh` carries a new base in its mark.
 Clocks are read only by those who write marks.
+
+## What came of it
+
+[known-issues-closed.md](known-issues-closed.md) judges each of the 58, and [outside-check-0.6.0.md](outside-check-0.6.0.md) has what testers then found.
+
+- **The program did not shrink.** We guessed 4,000 lines fewer. It grew from 69,227 to about 71,500, with 2,200 more in `upgrade`. Parking, blobs, arrivals and moves are new, and roll calls, the vote on leaders and the search for a lost catalog's tables all stayed.
+- **The gate is not in the table's record.** It follows a relation through renames, and only the relay writes it, so it has a record of its own.
+- **The families and the new epoch were designed apart, and most wrong rows that are left lie where they meet.** A blank lane does not know which keys its topic holds under another placement, key or name. Neither simulation runs the two together, which is the next thing to build.
+- **A move begins at the coordinator's mark, and should begin at the DDL.** Between the two, a detached table still writes to its root's topic. Under `"keep"`, `DETACH` and then `TRUNCATE` left 0 of 50 kept rows.
+- **A move's tombstone says `leavesRows` for good.** That is the likely reason (read, not proved) why a partition that has once moved gets no deletes in a new epoch. To see it: attach a filled table of 50 rows under `{root}` and `debezium`, back up, insert 50, restore, run `new-epoch`. A sink by key keeps 100.
+- **Eight authors on one machine of 32 cores made the tests the bottleneck.** One whole run took 50 minutes beside their own, so fixes for the late finds did not fit.
