@@ -75,7 +75,7 @@ Two more concern a new epoch.
 
 - **50.** A secret that takes a captured column's name, with all names left as they were, during a dump and restore or in the stop for an upgrade from 0.4.0, is emitted, because the source's catalog is then
   the same as if the application had copied the values.
-- **54.** A secret whose new name the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. Its table is stopped until the config has that name, which bounds the time.
+- **54.** A secret whose new name the config still lacks is emitted if Kafka loses the catalog and the operator confirms the new epoch, or the source has forgotten the pipeline too, because nothing is then left but the config. Its table is stopped until the config has that name, which bounds the time.
 
 A table that has a section, and that no gate knows under its name, goes by that section alone. The simulator therefore moves secrets only in tables that a gate knows.
 
