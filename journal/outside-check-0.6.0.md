@@ -104,3 +104,24 @@ A keyless `debezium` table also has each row twice after a new epoch, in a sink 
 
 A real restore of the source or of Kafka (each lost history was a deleted topic), `on_lost_history = "restart"`, several brokers, `arrow`, a stock sink, denied topics, large tables,
 a drop during a kept table's copy, parked records at a new epoch, and upgrades from before 0.5.0.
+
+## The record against the promises
+
+A second tester, a model that wrote none of the code, recorded what writers sent and consumers got, with 3 nodes and 3 brokers at 120 to 150 transactions a second. The largest table had 20,000 rows.
+
+| commit | faults | migrations | records | result |
+|---|---|---|---|---|
+| 8427b204 | 7 and a restore | 56 | 289,823 | both finds below |
+| 8427b204 | 24, of which 11 were commands and transactions | 0 | 299,992 | held |
+| bf5b4aff | 16 | 105 | 295,667 | held |
+| e310445d | 15 and a restore | 64 | 313,175 | the first find only |
+
+- **A keyed `debezium` partition that has moved into a `{root}` topic gets no deletes at `new-epoch`.** A sink by key kept 329 rows that the restore had undone, and `verify` exited 0.
+- **Under `on_drop = "keep"`, `DETACH` followed at once by `TRUNCATE` or `DELETE` reaches the kept rows,** with no fault. None of 50 was left in three cases of four.
+- Not explained: after one broker's pause, two followers stayed out of sync for 120 s and lag was 8 to 15 s, on a loaded machine. Later runs left that fault out. And parked records once followed 26 to 34 s after their topic was mended, amid other faults.
+- Not tried: failover, a lost slot, losses in Kafka, power loss, compaction, and any scale.
+
+## The main job
+
+`./tidemark trial --rate 15000 --control-seconds 20` (4,003 tables, 5.3 million rows) on a virtual machine of 32 cores, with the commits in turns. All six runs were exact.
+Every table was live after 121, 64 and 67 s with 0.5.0, and after 79, 71 and 70 s with 51489502. The first run of each waited for the host's CPUs. A slowdown of about 6% is neither shown nor ruled out.

@@ -64,6 +64,8 @@ class RequestsInAGapIT {
     rig.startNodes();
     Recovery.beginNewEpoch(rig, "has restarted");
     rig.watch().await("a new epoch", () -> rig.watch().shards().getFirst().epoch() > epoch);
+    // The shard starts blank, and is caught up before the coordinator has started the table.
+    rig.watch().await("a lane", () -> !rig.watch().shards().getFirst().lanes().isEmpty());
     rig.watch().awaitCaughtUp();
 
     assertThat(lane().paused()).isTrue();
