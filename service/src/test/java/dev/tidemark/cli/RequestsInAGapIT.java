@@ -64,7 +64,8 @@ class RequestsInAGapIT {
     rig.startNodes();
     Recovery.beginNewEpoch(rig, "has restarted");
     rig.watch().await("a new epoch", () -> rig.watch().shards().getFirst().epoch() > epoch);
-    // The shard starts blank, and is caught up before the coordinator has started the table.
+    // The blank shard's first report ends the old lane, and the next have none until the start.
+    rig.watch().awaitCaughtUp();
     rig.watch().await("a lane", () -> !rig.watch().shards().getFirst().lanes().isEmpty());
     rig.watch().awaitCaughtUp();
 
