@@ -78,6 +78,10 @@ final class OwnRows {
     Slice key = Slice.of(table.primaryKey(image));
     Row row = row(key);
     long own = Math.min(count, row.added.count());
+    if (own > 0 && !row.added.image().equals(image)) {
+      // A rival has deleted the row that was found, and an own one has its key now.
+      throw new Conflict();
+    }
     row.added = new Copies(row.added.count() - own, row.added.image());
     // The reservation comes before the read: a rival that it misses has already changed what is
     // stored.
