@@ -121,6 +121,10 @@ class KafkaGoesBackIT {
     secrets.exclude(Map.of("cards", List.of("pan")));
     start();
     rig.killNodes();
+    // It would go on, and keep its place, if it saw the relay's connection before it ends.
+    Programs.await(
+        "the dead node's watchdog has ended",
+        () -> number("SELECT count(*) FROM pg_stat_activity WHERE application_name ^@ 'tidemark_rig '") == 0);
 
     try (Pipeline pipeline = Pipeline.open(rig.config())) {
       Catalog catalog = pipeline.catalog();
