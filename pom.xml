@@ -33,8 +33,10 @@
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- Test classes run side by side in this many JVMs per core, and in at least one. -->
     <test.forks>0.25C</test.forks>
-    <!-- A rig's nodes live for seconds, too few to earn back what the optimizing compiler costs. -->
+    <!-- A test's JVMs live for seconds, too few to earn back what the optimizing compiler costs. -->
     <compiler.tier>1</compiler.tier>
+    <!-- Where ClassArchive keeps its file. Making that pays only in a full run. -->
+    <class.archive/>
     <excluded.tags>long</excluded.tags>
     <!-- The tests on real processes that a plain build runs. -->
     <integration.tests>**/DemoIT.java,**/PostgresConformanceIT.java</integration.tests>
@@ -136,7 +138,8 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
             <systemPropertyVariables>
-              <compiler.tier>${compiler.tier}</compiler.tier>
+              <tidemark.child.options>-XX:TieredStopAtLevel=${compiler.tier}</tidemark.child.options>
+              <class.archive>${class.archive}</class.archive>
             </systemPropertyVariables>
             <!-- The same on every machine, and with the slowest classes early. -->
             <runOrder>alphabetical</runOrder>
@@ -206,6 +209,8 @@
       <id>full</id>
       <properties>
         <integration.tests>**/*IT.java</integration.tests>
+        <maven.build.timestamp.format>yyyyMMdd-HHmmss</maven.build.timestamp.format>
+        <class.archive>${project.build.directory}/classes-${maven.build.timestamp}</class.archive>
       </properties>
     </profile>
     <!-- Every test. -->

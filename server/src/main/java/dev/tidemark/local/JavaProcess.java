@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A JVM on this class path, with its output appended to a log file. It may outlive this JVM. */
 public final class JavaProcess implements AutoCloseable {
+  /** A system property with options, one on each line, for every JVM that this one starts. */
+  public static final String CHILD_OPTIONS = "tidemark.child.options";
+
   static final String TIDEMARK = "dev.tidemark.cli.Main";
   private static final String TAG = "-Dtidemark.process=";
   private static final Duration GRACE = Duration.ofSeconds(30);
@@ -59,6 +62,7 @@ public final class JavaProcess implements AutoCloseable {
     // The tag goes first, as only the start of a long command line can be read back.
     command.add(TAG + tag);
     command.add("--enable-native-access=ALL-UNNAMED");
+    System.getProperty(CHILD_OPTIONS, "").lines().forEach(command::add);
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     command.addAll(arguments);

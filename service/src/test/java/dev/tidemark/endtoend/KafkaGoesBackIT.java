@@ -124,7 +124,10 @@ class KafkaGoesBackIT {
     // It would go on, and keep its place, if it saw the relay's connection before it ends.
     Programs.await(
         "the dead node's watchdog has ended",
-        () -> number("SELECT count(*) FROM pg_stat_activity WHERE application_name ^@ 'tidemark_rig '") == 0);
+        () ->
+            number(
+                    "SELECT count(*) FROM pg_stat_activity WHERE application_name ^@ 'tidemark_rig '")
+                == 0);
 
     try (Pipeline pipeline = Pipeline.open(rig.config())) {
       Catalog catalog = pipeline.catalog();

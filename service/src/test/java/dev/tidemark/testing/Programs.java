@@ -20,10 +20,6 @@ public final class Programs {
   /** Long enough for a slow machine. Tests wait for results; they do not time them. */
   public static final Duration PATIENCE = Duration.ofMinutes(3);
 
-  /** For a rig's JVMs. See {@code compiler.tier} in pom.xml. */
-  static final String COMPILER_OPTION =
-      "-XX:TieredStopAtLevel=" + Integer.getInteger("compiler.tier", 4);
-
   private Programs() {}
 
   public static boolean installed(String program) {

@@ -116,7 +116,6 @@ public final class TestNode implements AutoCloseable {
                 "-Xmx" + heapMegabytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
-                Programs.COMPILER_OPTION,
                 "-Djava.io.tmpdir=" + directory),
             environment,
             "dev.tidemark.cli.Main",

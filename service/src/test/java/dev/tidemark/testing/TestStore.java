@@ -57,11 +57,7 @@ final class TestStore implements TestSource {
         JavaProcess.tidemark(
             directory.resolve("store.log"),
             // A killed JVM leaves its copy of RocksDB's library behind.
-            List.of(
-                "-Xmx1g",
-                "-XX:-UsePerfData",
-                Programs.COMPILER_OPTION,
-                "-Djava.io.tmpdir=" + directory),
+            List.of("-Xmx1g", "-XX:-UsePerfData", "-Djava.io.tmpdir=" + directory),
             arguments.toArray(String[]::new));
     Programs.await("the store answers", this::answers);
   }
