@@ -8,8 +8,7 @@ import java.util.Map;
 
 /**
  * Checks that a table has its lanes from the transaction that announces it, and that from there on
- * each logged change is an event, whatever gap is announced. Only lost data excuses either, or too
- * much that is parked.
+ * each logged change is an event, whatever gap is announced. Only lost data excuses either.
  */
 final class ArrivalOracle {
   /** A write to a table that has been logged since it was announced under this name. */
@@ -60,8 +59,7 @@ final class ArrivalOracle {
     for (Owed write : database.owed) {
       world.count("event of a new table");
       Oracle.require(
-          excuses.hasOverflowed(write.table())
-              || events.hasAll(write.table(), write.pos(), laneCounts.get(write.table())),
+          events.hasAll(write.table(), write.pos(), laneCounts.get(write.table())),
           "a change to a new table has no event: %s",
           write);
     }

@@ -1,7 +1,6 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogListener;
@@ -93,9 +92,6 @@ final class Database {
   long restoredMicros = -1;
   final Map<TableName, Long> alteredMicros = new HashMap<>();
   final Map<TableName, Long> truncatedMicros = new HashMap<>();
-
-  /** When each was last logged. */
-  final Map<Mark.Overflow, Long> overflowMarks = new HashMap<>();
 
   /** By table and generation, where its first scan was announced. */
   final Map<List<Object>, Long> scannedAt = new HashMap<>();

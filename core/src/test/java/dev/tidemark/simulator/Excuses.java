@@ -3,7 +3,6 @@ package dev.tidemark.simulator;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -87,10 +86,6 @@ final class Excuses {
   private final Map<TableName, Set<Long>> freshBases = new HashMap<>();
   private boolean hasLostCatalog;
   private boolean hasRefusedWrites;
-  private final Map<TableName, Long> overflowMicros = new HashMap<>();
-
-  /** The marks that reports have called for. The topic may take the records before one arrives. */
-  private final Set<Mark.Overflow> dueOverflows = new HashSet<>();
 
   private record Live(long generation, long micros) {}
 
@@ -112,16 +107,6 @@ final class Excuses {
   /** That excuses parked records, and no gap and no repair. */
   void refuseWrites() {
     hasRefusedWrites = true;
-  }
-
-  /** A report has shown more parked than the bound. */
-  void overflow(LaneProgress lane) {
-    overflowMicros.put(lane.placement().table(), database.micros());
-    dueOverflows.add(new Mark.Overflow(lane.placement(), lane.generation()));
-  }
-
-  boolean hasOverflowed(TableName table) {
-    return overflowMicros.containsKey(table);
   }
 
   boolean allowsParking() {
@@ -293,10 +278,6 @@ final class Excuses {
   /** A table is copied again in all its lanes, even if only one of them has lost something. */
   private boolean isInterrupted(Placement table) {
     return isRecent(table, database.expiredMicros)
-        || isRecent(table, overflowMicros)
-        || dueOverflows.stream()
-            .filter(mark -> mark.placement().equals(table))
-            .anyMatch(mark -> isRecent(table, database.overflowMarks.getOrDefault(mark, NEVER)))
         || isCopiedAfresh(table)
         || isRecent(table, database.alteredMicros)
         || suffers(table, loss -> table.shards().contains(loss.shard));

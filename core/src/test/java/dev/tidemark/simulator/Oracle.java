@@ -1,7 +1,6 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -327,9 +326,8 @@ final class Oracle implements Judge {
           lane);
       if (lane.parked() != null) {
         world.count("lane shown as parked");
-        if (lane.parked().bytes() > Mark.Overflow.BYTES) {
-          world.count("too much parked");
-          excuses.overflow(lane);
+        if (lane.parked().bytes() > 1L << 30) {
+          world.count("over a gibibyte parked");
         }
         require(excuses.allowsParking(), "nothing was refused: %s", lane);
         require(

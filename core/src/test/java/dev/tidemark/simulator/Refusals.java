@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** The simulated topics that are denied, or that find some records too large, each for a while. */
 final class Refusals {
-  /** What each record weighs. The largest make a lane reach the bound on what is parked. */
+  /** What each record weighs. The largest take a transaction each to drain. */
   final long recordBytes;
 
   private final World world;

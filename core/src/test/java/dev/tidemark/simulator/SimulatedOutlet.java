@@ -51,7 +51,7 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
       Written written = joins ? store(to, taken) : null;
       // What a deposed owner writes reaches nobody, so it need not be alike.
       taken.stream().filter(_ -> producer.isOwner()).forEach(broker.judge::sent);
-      results.put(to, new Appended(taken.isEmpty() ? null : written, refusal));
+      results.put(to, new Appended(written, refusal));
     });
     return results;
   }

@@ -172,11 +172,8 @@ final class SimulatedSession implements Session, Protection {
     });
   }
 
-  /** An overflow, or a secret's new name, stops its table only once the coordinator has seen it. */
+  /** A secret's new name stops its table only once the coordinator has seen it. */
   private void noteStop(Mark mark) {
-    if (mark instanceof Mark.Overflow overflow) {
-      database.overflowMarks.put(overflow, database.micros());
-    }
     if (database.secretsMoved
         && mark instanceof Mark.Refuse refuse
         && refuse.reason().contains("holds what was excluded")) {

@@ -61,7 +61,7 @@ class SimulatorTest {
           "state FAILED",
           "state RETIRED",
           "stray read",
-          "too much parked",
+          "over a gibibyte parked",
           "parked records given up",
           "TRUNCATE",
           "archived window fetched",

@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 /** The topics of dropped and forgotten debezium tables lose the deletes that emptied them. */
 class LostDeletesIT {
   private static final List<String> PARTITIONS =
-      List.of("rig.public.cards-0", "rig.public.notes-0");
+      List.of("rig.public.cards-0", "rig.public.notes-0", "rig.public.kept-0");
 
   @AutoClose
   private final Rig rig =
@@ -29,6 +29,7 @@ class LostDeletesIT {
           .nodes(1)
           .set("output.format", "debezium")
           .set("tables.\"public.cards\".partitions", 2)
+          .set("tables.\"public.kept\".on_drop", "keep")
           .build();
 
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
@@ -39,36 +40,39 @@ class LostDeletesIT {
   void keysAreDeletedAgainAndOtherRowsAreDisowned() {
     create("cards", "PRIMARY KEY");
     create("notes", "");
+    create("kept", "PRIMARY KEY");
     rig.startNodes();
     rig.run("status", "--wait-live=120").succeeded();
     withBrokerDown(one -> Programs.copy(disk.resolve(one), rig.directory().resolve(one)));
-    server.execute("DROP TABLE cards, notes");
-    Programs.await("both are forgotten", () -> lastReports().size() == 3);
-    assertThat(cardsDownstream()).isEmpty();
+    server.execute("DROP TABLE cards, notes", "ALTER TABLE kept RENAME TO renamed");
+    Programs.await("all are forgotten", () -> lastReports().size() == 4);
+    assertThat(downstream("cards")).isEmpty();
 
     withBrokerDown(one -> {
       Programs.delete(disk.resolve(one));
       Programs.copy(rig.directory().resolve(one), disk.resolve(one));
     });
     Programs.await(
-        "both have failed", () -> rig.run("status").out().split("Kafka has lost").length == 3);
+        "all have failed", () -> rig.run("status").out().split("Kafka has lost").length == 4);
     assertThat(rig.run("status", "--wait-live=6").err())
         .contains("public.cards", "resnapshot --fresh");
-    assertThat(cardsDownstream()).isNotEmpty();
+    assertThat(downstream("cards")).isNotEmpty();
+    assertThat(downstream("kept")).hasSize(20);
 
-    rig.run("resnapshot", "--fresh", "public.cards", "public.notes").succeeded();
-    Programs.await("both are forgotten again", () -> lastReports().size() >= 5);
+    rig.run("resnapshot", "--fresh", "public.cards", "public.notes", "public.kept").succeeded();
+    Programs.await("all are forgotten again", () -> lastReports().size() >= 7);
+    assertThat(downstream("kept")).isEmpty();
 
-    assertThat(cardsDownstream()).isEmpty();
+    assertThat(downstream("cards")).isEmpty();
     assertThat(lastReports().stream().filter(record -> record.has("fresh_seq")))
         .map(record -> record.get("name").asString())
-        .containsExactlyInAnyOrder("cards", "notes");
+        .containsExactlyInAnyOrder("cards", "notes", "kept");
 
     int inherited = topics.read("rig.public.notes").size();
     create("cards", "PRIMARY KEY");
     create("notes", "");
     rig.run("status", "--wait-live=120").succeeded();
-    assertThat(cardsDownstream()).hasSize(20);
+    assertThat(downstream("cards")).hasSize(20);
     assertThat(topics.read("rig.public.notes").stream().skip(inherited))
         .hasSize(20)
         .noneMatch(record -> record.at("/source/exact").asBoolean(false));
@@ -86,9 +90,9 @@ class LostDeletesIT {
     return topics.read("rig.schemas").stream().filter(one -> one.has("last_report")).toList();
   }
 
-  private Set<Integer> cardsDownstream() {
+  private Set<Integer> downstream(String table) {
     Set<Integer> sink = new HashSet<>();
-    for (JsonNode record : topics.read("rig.public.cards")) {
+    for (JsonNode record : topics.read("rig.public." + table)) {
       if (record.get("after").isNull()) {
         sink.remove(record.at("/before/id").asInt());
       } else {

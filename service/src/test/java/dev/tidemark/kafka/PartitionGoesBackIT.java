@@ -21,13 +21,16 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +93,25 @@ class PartitionGoesBackIT {
     assertThat(untouched.findings.overtaken()).isEmpty();
   }
 
+  /** Kafka writes a commit's marker even to a partition that has refused all its records. */
+  @Test
+  void theMarkersOfRefusedRecordsFillNoHole() throws Exception {
+    Case parked = new Case("parked", "public.t", Map.of("topic.max.message.bytes", "2000"));
+    parked.takeOver().answerWith(1);
+    copy(List.of(parked));
+    parked.takeOver().answerWith(2);
+    String noise = new BigInteger(80_000, new Random(1)).toString(36);
+    Lane lane = new Lane(Samples.capture(parked.table, Format.JSON), 0);
+    parked.log.output().change(lane, insert(3, 30, image(noise)), RecordFlags.LAST);
+    parked.commitUntilItEndsAt(6);
+    putBack(List.of(parked));
+
+    assertThatThrownBy(() -> parked.commitUntilItEndsAt(6))
+        .hasMessageContaining("lost its last records");
+    assertThat(parked.takeOver().findings.holes().tables()).containsExactly("public.t");
+    assertThat(parked.seqs()).containsExactly(1L);
+  }
+
   @Test
   void aLossInEarlyConcernsTheShardsTables() {
     Case early = new Case("copying", "early");
@@ -137,10 +159,9 @@ class PartitionGoesBackIT {
       one.takeOver(List.of());
       Set<String> topics = one.takeOver(List.of()).findings.holes().topics();
       assertThat(topics).containsExactly(one.table.topic());
-      assertThat(one.log.forgottenIn(topics))
+      assertThat(one.log.forgotten())
           .map(lane -> lane.capture().placement())
           .containsExactly(one.table);
-      assertThat(one.log.forgottenIn(Set.of("another"))).isEmpty();
     }
   }
 
@@ -172,9 +193,14 @@ class PartitionGoesBackIT {
     private final String folder;
     private ShardLog log;
     private Findings findings;
+    private long idlePos = 1000;
 
     Case(String name, String goesBack) {
-      pipeline = Pipeline.open(new KafkaOptions(name, broker.bootstrap(), Map.of(), 1, false));
+      this(name, goesBack, Map.of());
+    }
+
+    Case(String name, String goesBack, Map<String, String> properties) {
+      pipeline = Pipeline.open(new KafkaOptions(name, broker.bootstrap(), properties, 1, false));
       opened.push(pipeline);
       pipeline.create();
       table = Samples.placement(name, "t", 0);
@@ -209,6 +235,16 @@ class PartitionGoesBackIT {
         log.output().change(lane, insert(seq, 10 * seq, image("" + seq)), RecordFlags.LAST);
       }
       commit(pipeline, log, 10 * lastSeq);
+    }
+
+    void commitUntilItEndsAt(long offset) throws Exception {
+      var partition = new TopicPartition(table.topic(), 0);
+      var latest = Map.of(partition, OffsetSpec.latest());
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker.bootstrap()))) {
+        do {
+          commit(pipeline, log, ++idlePos);
+        } while (admin.listOffsets(latest).partitionResult(partition).get().offset() < offset);
+      }
     }
 
     void answerWith(long seq) {

@@ -1,19 +1,16 @@
 package dev.tidemark.merge.delivery;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
-/** Where an owner's partitions end. Nothing is committed on top of a hole. */
+/** Where an owner's partitions end. Nothing is committed on top of a hole, not even a marker. */
 final class Ledger {
   private final SortedMap<Destination, Offsets.Next> next = new TreeMap<>();
   private final Map<Destination, Written> uncommitted = new HashMap<>();
-  private final Set<Destination> joined = new HashSet<>();
 
   /** Each tells whether its partition, up to an offset, agrees with the last commit. */
   private final Map<Destination, LongPredicate> unchecked = new HashMap<>();
@@ -28,11 +25,6 @@ final class Ledger {
     uncommitted.merge(to, written, Written::and);
   }
 
-  /** The partition is in the open transaction, though it may have none of its records. */
-  void noteJoined(Destination to) {
-    joined.add(to);
-  }
-
   /** No lane has records in these partitions, so their topics may be deleted. */
   void release(Predicate<Destination> unused) {
     next.replaceAll((to, at) -> unused.test(to) ? at.released() : at);
@@ -44,10 +36,6 @@ final class Ledger {
    * @throws HoleException if a partition may have lost records since the last commit
    */
   SortedMap<Destination, Offsets.Next> close() {
-    // The commit's marker takes one more offset in each partition.
-    joined.forEach(to ->
-        next.computeIfPresent(
-            to, (_, at) -> uncommitted.containsKey(to) ? at : at.seenTo(at.seen() + 1)));
     uncommitted.forEach((to, written) -> {
       Offsets.Next begin = new Offsets.Next(written.topicId(), written.offset());
       LongPredicate check = unchecked.remove(to);
@@ -56,9 +44,13 @@ final class Ledger {
           || (check != null && !check.test(written.offset()))) {
         throw new HoleException(to);
       }
-      next.put(to, new Offsets.Next(written.topicId(), written.end() + 1));
+      // The commit's marker takes one more offset. One that ends no record is not made sure of.
+      if (written.offset() == written.end()) {
+        next.computeIfPresent(to, (_, at) -> at.seenTo(written.end() + 1));
+      } else {
+        next.put(to, new Offsets.Next(written.topicId(), written.end() + 1));
+      }
     });
-    joined.clear();
     uncommitted.clear();
     return new TreeMap<>(next);
   }

@@ -31,7 +31,12 @@ public interface Outlet<R> {
    */
   record Refusal(String reason, boolean ofAll) {}
 
-  /** Where a partition has stored the first records, if any, and why not the next, if any. */
+  /**
+   * Where a partition has stored the first records, and why not the next, if any.
+   *
+   * @param written null only if the partition has not joined the transaction. One that has gets a
+   *     marker even if it has taken no record, and markers can fill a hole.
+   */
   record Appended(@Nullable Written written, @Nullable Refusal refusal) {
     int records() {
       return written == null ? 0 : (int) (written.end() - written.offset());

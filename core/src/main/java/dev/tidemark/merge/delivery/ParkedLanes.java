@@ -1,6 +1,5 @@
 package dev.tidemark.merge.delivery;
 
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import java.util.List;
@@ -62,9 +61,7 @@ record ParkedLanes(
     long bytes = own.stream().mapToLong(Backlog::bytes).sum();
     String why =
         own.getFirst().reason()
-            + ". Its records are kept"
-            + (bytes > Mark.Overflow.BYTES ? ", but for its latest changes," : ",")
-            + " and follow by themselves once the topic takes them; a fresh copy gives them up";
+            + ". Its records are kept, and follow by themselves once the topic takes them; a fresh copy gives them up";
     return lane.parkedSince(before.orElse(null), eventsTo, bytes, why);
   }
 }

@@ -185,9 +185,6 @@ final class Parking<R> {
     if (refusal == null) {
       return List.of();
     }
-    if (!refusal.ofAll()) {
-      ledger.noteJoined(to);
-    }
     List<Item<R>> rest = sent.subList(result.records(), sent.size());
     List<Item<R>> others = new ArrayList<>();
     for (Item<R> item : rest) {

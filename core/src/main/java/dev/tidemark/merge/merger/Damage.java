@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import dev.tidemark.model.row.Digest;
 import dev.tidemark.output.RecordFlags;
 
 /** Stops a lane whose records Kafka has lost, until a mark brings a base for its seq. */
@@ -9,6 +10,11 @@ final class Damage {
   /** Its changes above {@code soundPos} may have no events. No replay leads here. */
   static void inflict(LaneState lane, String cause, long soundPos) {
     lane.output.emitter.release(RecordFlags.LAST);
+    if (lane.work() instanceof Work.Retired
+        && lane.output.isStarted()
+        && lane.output.emitter.save().digest().equals(Digest.EMPTY)) {
+      oweRowsAgain(lane.output, lane.output.freshSeq());
+    }
     lane.interrupt(soundPos);
     if (!(lane.output.count() instanceof Count.Lost)) {
       String reason = cause + "; run tidemark resnapshot --fresh";
@@ -17,5 +23,17 @@ final class Damage {
     }
     lane.shard.mustSave = true;
     lane.shard.replayable = false;
+  }
+
+  /** For a lane that ended with no rows: the lost records may be those that took them back. */
+  static void oweRowsAgain(LaneOutput output, long freshSeq) {
+    output.note(Rows.Fact.WRITTEN);
+    output.note(Rows.Fact.DISOWNED);
+    if (!output.hasTruncate() && output.capture().settings().keepOnDrop()) {
+      LaneEmitter.Saved emitted = output.emitter.save();
+      long firstSeq = Math.max(1, freshSeq);
+      output.emitter.restore(
+          new LaneEmitter.Saved(emitted.seq(), emitted.earlySeq(), firstSeq, Digest.EMPTY));
+    }
   }
 }

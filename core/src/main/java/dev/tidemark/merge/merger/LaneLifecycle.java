@@ -46,11 +46,6 @@ final class LaneLifecycle {
         approve(lane);
       }
       case Mark.FreshCopy fresh -> freshCopy(lane, fresh);
-      case Mark.Overflow overflow -> {
-        if (lane.generation() <= overflow.basis() && lane.events().following()) {
-          lane.interrupt(lane.shard.pos() - 1);
-        }
-      }
       case Mark.Pause pause -> lane.setPaused(pause.paused());
       case Mark.Obsolete _ -> {}
     }

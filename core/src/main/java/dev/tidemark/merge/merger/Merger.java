@@ -83,6 +83,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     Tombstones.recall(lanes.of(ended.capture().placement()), ended);
   }
 
+  public boolean has(Placement table) {
+    return lanes.has(table);
+  }
+
   /** Kafka has lost early records. No row depends on those, so nothing is copied again. */
   public void lostEarly() {
     for (LaneState lane : lanes.all()) {

@@ -85,7 +85,8 @@ final class Tombstones {
    */
   static void recall(LaneState lane, Lane ended) {
     LaneProgress last = requireNonNull(ended.lastReport()).lanes().getFirst();
-    if (lane.hasTable() || last.settings() == null || last.keepsOnDrop()) {
+    boolean isEmpty = last.digest().equals(Digest.EMPTY);
+    if (lane.hasTable() || last.settings() == null || (last.keepsOnDrop() && !isEmpty)) {
       return;
     }
     revive(
@@ -94,6 +95,9 @@ final class Tombstones {
             .raised(lane.index, last.seq(), last.earlySeq(), true));
     lane.output.setCapture(ended.capture());
     lane.setTable(ended.capture());
+    if (isEmpty) {
+      Damage.oweRowsAgain(lane.output, last.freshSeq());
+    }
   }
 
   /** A lane that was not forgotten is at or beyond the tombstone, and stays as it is. */

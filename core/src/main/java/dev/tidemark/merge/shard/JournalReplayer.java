@@ -6,13 +6,11 @@ import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.delivery.Findings;
-import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.Novelty;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.output.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -270,26 +268,8 @@ final class JournalReplayer implements AutoCloseable {
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
       requireSameCourse(here().isSameAs(committed.at()) && merger.emitted() == committed.emitted());
       phase = Phase.EMIT;
-      failHoled(findings.holes());
+      HoleNotices.give(findings.holes(), started, merger, log);
       merger.setOutput(log.output(), false);
-    }
-  }
-
-  /** Their records end in no known place, so they fail before any more is made. */
-  private void failHoled(Holes holes) {
-    if (!holes.topics().isEmpty()) {
-      List<Placement> tables = new ArrayList<>();
-      for (Lane ended : log.forgottenIn(holes.topics())) {
-        merger.recall(ended);
-        tables.add(ended.capture().placement());
-      }
-      started.stream()
-          .filter(table -> holes.tables().contains(table.table().toString()))
-          .forEach(tables::add);
-      merger.damage(tables, "Kafka has lost records of its topic", 0);
-    }
-    if (holes.inEarly()) {
-      merger.lostEarly();
     }
   }
 

@@ -33,8 +33,8 @@ public interface ShardLog extends AutoCloseable {
   /** What the shard's reports add up to. Empty only if there is no sign of an earlier commit. */
   Optional<ShardProgress> lastReport();
 
-  /** The lanes in these topics that the shard has forgotten, each with its last report. */
-  default List<Lane> forgottenIn(Set<String> topics) {
+  /** The lanes that the shard has ever forgotten, each with its last report. */
+  default List<Lane> forgotten() {
     return List.of();
   }
 

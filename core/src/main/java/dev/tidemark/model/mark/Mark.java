@@ -286,14 +286,6 @@ public sealed interface Mark {
     }
   }
 
-  /**
-   * A lane has more than {@link #BYTES} of parked records. The table makes no more, so its changes
-   * are a gap until those have been delivered and it has started again.
-   */
-  record Overflow(Placement placement, long basis) implements ForTable {
-    public static final long BYTES = 1L << 30;
-  }
-
   /** Pauses or resumes the copying of one table. */
   record Pause(Placement placement, boolean paused) implements ForTable {}
 

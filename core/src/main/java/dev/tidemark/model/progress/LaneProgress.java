@@ -122,6 +122,16 @@ public record LaneProgress(
 
   /** In this state and with this error, and with no word of what came after {@code pos}. */
   public LaneProgress cutOff(long pos, TableState last, String why) {
+    return ended(last, why, gap, eventsTo == null ? pos : eventsTo);
+  }
+
+  /** For a lane that has ended. */
+  public LaneProgress withGap(Gap lost) {
+    return ended(state, error, lost, eventsTo);
+  }
+
+  private LaneProgress ended(
+      TableState last, @Nullable String why, @Nullable Gap lost, @Nullable Long lastEventPos) {
     return new LaneProgress(
         placement,
         lane,
@@ -142,8 +152,8 @@ public record LaneProgress(
         false,
         why,
         false,
-        gap,
-        eventsTo == null ? pos : eventsTo,
+        lost,
+        lastEventPos,
         "",
         scanPercent,
         refusedRelation,

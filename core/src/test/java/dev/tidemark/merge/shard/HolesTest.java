@@ -13,6 +13,7 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.SchemaJson;
 import java.nio.file.Path;
@@ -21,6 +22,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A takeover finds that early, or the topic of a forgotten table, has lost its last records. */
@@ -61,6 +64,36 @@ class HolesTest {
     find(IN_EARLY);
 
     assertThat(shard.gaps).isEmpty();
+  }
+
+  @Test
+  void aForgottenTableGetsThatGapInANewLastReport() {
+    table.beginRead();
+    shard.insert("early");
+    long pos = shard.cursor.pos();
+    table.finishRead();
+    forget();
+    int described = shard.described.size();
+    find(IN_EARLY);
+    find(IN_EARLY);
+
+    Gap gap = shard.described.getLast().lastReport().lanes().getFirst().gap();
+    assertThat(gap).isNotNull();
+    assertThat(pos).isBetween(gap.from() + 1, gap.to());
+    assertThat(shard.described).hasSize(described + 1);
+  }
+
+  @Test
+  void soDoesOneThatWasDroppedBeforeItsStart() {
+    shard.mark(new Mark.Created(table.capture, false, null));
+    shard.insert("early");
+    forget();
+    find(IN_EARLY);
+
+    Recorder schemas = new Recorder(table.capture);
+    SchemaJson.write(shard.described.getLast(), 1, 1, schemas);
+    Lane ended = SchemaJson.ended(schemas.records.getLast().value()).orElseThrow();
+    assertThat(ended.lastReport().lanes().getFirst().gap().from()).isZero();
   }
 
   @Test
@@ -111,6 +144,31 @@ class HolesTest {
 
     assertThat(table.values()).containsExactly("old", "truncate", "truncate");
     assertThat(shard.committed).map(Sent::seq).isSorted().doesNotHaveDuplicates();
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  /** By then nothing tells the coordinator of the rename, so its mark says to keep the rows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soItDoesIfARenameHadEmptiedAKeptTable(boolean isForgotten) {
+    Settings kept = new Settings(Format.JSON, false, false, false, false, false, true);
+    table.capture =
+        ScriptedTable.capture(PLACEMENT, kept, table.capture.shape().columns(), List.of(0));
+    table.goLive();
+    shard.insert("old");
+    if (isForgotten) {
+      forget();
+    } else {
+      shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+      shard.settle();
+    }
+    find(new Holes(Set.of(PLACEMENT.topic()), Set.of(PLACEMENT.table().toString()), false));
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    table.copyAfresh();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, false));
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("old", "truncate", "truncate");
     assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
   }
 

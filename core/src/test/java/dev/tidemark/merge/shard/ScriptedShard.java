@@ -297,7 +297,7 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public List<Lane> forgottenIn(Set<String> topics) {
+  public List<Lane> forgotten() {
     return described.reversed().stream()
         .filter(lane -> lane.lastReport() != null)
         .limit(1)

@@ -36,18 +36,17 @@ import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.TopicReader.Stored;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -229,15 +228,13 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public List<Lane> forgottenIn(Set<String> tableTopics) {
-    Map<TableName, Lane> found = new TreeMap<>();
+  public List<Lane> forgotten() {
+    Map<Placement.Id, Lane> found = new LinkedHashMap<>();
     readOwn(
         Topic.SCHEMAS,
         value ->
             SchemaJson.ended(Slice.of(value))
-                .filter(lane -> tableTopics.contains(lane.capture().placement().topic()))
-                .filter(lane -> requireNonNull(lane.lastReport()).lanes().getFirst().seq() > 0)
-                .ifPresent(lane -> found.put(lane.capture().name(), lane)));
+                .ifPresent(lane -> found.put(lane.capture().placement().id(), lane)));
     return List.copyOf(found.values());
   }
 

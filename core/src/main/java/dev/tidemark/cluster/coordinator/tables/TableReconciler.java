@@ -55,7 +55,6 @@ public final class TableReconciler implements AutoCloseable {
   private final Departures departures;
   private final Moves moves;
   private final DecisionWriter decisionWriter;
-  private final OverflowWatch overflowWatch;
   private final DroppedTableCleaner droppedTableCleaner;
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Set<Long> existing = Set.of();
@@ -92,7 +91,6 @@ public final class TableReconciler implements AutoCloseable {
     decisionWriter =
         new DecisionWriter(
             session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
-    overflowWatch = new OverflowWatch(session, progress, shards);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
     gateKeeper =
         new GateKeeper(
@@ -123,7 +121,6 @@ public final class TableReconciler implements AutoCloseable {
     nextListMillis = nowMillis + LIST_MILLIS;
     long seqBase = requireBoundSource().map(bound -> bound.history().seqBase()).orElse(0L);
     witness.compare();
-    overflowWatch.step();
     included.clear();
     // A table is placed only once it exists. So if the placements are read before the source's
     // list, a placed table that is not in the list must be gone.

@@ -8,6 +8,8 @@ import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Outcome;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Written;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whichever of an owner's transactions is open. A refusal does not end it: what was refused comes
@@ -98,6 +101,8 @@ public final class OpenTransaction implements AutoCloseable {
         ends.put(partition, at.end());
         // A spare client may have last heard of an earlier topic of that name.
         at = new Written(brokerClient.topicId(partition.topic()), at.offset(), at.end());
+      } else {
+        at = nothingAtTheEnd(Destinations.of(partition));
       }
       outcomes.put(partition, new Outcome(at, outcome.rest(), outcome.refusal()));
     });
@@ -139,6 +144,12 @@ public final class OpenTransaction implements AutoCloseable {
   @Override
   public void close() {
     writes.close();
+  }
+
+  /** Where the commit's marker will go, in a partition that has joined and taken no record. */
+  private @Nullable Written nothingAtTheEnd(Destination joined) {
+    Offsets.Next end = Destinations.ends(brokerClient, Set.of(joined)).get(joined);
+    return end == null ? null : new Written(end.topicId(), end.offset(), end.offset());
   }
 
   /** Returns those of the {@code wanted} that cannot join. The {@code needed} must. */

@@ -1,0 +1,56 @@
+package dev.tidemark.merge.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.merge.delivery.Holes;
+import dev.tidemark.merge.merger.Merger;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells each lane that Kafka has lost records of it, even one that the shard has forgotten. */
+final class HoleNotices {
+  private HoleNotices() {}
+
+  /** A table's records then end in no known place, so call this before any more is made. */
+  static void give(Holes holes, List<Placement> started, Merger merger, ShardLog log) {
+    if (holes.equals(Holes.NONE)) {
+      return;
+    }
+    List<Placement> damaged = new ArrayList<>(started);
+    damaged.removeIf(table -> !holes.tables().contains(table.table().toString()));
+    for (Lane ended : log.forgotten()) {
+      Placement table = ended.capture().placement();
+      ShardProgress last = requireNonNull(ended.lastReport());
+      if (holes.topics().contains(table.topic()) && last.lanes().getFirst().seq() > 0) {
+        merger.recall(ended);
+        damaged.add(table);
+      }
+      if (holes.inEarly() && !merger.has(table)) {
+        announceLostEarly(ended, last, log.output());
+      }
+    }
+    merger.damage(damaged, "Kafka has lost records of its topic", 0);
+    if (holes.inEarly()) {
+      merger.lostEarly();
+    }
+  }
+
+  /** Nothing says whose records early has lost, so any lane that had some gets a gap. */
+  private static void announceLostEarly(Lane ended, ShardProgress last, Output output) {
+    LaneProgress lane = last.lanes().getFirst();
+    LaneProgress.Gap gap = new LaneProgress.Gap(0, last.pos());
+    if (lane.earlySeq() > 0 && !gap.equals(lane.gap())) {
+      ShardProgress amended = last.withLanes(List.of(lane.withGap(gap)));
+      output.schema(
+          new Lane(ended.capture(), ended.index(), ended.freshSeq(), amended)
+              .describingEarly(lane.earlySeq() + 1, null),
+          lane.seq() + 1,
+          last.pos());
+    }
+  }
+}
