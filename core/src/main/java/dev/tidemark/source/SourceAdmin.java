@@ -50,8 +50,16 @@ public interface SourceAdmin {
       this(cause, remedy, fatal, false);
     }
 
+    public Problem(String cause, String remedy) {
+      this(cause, remedy, false);
+    }
+
     public static Problem note(String cause, String remedy) {
       return new Problem(cause, remedy, false, true);
+    }
+
+    public String sentence() {
+      return cause + "; " + remedy;
     }
 
     public Problem fixedByScript() {

@@ -3,7 +3,6 @@ package dev.tidemark.kafka;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.Headers;
-import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
@@ -17,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 
 /**
  * The topic of blobs, which is made when the first is met. A piece is stored before any record can
@@ -60,25 +58,16 @@ public final class Blobs {
   /** By table, the offsets of its first and its last piece. */
   Map<String, LongSummaryStatistics> offsets() {
     Map<String, LongSummaryStatistics> offsets = new TreeMap<>();
-    forEach(record -> {
-      for (Header table : record.headers().headers(Headers.TABLE.text())) {
+    forEach(record ->
         offsets
-            .computeIfAbsent(Slice.of(table.value()).text(), _ -> new LongSummaryStatistics())
-            .accept(record.offset());
-      }
-    });
+            .computeIfAbsent(Headers.text(record, Headers.TABLE), _ -> new LongSummaryStatistics())
+            .accept(record.offset()));
     return offsets;
   }
 
   private void forEach(Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
     if (topics.exists(partition.topic())) {
-      reads.committed(
-          partition,
-          0,
-          record -> {
-            visitor.accept(record);
-            return true;
-          });
+      reads.all(partition, visitor);
     }
   }
 
@@ -93,10 +82,7 @@ public final class Blobs {
     // It belongs to no position, but this header is what marks a record as Tidemark's.
     batch.header(Headers.POS, 0);
     batch.add(Slice.utf8(key(piece.blob(), piece.index())), piece.bytes());
-    var batches = Map.of(partition, batch.build());
-    clients
-        .brokerClients()
-        .use(on -> new Appends(on, null, topics::createBlobs).appendUnnumbered(batches));
+    clients.brokerClients().append(partition, batch.build(), topics::createBlobs);
   }
 
   private static String key(Blob blob, int index) {

@@ -101,14 +101,18 @@ public final class ControlTopics implements AutoCloseable {
   public ControlTopics(Pipeline pipeline, String node) {
     self = node.getBytes(UTF_8);
     this.pipeline = pipeline;
-    lead = new TopicPartition(pipeline.createInternal(LEAD, 1, EXPIRING), 0);
-    beats = new TopicPartition(pipeline.createInternal(BEATS, 1, EXPIRING), 0);
-    mail =
-        new TopicPartition(
-            pipeline.createInternal(MAIL, MAIL_PARTITIONS, EXPIRING), mailPartition(node));
+    lead = new TopicPartition(create(LEAD, 1), 0);
+    beats = new TopicPartition(create(BEATS, 1), 0);
+    mail = new TopicPartition(create(MAIL, MAIL_PARTITIONS), mailPartition(node));
     topics = List.of(lead.topic(), beats.topic(), mail.topic());
     writer = new ControlWriter(ControlReader.connectionSettings(pipeline), topics);
     reader = new ControlReader(pipeline);
+  }
+
+  private String create(String suffix, int partitions) {
+    String name = pipeline.topics().names().internal(suffix);
+    pipeline.topics().create(name, partitions, EXPIRING);
+    return name;
   }
 
   /** Finds the brokers, and hears the latest cluster states. It must succeed before all else. */
@@ -231,7 +235,7 @@ public final class ControlTopics implements AutoCloseable {
           .daemon()
           .start(() -> {
             try {
-              topics.forEach(pipeline::restoreInternal);
+              topics.forEach(pipeline.topics()::restore);
             } catch (PipelineException e) {
               LOG.debug("the control topics were not found: {}", e.getMessage());
             } finally {

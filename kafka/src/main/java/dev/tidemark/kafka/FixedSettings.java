@@ -3,11 +3,11 @@ package dev.tidemark.kafka;
 import dev.tidemark.cluster.coordinator.tables.Families;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.TopicNaming;
-import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.source.SourceAdmin.Problem;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -73,8 +73,7 @@ public final class FixedSettings {
         moved.add(conflict.get());
       }
     }
-    misfits.forEach(
-        why -> problems.add(new Problem("tables with a key cannot be captured", why, true)));
+    misfits.forEach(why -> problems.add(Problem.note("tables with a key cannot be captured", why)));
     if (!moved.isEmpty()) {
       problems.add(
           new Problem(
@@ -86,10 +85,9 @@ public final class FixedSettings {
             !topics.hasTemplate(table) && topics.conflict(table, table.parents()).isEmpty())
         .anyMatch(table -> table.shared() != config.output().sharedTopics())) {
       problems.add(
-          new Problem(
+          Problem.note(
               "output.topics applies only to new tables, and others stay in the topics where they began",
-              "to move them all, start a pipeline with a new name",
-              true));
+              "to move them all, start a pipeline with a new name"));
     }
     return problems;
   }

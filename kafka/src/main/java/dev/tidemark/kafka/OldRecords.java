@@ -6,8 +6,6 @@ import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.output.arrow.ArrowCodec;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +13,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -54,16 +51,14 @@ final class OldRecords {
    */
   long earlyCut(int shard, Map<String, Long> upToPos, long seqBase) {
     AtomicLong cut = new AtomicLong();
-    reads.committed(
+    reads.all(
         topics.names().partition(Topic.EARLY, shard),
-        0,
         record -> {
-          Long limit = upToPos.get(header(record, Headers.TABLE));
+          Long limit = upToPos.get(Headers.text(record, Headers.TABLE));
           if (limit != null
               && (number(record, Headers.POS) <= limit || number(record, Headers.SEQ) < seqBase)) {
             cut.set(record.offset() + 1);
           }
-          return true;
         });
     return cut.get();
   }
@@ -71,18 +66,12 @@ final class OldRecords {
   /** A stray record, or another table's, says nothing of those around it. */
   private Optional<ConsumerRecord<byte[], byte[]>> firstOwn(
       Placement table, TopicPartition partition, long offset) {
-    List<ConsumerRecord<byte[], byte[]>> own = new ArrayList<>();
-    reads.committed(
+    return reads.first(
         partition,
         offset,
-        record -> {
-          if (header(record, Headers.TABLE).equals(table.table().toString())
-              && number(record, Headers.SEQ) != Long.MAX_VALUE) {
-            own.add(record);
-          }
-          return own.isEmpty();
-        });
-    return own.stream().findFirst();
+        record ->
+            Headers.text(record, Headers.TABLE).equals(table.table().toString())
+                && number(record, Headers.SEQ) != Long.MAX_VALUE);
   }
 
   /** A truncate just before the present copy stays, for the consumers that have old rows. */
@@ -92,29 +81,15 @@ final class OldRecords {
   }
 
   private static boolean isTruncate(byte @Nullable [] value) {
-    if (value == null || value.length == 0) {
-      return false;
-    }
     List<String> rows = new ArrayList<>();
-    if (value[0] == '{') {
-      rows.add(new String(value, StandardCharsets.UTF_8));
-    } else {
-      ArrowCodec.toJson(Slice.of(value), rows::add);
-    }
+    TableTail.print(value, rows::add);
     return rows.size() == 1
         && JsonMapper.shared().readTree(rows.getFirst()).path("op").asString().equals("truncate");
   }
 
   /** The highest there is if the record has none. */
   private static long number(ConsumerRecord<byte[], byte[]> record, Slice name) {
-    String text = header(record, name);
+    String text = Headers.text(record, name);
     return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : Long.MAX_VALUE;
-  }
-
-  private static String header(ConsumerRecord<byte[], byte[]> record, Slice name) {
-    Header header = record.headers().lastHeader(name.text());
-    return header == null || header.value() == null
-        ? ""
-        : new String(header.value(), StandardCharsets.UTF_8);
   }
 }

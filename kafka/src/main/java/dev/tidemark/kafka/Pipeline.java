@@ -9,7 +9,6 @@ import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
@@ -29,7 +28,7 @@ import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.staging.KafkaStaging;
-import dev.tidemark.kafka.topics.CapacityCheck;
+import dev.tidemark.kafka.topics.BrokerConfigs;
 import dev.tidemark.kafka.topics.CatalogRecovery;
 import dev.tidemark.kafka.topics.KafkaCatalog;
 import dev.tidemark.kafka.topics.SettingsCheck;
@@ -46,6 +45,7 @@ import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.recovery.Remains;
+import dev.tidemark.source.SourceAdmin.Problem;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -180,6 +180,11 @@ public final class Pipeline implements Remains, AutoCloseable {
     return catalog;
   }
 
+  /** Empty unless the catalog is there, is whole, and has one. */
+  public Optional<Catalog.Binding> binding() {
+    return hasCatalog() ? catalog.binding() : Optional.empty();
+  }
+
   /** Whether the catalog has been deleted or emptied. Creates its topic if that is missing. */
   @Override
   public boolean isCatalogLost() {
@@ -190,17 +195,17 @@ public final class Pipeline implements Remains, AutoCloseable {
   /** Present if the catalog has been deleted or emptied. Changes nothing. */
   public Optional<Problem> catalogLoss() {
     boolean lost = exists() ? catalog.isLost() : hasStartedTables();
-    return lost ? Optional.of(catalog.loss()) : Optional.empty();
+    return lost ? Optional.of(KafkaCatalog.LOSS) : Optional.empty();
   }
 
   @Override
   public void rebuildCatalog(Catalog.Binding binding) {
-    new CatalogRecovery(topics).restore(catalog, binding, Checkpoints.tables(topics));
+    CatalogRecovery.restore(topics, catalog, binding, Checkpoints.tables(topics));
   }
 
   @Override
   public long describedSeq() {
-    return new CatalogRecovery(topics).describedSeq();
+    return CatalogRecovery.describedSeq(topics);
   }
 
   public JournalWriter journalWriter() {
@@ -228,10 +233,13 @@ public final class Pipeline implements Remains, AutoCloseable {
    */
   @Override
   public ProgressView progress() {
-    return progress;
+    return progress.caughtUp();
   }
 
-  /** What {@link #progress} holds now, or nothing where that would wait. */
+  /**
+   * Shows what {@link #progress} holds, or nothing where that would wait. So a planner, which runs
+   * on its merger's thread, holds up the copy and not live changes.
+   */
   public ProgressView progressSoFar() {
     return progress.soFar();
   }
@@ -275,18 +283,9 @@ public final class Pipeline implements Remains, AutoCloseable {
     return tables.refusal(table.topic());
   }
 
-  /**
-   * Creates {@code <name>._<suffix>} unless it exists, replicated like the rest, and returns its
-   * name. {@link #destroy} removes it.
-   */
-  String createInternal(String suffix, int partitions, Map<String, String> settings) {
-    topics.create(names.internal(suffix), partitions, settings);
-    return names.internal(suffix);
-  }
-
-  /** Makes a topic of {@link #createInternal} again, if it has been deleted. */
-  void restoreInternal(String topic) {
-    topics.restore(topic);
+  /** For the control topics. */
+  Topics topics() {
+    return topics;
   }
 
   LivingBrokers livingBrokers(String anyTopic) {
@@ -364,8 +363,7 @@ public final class Pipeline implements Remains, AutoCloseable {
    * program's records is left alone.
    */
   public List<String> destroy(boolean remove) {
-    Map<String, Boolean> reported =
-        exists() && !catalog.isLost() ? Map.of() : WrittenTopics.of(topics);
+    Map<String, Boolean> reported = hasCatalog() ? Map.of() : WrittenTopics.of(topics);
     Set<String> all = named();
     all.addAll(reported.keySet());
     Set<String> written =
@@ -383,7 +381,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   public BrokerCapacity capacity() {
-    return CapacityCheck.of(clients, topics);
+    return new BrokerConfigs(clients, topics).capacity();
   }
 
   /** Changes nothing. Throws if Kafka cannot be reached. */
@@ -396,18 +394,17 @@ public final class Pipeline implements Remains, AutoCloseable {
     Set<String> kept = named();
     kept.removeAll(names.expiring());
     List<Problem> problems = new ArrayList<>(catalogLoss().stream().toList());
+    List<Placement> placements = placements();
     Set<String> compactable =
-        (problems.isEmpty() ? routes() : List.<Catalog.Route>of())
-            .stream()
-                .map(Catalog.Route::placement)
-                .filter(table -> !table.shared() && compact.test(table.table()))
-                .map(Placement::topic)
-                .collect(Collectors.toSet());
+        placements.stream()
+            .filter(table -> !table.shared() && compact.test(table.table()))
+            .map(Placement::topic)
+            .collect(Collectors.toSet());
     problems.addAll(
         new SettingsCheck(clients, topics).check(kept, options.topicSettings(), compactable));
     if (catalogLoss().isEmpty()) {
       Map<TableName, String> placed = new HashMap<>();
-      routes().forEach(route -> placed.put(route.placement().table(), route.placement().topic()));
+      placements.forEach(table -> placed.put(table.table(), table.topic()));
       Set<String> needed =
           new HashSet<>(
               List.of(names.of(Topic.PROGRESS), names.of(Topic.SCHEMAS), names.of(Topic.EARLY)));
@@ -426,11 +423,17 @@ public final class Pipeline implements Remains, AutoCloseable {
   /** Every topic that the pipeline has a use for, whether or not it exists. */
   private Set<String> named() {
     Set<String> all = new HashSet<>(names.fixed());
-    routes().forEach(route -> all.add(route.placement().topic()));
+    placements().forEach(table -> all.add(table.topic()));
     return all;
   }
 
-  private List<Catalog.Route> routes() {
-    return exists() && !catalog.isLost() ? catalog.history() : List.of();
+  private List<Placement> placements() {
+    return hasCatalog()
+        ? catalog.history().stream().map(Catalog.Route::placement).toList()
+        : List.of();
+  }
+
+  private boolean hasCatalog() {
+    return exists() && !catalog.isLost();
   }
 }

@@ -2,17 +2,16 @@ package dev.tidemark.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.topics.BrokerConfigs;
 import dev.tidemark.kafka.topics.Compaction;
-import dev.tidemark.kafka.topics.DeletionDelay;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.source.SourceAdmin.Problem;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -112,24 +111,18 @@ public final class Purge {
   public void includeStaged(int shard, BooleanSupplier isCopying) {
     TopicNames names = topics.names();
     Map<TopicPartition, Long> ends = new HashMap<>();
-    topics
-        .maker()
-        .describe(
-            List.of(
-                names.of(Topic.STAGING),
-                names.of(Topic.WINDOWS),
-                names.chunks(),
-                names.internal("runs")))
-        .forEach((topic, description) -> {
-          int each = description.partitions().size() / topics.shards();
-          for (int index = 0; index < each; index++) {
-            TopicPartition partition = new TopicPartition(topic, shard * each + index);
-            Topics.Extent extent = topics.extent(partition);
-            if (extent.start() < extent.end()) {
-              ends.put(partition, extent.end());
-            }
-          }
-        });
+    List<String> staging =
+        List.of(names.of(Topic.STAGING), names.of(Topic.WINDOWS), names.chunks(), names.runs());
+    for (String topic : staging) {
+      int each = topics.partitions(topic) / topics.shards();
+      for (int index = 0; index < each; index++) {
+        TopicPartition partition = new TopicPartition(topic, shard * each + index);
+        Topics.Extent extent = topics.extent(partition);
+        if (extent.start() < extent.end()) {
+          ends.put(partition, extent.end());
+        }
+      }
+    }
     if (isCopying.getAsBoolean()) {
       leavesStaged |= !ends.isEmpty();
     } else {
@@ -161,7 +154,7 @@ public final class Purge {
     List<String> names = cuts.keySet().stream().map(TopicPartition::topic).distinct().toList();
     Compaction.requireDeletable(topics, names);
     topics.maker().describe(names).values().forEach(this::requireReplicas);
-    Duration delay = DeletionDelay.of(clients, topics);
+    Duration delay = new BrokerConfigs(clients, topics).deletionDelay();
     Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
     cuts.forEach(
         (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
@@ -172,16 +165,12 @@ public final class Purge {
 
   /** Waits as long for an earlier deletion, as whoever asked for it may not have. */
   public void awaitEarlier(Consumer<Duration> waiting) {
-    await(DeletionDelay.of(clients, topics), waiting);
+    await(new BrokerConfigs(clients, topics).deletionDelay(), waiting);
   }
 
   private static void await(Duration delay, Consumer<Duration> waiting) {
     waiting.accept(delay);
-    try {
-      Thread.sleep(delay);
-    } catch (InterruptedException e) {
-      throw PipelineException.of("wait for the brokers to save the deletion", e);
-    }
+    Futures.pause("wait for the brokers to save the deletion", delay);
   }
 
   private void requireDeleted(TopicPartition partition, long cut) {

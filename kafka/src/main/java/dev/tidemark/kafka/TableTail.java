@@ -20,7 +20,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Some tables' committed records as lines of JSON, partition after partition. For one thread. */
@@ -95,7 +94,7 @@ public final class TableTail {
             return false;
           }
           next.set(record.offset() + 1);
-          if (isOwn(record)) {
+          if (tables.contains(Headers.text(record, Headers.TABLE))) {
             own.accept(record);
           }
           return true;
@@ -103,13 +102,8 @@ public final class TableTail {
     return next.get();
   }
 
-  private boolean isOwn(ConsumerRecord<byte[], byte[]> record) {
-    Header name = record.headers().lastHeader(Headers.TABLE.text());
-    return name != null && name.value() != null && tables.contains(new String(name.value(), UTF_8));
-  }
-
   /** A tombstone is JSON's null. An arrow record gives a line for each of its rows. */
-  private static void print(byte @Nullable [] value, Consumer<String> lines) {
+  static void print(byte @Nullable [] value, Consumer<String> lines) {
     if (value == null || value.length == 0) {
       lines.accept("null");
     } else if (value[0] == '{') {

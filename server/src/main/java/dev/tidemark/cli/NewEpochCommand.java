@@ -39,16 +39,13 @@ final class NewEpochCommand implements Runnable {
   public void run() {
     Config config = configOption.loadRunning();
     try (Pipeline pipeline = Pipeline.open(config)) {
-      if (pipeline.catalogLoss().isEmpty()
-          && !(pipeline.exists() && pipeline.catalog().binding().isPresent())) {
+      boolean lost = pipeline.catalogLoss().isPresent();
+      if (!lost && pipeline.binding().isEmpty()) {
         throw new IllegalStateException("no node has read the source's log yet; start one");
       }
       // The key of marks is in the catalog. Without one, no mark needs to be written.
-      boolean lost = pipeline.catalogLoss().isPresent();
       Source source = lost ? Sources.open(config) : Sources.open(config, pipeline.catalog());
-      if (!lost) {
-        pipeline.catalog().binding().ifPresent(bound -> source.expect(bound.primary()));
-      }
+      pipeline.binding().ifPresent(bound -> source.expect(bound.primary()));
       if (confirmed) {
         pipeline.create();
       }

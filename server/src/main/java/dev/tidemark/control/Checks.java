@@ -14,7 +14,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
-import dev.tidemark.source.SourceAdmin;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.status.StatusReader;
@@ -31,10 +31,10 @@ public final class Checks {
   private Checks() {}
 
   /** A fatal one stops all capture. */
-  public static List<SourceAdmin.Problem> source(Config config) {
+  public static List<Problem> source(Config config) {
     Source source = Sources.open(config);
     try {
-      List<SourceAdmin.Problem> problems = new ArrayList<>(source.admin().check());
+      List<Problem> problems = new ArrayList<>(source.admin().check());
       if (problems.stream().noneMatch(problem -> problem.fatal() && !problem.scripted())) {
         List<TableName> others = source.admin().otherNames();
         try (Session session = source.connect(Source.COMMAND)) {
@@ -46,13 +46,12 @@ public final class Checks {
       }
       return problems;
     } catch (SourceException e) {
-      return List.of(
-          new SourceAdmin.Problem(String.valueOf(e.getMessage()), "check source.url", true));
+      return List.of(new Problem(String.valueOf(e.getMessage()), "check source.url", true));
     }
   }
 
   /** A table that is live would otherwise fail only at its next repair. */
-  private static List<SourceAdmin.Problem> chunkColumns(
+  private static List<Problem> chunkColumns(
       Config config, Session session, List<Session.Listing> tables) {
     List<Long> configured =
         tables.stream()
@@ -60,7 +59,7 @@ public final class Checks {
             .filter(table -> config.table(table.name()).chunkColumn().isPresent())
             .map(Session.Listing::relation)
             .toList();
-    List<SourceAdmin.Problem> problems = new ArrayList<>();
+    List<Problem> problems = new ArrayList<>();
     for (TableColumns table : session.columns(configured)) {
       List<String> captured = table.names();
       config
@@ -69,20 +68,18 @@ public final class Checks {
           .filter(name -> !captured.contains(name))
           .ifPresent(name ->
               problems.add(
-                  new SourceAdmin.Problem(
+                  new Problem(
                       "chunk_column \"%s\" is not a captured column of %s"
                           .formatted(name, table.name()),
-                      "correct or remove the setting" + Spelling.suggestion(name, captured),
-                      false)));
+                      "correct or remove the setting" + Spelling.suggestion(name, captured))));
     }
     return problems;
   }
 
   /** A misspelt name would quietly leave a table out, or let an excluded column through. */
-  static List<SourceAdmin.Problem> names(
-      Config config, List<TableName> tables, List<TableName> others) {
+  static List<Problem> names(Config config, List<TableName> tables, List<TableName> others) {
     List<String> names = tables.stream().map(TableName::toString).toList();
-    List<SourceAdmin.Problem> problems = new ArrayList<>();
+    List<Problem> problems = new ArrayList<>();
     for (String section : config.tables().keySet()) {
       TablePatterns pattern = new TablePatterns(List.of(section));
       if (tables.stream().anyMatch(pattern::matches)) {
@@ -91,29 +88,26 @@ public final class Checks {
       if (others.stream().anyMatch(pattern::matches)) {
         if (!config.inheritableSections().contains(section)) {
           problems.add(
-              new SourceAdmin.Problem(
+              new Problem(
                   "[tables.\""
                       + section
                       + "\"] names no table with rows of its own, and partitions take only topic and on_drop from a parent",
-                  "put its other keys under a pattern that matches the partitions",
-                  false));
+                  "put its other keys under a pattern that matches the partitions"));
         }
       } else {
         problems.add(
-            new SourceAdmin.Problem(
+            new Problem(
                 "[tables.\"" + section + "\"] names no table of the source",
-                "correct the name" + Spelling.suggestion(section, names),
-                false));
+                "correct the name" + Spelling.suggestion(section, names)));
       }
     }
     for (String pattern : config.source().include().patterns()) {
       if (!pattern.equals("*")
           && tables.stream().noneMatch(new TablePatterns(List.of(pattern))::matches)) {
         problems.add(
-            new SourceAdmin.Problem(
+            new Problem(
                 pattern + " in source.include matches no table",
-                "correct the pattern" + Spelling.suggestion(pattern, names),
-                false));
+                "correct the pattern" + Spelling.suggestion(pattern, names)));
       }
     }
     for (String pattern : config.source().exclude().patterns()) {
@@ -121,7 +115,7 @@ public final class Checks {
           && !names.contains(pattern)
           && others.stream().noneMatch(other -> other.toString().equals(pattern))) {
         problems.add(
-            SourceAdmin.Problem.note(
+            Problem.note(
                 pattern + " in source.exclude names no table that could be captured",
                 "correct the name, or remove it if it is not needed"
                     + Spelling.suggestion(pattern, names)));
@@ -130,9 +124,9 @@ public final class Checks {
     return problems;
   }
 
-  public static List<SourceAdmin.Problem> kafka(Config config) {
+  public static List<Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
-      List<SourceAdmin.Problem> problems = new ArrayList<>();
+      List<Problem> problems = new ArrayList<>();
       List<Placement> included = placed(config, listed(config));
       uncompacted(config, included).ifPresent(problems::add);
       ExpiryRisk.of(
@@ -140,28 +134,21 @@ public final class Checks {
               included,
               table -> pipeline.expires(table, config.settings(table.table()).compact()))
           .ifPresent(problems::add);
-      Stream.of(
-              pipeline.check(included, table -> config.settings(table).compact()).stream(),
-              FixedSettings.conflicts(config, pipeline).stream())
-          .flatMap(found -> found)
-          .forEach(found ->
-              problems.add(
-                  new SourceAdmin.Problem(found.what(), found.fix(), false, found.note())));
+      problems.addAll(pipeline.check(included, table -> config.settings(table).compact()));
+      problems.addAll(FixedSettings.conflicts(config, pipeline));
       otherSource(config, pipeline).ifPresent(problems::add);
       return problems;
     } catch (PipelineException e) {
       String remedy = "check kafka.bootstrap and [kafka.properties]";
-      return List.of(new SourceAdmin.Problem(String.valueOf(e.getMessage()), remedy, true));
+      return List.of(new Problem(String.valueOf(e.getMessage()), remedy, true));
     } catch (UpgradeNeededException e) {
       return List.of(
-          new SourceAdmin.Problem(
-              UpgradeNeededException.CAUSE, UpgradeNeededException.REMEDY, true));
+          new Problem(UpgradeNeededException.CAUSE, UpgradeNeededException.REMEDY, true));
     }
   }
 
   /** Only a note if the wish for compaction holds for some other table. */
-  private static Optional<SourceAdmin.Problem> uncompacted(
-      Config config, List<Placement> included) {
+  private static Optional<Problem> uncompacted(Config config, List<Placement> included) {
     List<Placement> wished =
         included.stream().filter(table -> config.table(table.table()).compact()).toList();
     List<TableName> denied =
@@ -173,7 +160,7 @@ public final class Checks {
     return denied.stream()
         .findFirst()
         .map(first ->
-            new SourceAdmin.Problem(
+            new Problem(
                 first
                     + others
                     + ": not compacted, as that takes the debezium format and a topic for each table",
@@ -234,12 +221,9 @@ public final class Checks {
   }
 
   /** Whether the pipeline's name is bound to another database. Empty if that cannot be told. */
-  public static Optional<SourceAdmin.Problem> otherSource(Config config, Pipeline pipeline) {
+  public static Optional<Problem> otherSource(Config config, Pipeline pipeline) {
     Source source = Sources.open(config);
-    Optional<Catalog.Binding> bound =
-        pipeline.exists() && !pipeline.isCatalogLost()
-            ? pipeline.catalog().binding()
-            : Optional.empty();
+    Optional<Catalog.Binding> bound = pipeline.binding();
     if (bound.isEmpty() || bound.get().address().equals(source.address())) {
       return Optional.empty();
     }
@@ -247,7 +231,7 @@ public final class Checks {
       return bound.get().admits(source.address(), session.identity())
           ? Optional.empty()
           : Optional.of(
-              new SourceAdmin.Problem(
+              new Problem(
                   "the name %s already captures the database at %s, and %s is another one"
                       .formatted(config.name(), bound.get().address(), source.address()),
                   "choose another name, or run tidemark destroy first, with the old source.url",

@@ -21,7 +21,6 @@ import dev.tidemark.status.Units;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -229,7 +228,8 @@ public final class Control implements AutoCloseable {
     if (pipeline.catalogLoss().isPresent()) {
       throw new HaltedException(Halt.LOST_CATALOG);
     }
-    return (pipeline.exists() ? pipeline.catalog().binding() : Optional.<Catalog.Binding>empty())
+    return pipeline
+        .binding()
         .orElseThrow(() -> new IllegalStateException("no node has read the source's log yet"));
   }
 

@@ -7,8 +7,8 @@ import dev.tidemark.config.ConfigException;
 import dev.tidemark.kafka.FixedSettings;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -56,12 +56,10 @@ final class Preflight {
    */
   static boolean hasReached(Pipeline pipeline, Source source) {
     try {
-      return pipeline.exists()
-          && pipeline
-              .catalog()
-              .binding()
-              .filter(bound -> bound.address().equals(source.address()))
-              .isPresent();
+      return pipeline
+          .binding()
+          .filter(bound -> bound.address().equals(source.address()))
+          .isPresent();
     } catch (PipelineException e) {
       return false;
     }
@@ -69,7 +67,7 @@ final class Preflight {
 
   static void checkFixedSettings(Config config, Pipeline pipeline) {
     for (Problem conflict : FixedSettings.conflicts(config, pipeline)) {
-      if (!conflict.note()) {
+      if (!conflict.tolerated()) {
         throw new ConfigException(conflict.sentence());
       }
     }

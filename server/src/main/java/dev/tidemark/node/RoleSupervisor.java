@@ -66,7 +66,7 @@ final class RoleSupervisor {
                 mailbox,
                 pipeline.stagingWriter(),
                 pipeline.runs(),
-                new NonBlockingProgress(pipeline),
+                pipeline.progressSoFar(),
                 pipeline.emitted(config.node().spillDirectory()),
                 new SecureRandom()),
             new Limits(

@@ -5,11 +5,11 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.source.SourceAdmin.Problem;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,9 +48,7 @@ public final class StatusReader implements AutoCloseable {
         : builder.build(
             pipeline.name(),
             exists ? routes().values() : List.of(),
-            exists
-                ? pipeline.catalog().binding().flatMap(Catalog.Binding::halt)
-                : Optional.empty());
+            pipeline.binding().flatMap(Catalog.Binding::halt));
   }
 
   /** As {@link #placements}, with the dropped tables that have been forgotten. */

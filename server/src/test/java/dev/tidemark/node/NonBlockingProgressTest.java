@@ -18,7 +18,7 @@ class NonBlockingProgressTest {
         Pipeline pipeline =
             Pipeline.open(
                 new KafkaOptions("p", "127.0.0.1:" + silent.getLocalPort(), Map.of(), 1, false))) {
-      ProgressView progress = new NonBlockingProgress(pipeline);
+      ProgressView progress = pipeline.progressSoFar();
       assertThat(progress.pos(0)).isZero();
       assertThat(progress.shard(0)).isEmpty();
     }

@@ -127,7 +127,7 @@ class CatalogGoesBackIT {
       KafkaOptions options = new KafkaOptions("p", broker.bootstrap(), Map.of(), 2, false);
       try (Clients clients = new Clients(options)) {
         List<Slice> read = new ArrayList<>();
-        new Topics(options, clients).readIntact(Topic.SCHEMAS, 0, read::add);
+        new Topics(options, clients).readIntact(Topic.SCHEMAS, one -> read.add(one.value()));
         assertThat(read).hasSize(2);
       }
     }

@@ -16,7 +16,6 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.KafkaOptions;
-import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
@@ -30,6 +29,7 @@ import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.status.Status;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.store.EmbeddedStore;
@@ -376,7 +376,7 @@ class TopicsIT extends OnOneBroker {
     String remedy = "tidemark new-epoch";
     assertThat(pipeline.check())
         .singleElement()
-        .extracting(Problem::fix)
+        .extracting(Problem::remedy)
         .asString()
         .contains(remedy);
     String toml =

@@ -30,8 +30,8 @@ public record TopicNames(String pipeline) {
     return internal("blobs");
   }
 
-  public String shared() {
-    return pipeline + ".tables";
+  public String runs() {
+    return internal("runs");
   }
 
   public String transactionalId(int shard) {

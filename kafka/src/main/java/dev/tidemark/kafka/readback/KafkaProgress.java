@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * Follows the progress topic on a thread that runs only while someone is asking, so that a node
  * with nothing to do reads nothing. The call that starts it waits until it has caught up.
  */
-public final class KafkaProgress implements ProgressView, AutoCloseable {
+public final class KafkaProgress implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaProgress.class);
   private static final long UNUSED_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
@@ -52,24 +53,13 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
     this.topics = topics;
   }
 
-  @Override
-  public Optional<ShardProgress> shard(int shard) {
-    return view().shard(shard);
-  }
-
-  @Override
-  public long pos(int shard) {
-    return view().pos(shard);
-  }
-
-  @Override
-  public List<LaneProgress> lanes(Placement placement) {
-    return view().lanes(placement);
-  }
-
   /** Does not wait, and is empty until it has caught up. */
   public ProgressView soFar() {
-    return running().caughtUp.isDone() ? view() : new LatestProgress();
+    return new Asking(() -> running().caughtUp.isDone() ? view() : new LatestProgress());
+  }
+
+  public ProgressView caughtUp() {
+    return new Asking(this::view);
   }
 
   private ProgressView view() {
@@ -157,6 +147,23 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
           consumer.seekToBeginning(e.partitions());
         }
       }
+    }
+  }
+
+  private record Asking(Supplier<ProgressView> latest) implements ProgressView {
+    @Override
+    public Optional<ShardProgress> shard(int shard) {
+      return latest.get().shard(shard);
+    }
+
+    @Override
+    public long pos(int shard) {
+      return latest.get().pos(shard);
+    }
+
+    @Override
+    public List<LaneProgress> lanes(Placement placement) {
+      return latest.get().lanes(placement);
     }
   }
 }

@@ -9,14 +9,12 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.TopicReader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Reads output topics, and picks out the headers that place each record. */
@@ -43,20 +41,14 @@ public final class KafkaTopicReader implements TopicReader {
 
   /** The topic's partitions from this one on that have a committed record. */
   public List<Integer> filledFrom(String topic, int first) {
-    var found = topics.maker().describe(List.of(topic)).get(topic);
-    List<Integer> filled = new ArrayList<>();
-    IntStream.range(first, found == null ? 0 : found.partitions().size())
-        .forEach(index ->
+    return IntStream.range(first, topics.partitions(topic))
+        .filter(index ->
             reads
                 .skippingDeleted()
-                .committed(
-                    new TopicPartition(topic, index),
-                    0,
-                    _ -> {
-                      filled.add(index);
-                      return false;
-                    }));
-    return filled;
+                .first(new TopicPartition(topic, index), 0, _ -> true)
+                .isPresent())
+        .boxed()
+        .toList();
   }
 
   /** Changes whenever records of the lane's partition are deleted. */
@@ -79,19 +71,14 @@ public final class KafkaTopicReader implements TopicReader {
   }
 
   private static Stored stored(ConsumerRecord<byte[], byte[]> record) {
-    Slice lastSeq = header(record, LAST_SEQ);
+    Slice lastSeq = Headers.find(record, LAST_SEQ);
     return new Stored(
         record.offset(),
-        header(record, TABLE),
-        number(lastSeq != null ? lastSeq : header(record, SEQ)),
-        number(header(record, POS)),
+        Headers.find(record, TABLE),
+        number(lastSeq != null ? lastSeq : Headers.find(record, SEQ)),
+        number(Headers.find(record, POS)),
         record.value() == null ? null : Slice.of(record.value()),
         record.key() == null ? null : Slice.of(record.key()));
-  }
-
-  private static @Nullable Slice header(ConsumerRecord<byte[], byte[]> record, String name) {
-    Header header = record.headers().lastHeader(name);
-    return header == null || header.value() == null ? null : Slice.of(header.value());
   }
 
   private static long number(@Nullable Slice text) {

@@ -8,7 +8,6 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
-import dev.tidemark.kafka.topics.CatalogRecovery;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.shard.SavedTables;
@@ -102,13 +101,13 @@ public final class Checkpoints {
   /** The tables of every state that is left, committed or not, so it waits for no transaction. */
   public static List<Placement> tables(Topics topics) {
     List<Placement> tables = new ArrayList<>();
-    for (int shard = 0; shard < topics.shards(); shard++) {
-      topics.readIntact(
-          Topic.CHECKPOINTS,
-          shard,
-          STATE::equals,
-          CatalogRecovery.ifIntact(sealed -> tables.addAll(SavedTables.of(open(sealed).body()))));
-    }
+    topics.readIntact(
+        Topic.CHECKPOINTS,
+        record -> {
+          if (record.key().equals(STATE)) {
+            tables.addAll(SavedTables.of(open(record.value()).body()));
+          }
+        });
     return tables;
   }
 

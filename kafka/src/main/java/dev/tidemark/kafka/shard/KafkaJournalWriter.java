@@ -9,7 +9,6 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.ClientSettings;
 import dev.tidemark.kafka.protocol.connection.Clients;
-import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.SizeLimits;
 import dev.tidemark.kafka.protocol.send.JournalWrites;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
@@ -95,8 +94,7 @@ public final class KafkaJournalWriter implements JournalWriter {
   @Override
   public Optional<Slice> last(int shard) {
     TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
-    return brokerClients.use(
-        brokerClient -> new Fetches(brokerClient, topics::createFixed).last(partition));
+    return brokerClients.fetch(fetches -> fetches.last(partition), topics::createFixed);
   }
 
   @Override

@@ -9,9 +9,7 @@ import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
-import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.Clients;
-import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.RunAddress;
@@ -46,7 +44,7 @@ public final class KafkaRuns implements RunStore {
   public KafkaRuns(Clients clients, Topics topics) {
     this.clients = clients;
     this.topics = topics;
-    topic = topics.names().internal("runs");
+    topic = topics.names().runs();
   }
 
   private void create() {
@@ -90,12 +88,7 @@ public final class KafkaRuns implements RunStore {
   static Optional<Slice> block(
       Clients clients, TopicPartition partition, long offset, Runnable createTopic) {
     try {
-      return clients
-          .brokerClients()
-          .use(brokerClient -> new Fetches(brokerClient, createTopic).from(partition, offset, 1))
-          .stream()
-          .findFirst()
-          .map(Fetches.Fetched::value);
+      return clients.brokerClients().fetch(fetches -> fetches.at(partition, offset), createTopic);
     } catch (DamagedDataException e) {
       return Optional.empty();
     }
@@ -121,10 +114,7 @@ public final class KafkaRuns implements RunStore {
 
   private Map<TopicPartition, Long> append(Map<TopicPartition, EncodedBatch> batches) {
     try {
-      return clients
-          .brokerClients()
-          .use(brokerClient ->
-              new Appends(brokerClient, null, this::create).appendUnnumbered(batches));
+      return clients.brokerClients().append(batches, this::create);
     } catch (RefusedWriteException e) {
       throw e.whileCopying();
     }

@@ -147,11 +147,7 @@ public final class KafkaStaging implements StagingWriter {
     if (!staged.copies().isEmpty()) {
       return copies.read(staged.copies(), record -> Bundles.holds(record, staged));
     }
-    return brokerClients
-        .use(brokerClient -> fetch(brokerClient, partition(shard), staged.offset()))
-        .stream()
-        .findFirst()
-        .map(Fetches.Fetched::value);
+    return brokerClients.use(client -> fetch(client, partition(shard), staged.offset()));
   }
 
   private Map<TopicPartition, Long> append(int shard, Map<TopicPartition, EncodedBatch> batches) {
@@ -162,8 +158,7 @@ public final class KafkaStaging implements StagingWriter {
       throw PipelineException.of("stage a chunk", e);
     }
     try {
-      return brokerClients.use(brokerClient ->
-          new Appends(brokerClient, null, topics::createFixed).appendUnnumbered(batches));
+      return brokerClients.append(batches, topics::createFixed);
     } catch (RefusedWriteException e) {
       throw e.whileCopying();
     } finally {
@@ -175,17 +170,16 @@ public final class KafkaStaging implements StagingWriter {
    * A lost chunk can cost its table a fresh copy. A deposed leader lacks the latest ones and still
    * answers reads, but it can take no write, so a write finds the broker that is to be believed.
    */
-  private List<Fetches.Fetched> fetch(
-      BrokerClient brokerClient, TopicPartition partition, long offset) {
+  private Optional<Slice> fetch(BrokerClient brokerClient, TopicPartition partition, long offset) {
     Fetches fetches = new Fetches(brokerClient, topics::createFixed);
-    List<Fetches.Fetched> found = fetches.from(partition, offset, 1);
-    if (!found.isEmpty()) {
+    Optional<Slice> found = fetches.at(partition, offset);
+    if (found.isPresent()) {
       return found;
     }
     EncodedBatch nothing = EncodedBatch.of(Slice.utf8(""));
     new Appends(brokerClient, null, topics::createFixed)
         .appendUnnumbered(Map.of(partition, nothing));
-    return fetches.from(partition, offset, 1);
+    return fetches.at(partition, offset);
   }
 
   private TopicPartition partition(int shard) {

@@ -1,12 +1,9 @@
 package dev.tidemark.kafka.staging;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
-import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.merger.WindowStore;
@@ -33,14 +30,9 @@ public class KafkaWindowStore implements WindowStore {
 
   @Override
   public OptionalLong append(byte[] block) {
-    Map<TopicPartition, EncodedBatch> batch = Map.of(partition, EncodedBatch.of(Slice.of(block)));
+    EncodedBatch batch = EncodedBatch.of(Slice.of(block));
     try {
-      Map<TopicPartition, Long> offsets =
-          clients
-              .brokerClients()
-              .use(
-                  client -> new Appends(client, null, topics::createFixed).appendUnnumbered(batch));
-      return OptionalLong.of(requireNonNull(offsets.get(partition)));
+      return OptionalLong.of(clients.brokerClients().append(partition, batch, topics::createFixed));
     } catch (PipelineException e) {
       LOG.warn("A takeover of shard {} would be slow: {}", partition.partition(), e.getMessage());
       return OptionalLong.empty();

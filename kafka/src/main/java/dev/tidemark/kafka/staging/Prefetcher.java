@@ -2,7 +2,7 @@ package dev.tidemark.kafka.staging;
 
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.copy.staging.StagingReader;
-import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.Segment;
 import java.time.Duration;
@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -70,12 +69,10 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
       waiting.remove(waiting.iterator().next());
     }
     startSome();
-    try {
-      LargeRowLock.release();
-      return ahead != null && ahead.get() instanceof Loaded(var rows) ? rows : load.apply(staged);
-    } catch (ExecutionException | InterruptedException e) {
-      throw PipelineException.of("fetch a staged chunk", e);
-    }
+    LargeRowLock.release();
+    return ahead != null && Futures.await("fetch a staged chunk", ahead) instanceof Loaded(var rows)
+        ? rows
+        : load.apply(staged);
   }
 
   /** Gives back the memory of chunks that the merger turned out not to want. */

@@ -1,12 +1,9 @@
 package dev.tidemark.kafka.topics;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
-import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import java.util.List;
@@ -61,11 +58,8 @@ final class CatalogReceipts {
   }
 
   void add(Receipt receipt) {
-    var batch = Map.of(partition, EncodedBatch.of(receipt.encode()));
-    long offset =
-        brokerClients.use(on ->
-            requireNonNull(
-                new Appends(on, null, topics::createFixed).appendUnnumbered(batch).get(partition)));
+    EncodedBatch batch = EncodedBatch.of(receipt.encode());
+    long offset = brokerClients.append(partition, batch, topics::createFixed);
     if (offset % KEPT == 0) {
       topics.trim(Map.of(partition, offset - KEPT));
     }

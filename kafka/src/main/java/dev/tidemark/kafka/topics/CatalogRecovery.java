@@ -1,83 +1,49 @@
 package dev.tidemark.kafka.topics;
 
-import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
-import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.SchemaJson;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds again where each table lives. A table that can have output was started by a mark, which
  * stays in the journal until the progress topic and the shard's checkpoint tell of it.
  */
 public final class CatalogRecovery {
-  private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
-
-  private final Topics topics;
-
-  private final Set<Route> routes = new LinkedHashSet<>();
-
-  public CatalogRecovery(Topics topics) {
-    this.topics = topics;
-  }
+  private CatalogRecovery() {}
 
   /** The tables that a restore would find without the checkpoints. It passes over damage. */
   static Set<TableName> startedTables(Topics topics) {
-    CatalogRecovery search = new CatalogRecovery(topics);
-    Set<TableName> names = new HashSet<>();
-    search.readIntact(Topic.JOURNAL, search::batch);
-    search.readIntact(Topic.PROGRESS, search::report);
-    search.readIntact(
+    Set<Placement> found = started(topics);
+    topics.readIntact(
         Topic.SCHEMAS,
-        value ->
-            SchemaJson.lastReport(value).stream()
-                .flatMap(report -> report.lanes().stream())
-                .forEach(lane -> names.add(lane.placement().table())));
-    search.routes.forEach(route -> names.add(route.placement().table()));
-    return names;
+        record ->
+            SchemaJson.lastReport(record.value())
+                .ifPresent(report -> report.lanes().forEach(lane -> found.add(lane.placement()))));
+    return found.stream().map(Placement::table).collect(Collectors.toSet());
   }
 
   /** Aborted records count too, as a consumer may have had theirs. */
-  public long describedSeq() {
+  public static long describedSeq(Topics topics) {
     LongAccumulator highest = new LongAccumulator(Math::max, 0);
-    readIntact(Topic.SCHEMAS, value -> highest.accumulate(SchemaJson.seq(value)));
+    topics.readIntact(Topic.SCHEMAS, record -> highest.accumulate(SchemaJson.seq(record.value())));
     return highest.get();
-  }
-
-  private void readIntact(Topic topic, Consumer<Slice> sink) {
-    for (int shard = 0; shard < topics.shards(); shard++) {
-      topics.readIntact(topic, shard, ifIntact(sink));
-    }
-  }
-
-  public static Consumer<Slice> ifIntact(Consumer<Slice> sink) {
-    return value -> {
-      try {
-        sink.accept(value);
-      } catch (DamagedDataException | JacksonException damaged) {
-        LOG.debug("A damaged record was not compared with the catalog", damaged);
-      }
-    };
   }
 
   /**
@@ -85,38 +51,56 @@ public final class CatalogRecovery {
    *
    * @param saved the tables in the shards' checkpoints
    */
-  public void restore(KafkaCatalog catalog, Catalog.Binding binding, List<Placement> saved) {
-    readIntact(Topic.JOURNAL, this::batch);
-    readIntact(Topic.PROGRESS, this::report);
-    saved.forEach(table -> routes.add(new Route(0, table)));
+  public static void restore(
+      Topics topics, KafkaCatalog catalog, Catalog.Binding binding, List<Placement> saved) {
+    Set<Placement> found = started(topics);
+    found.addAll(saved);
     // With relation zero, it takes back no route that a table with the name may need now.
     List<Tombstone> tombstones =
         DroppedTables.read(topics, _ -> true).values().stream()
             .map(dead -> dead.withRelations(List.of(0L)))
             .toList();
-    catalog.restore(binding, List.copyOf(routes), tombstones);
+    catalog.restore(binding, List.copyOf(found), tombstones);
   }
 
-  private void batch(Slice value) {
-    BatchParser.parseIfIntact(value).ifPresent(this::batch);
+  private static Set<Placement> started(Topics topics) {
+    Set<Placement> found = new LinkedHashSet<>();
+    topics.readIntact(
+        Topic.JOURNAL,
+        record -> {
+          for (Entry entry :
+              BatchParser.parseIfIntact(record.value()).map(Batch::entries).orElse(List.of())) {
+            if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
+              found.add(start.placement());
+            }
+          }
+        });
+    topics.readIntact(
+        Topic.PROGRESS,
+        record ->
+            ProgressJson.decode(record.value().toArray()).lanes().stream()
+                .filter(lane -> lane.settings() != null)
+                .forEach(lane -> found.add(lane.placement())));
+    return found;
   }
 
-  private void batch(Batch batch) {
-
-    for (Entry entry : batch.entries()) {
-      if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
-        routes.add(new Route(0, start.placement()));
-      }
-    }
-  }
-
-  private void report(Slice value) {
-    ShardProgress report = ProgressJson.decode(value.toArray());
-
-    for (LaneProgress lane : report.lanes()) {
-      if (lane.settings() != null) {
-        routes.add(new Route(0, lane.placement()));
-      }
-    }
+  /** The records that add these to what is left. A table's latest placement counts. */
+  static List<TableRecord> salvage(
+      Map<TableName, TableRecord> left, List<Placement> started, List<Tombstone> dead) {
+    Map<TableName, TableRecord> found = new LinkedHashMap<>(left);
+    Stream.concat(started.stream(), dead.stream().map(Tombstone::placement))
+        .forEach(placement ->
+            found.merge(
+                placement.table(),
+                TableRecord.of(placement, false),
+                (known, other) ->
+                    placement.version() > known.placement().version()
+                        ? other.withVersion(known.version())
+                        : known));
+    started.forEach(
+        one -> found.computeIfPresent(one.table(), (_, table) -> table.withRelation(0)));
+    dead.forEach(
+        one -> found.computeIfPresent(one.placement().table(), (_, table) -> table.buried(one)));
+    return found.values().stream().map(table -> table.withVersion(table.version() + 1)).toList();
   }
 }

@@ -73,6 +73,10 @@ final class CatalogState {
     return !isPlaced(name) && archived.mayHold(name.toString());
   }
 
+  boolean mayKnow(TableName name) {
+    return isPlaced(name) || mayBeArchived(name);
+  }
+
   /**
    * Whether an archived table may have left records in this topic, which is named as Kafka sees it.
    */

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
 
 /**
  * Gives compaction only to the topics of tables that can bear it, whatever was chosen for all new
@@ -63,7 +62,7 @@ public final class Compaction {
         .maker()
         .configs(names)
         .forEach((topic, config) -> {
-          if (policy(config).equals(CLEANUP_POLICY_COMPACT)) {
+          if (TopicSettings.value(config, CLEANUP_POLICY_CONFIG).equals(CLEANUP_POLICY_COMPACT)) {
             throw new PipelineException(
                 "cannot delete records from the compacted topic %s; set its cleanup.policy to [compact,delete] first"
                     .formatted(topic));
@@ -72,12 +71,7 @@ public final class Compaction {
   }
 
   static boolean isOn(Config config) {
-    return policy(config).contains(CLEANUP_POLICY_COMPACT);
-  }
-
-  private static String policy(Config config) {
-    ConfigEntry policy = config.get(CLEANUP_POLICY_CONFIG);
-    return policy == null ? "" : String.valueOf(policy.value());
+    return TopicSettings.value(config, CLEANUP_POLICY_CONFIG).contains(CLEANUP_POLICY_COMPACT);
   }
 
   private static void include(Set<String> topics, String topic, boolean member) {

@@ -1,15 +1,21 @@
 package dev.tidemark.kafka.topics;
 
+import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.SchemaJson;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
 
 /**
  * The archive of dropped tables. A merger leaves each one's last report in the schemas topic for
@@ -36,5 +42,56 @@ final class DroppedTables {
 
   private static Tombstone of(LaneProgress lane) {
     return lane.raise(Tombstone.of(lane.placement(), List.of(lane.relation())));
+  }
+
+  /**
+   * The record that brings back the archived tables with these records' names or topics, if there
+   * are any. One that is back holds its topic again, so that another table gets a suffix.
+   */
+  static Optional<CatalogRecord> namesakes(
+      Topics topics, CatalogState state, List<TableRecord> fresh, long basis) {
+    Set<TableName> names =
+        fresh.stream()
+            .map(TableRecord::name)
+            .filter(state::mayBeArchived)
+            .collect(Collectors.toSet());
+    Set<String> topicNames =
+        fresh.stream()
+            .map(TableRecord::placement)
+            .map(table -> TopicTemplate.asKafkaSees(table.topic()))
+            .filter(state::mayBeArchivedTopic)
+            .collect(Collectors.toSet());
+    if (names.isEmpty() && topicNames.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Tombstone> found =
+        read(
+                topics,
+                table ->
+                    names.contains(table.table())
+                        || topicNames.contains(TopicTemplate.asKafkaSees(table.topic())))
+            .values()
+            .stream()
+            .filter(dead -> !state.isPlaced(dead.placement().table()))
+            .map(dead -> dead.withRelations(List.of()))
+            .toList();
+    Map<String, String> written = new TreeMap<>();
+    found.stream()
+        .filter(dead -> dead.hasOutput() && !dead.placement().shared())
+        .forEach(dead -> written.put(dead.placement().topic(), Uuid.ZERO_UUID.toString()));
+    written.keySet().removeAll(state.ownedTopics().keySet());
+    return found.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new CatalogRecord(
+                null,
+                found.stream().map(DroppedTables::unarchived).toList(),
+                written,
+                basis,
+                null));
+  }
+
+  private static TableRecord unarchived(Tombstone dead) {
+    return TableRecord.of(dead.placement(), false).buried(dead).withVersion(1);
   }
 }

@@ -1,12 +1,13 @@
 package dev.tidemark.kafka.topics;
 
+import static dev.tidemark.kafka.topics.TopicSettings.number;
+import static dev.tidemark.kafka.topics.TopicSettings.value;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.KafkaOptions;
-import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.Clients;
-import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.source.SourceAdmin.Problem;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -17,12 +18,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
 
 /** Finds settings of Kafka under which output or journal could be lost. It changes nothing. */
 public final class SettingsCheck {
@@ -121,11 +119,10 @@ public final class SettingsCheck {
               "have its administrator allow that, or correct the topic.* keys in [kafka.properties]"));
     } else if (topics.messageBytes() < TopicSettings.MESSAGE_BYTES) {
       problems.add(
-          new Problem(
+          Problem.note(
               "Kafka caps messages at %d MiB, so a row of over half that may fail its table"
                   .formatted(topics.messageBytes() >> 20),
-              "put any column with such values in exclude_columns",
-              true));
+              "put any column with such values in exclude_columns"));
     }
   }
 
@@ -140,32 +137,19 @@ public final class SettingsCheck {
           new Problem(
               "new tables' topics: " + flaw.effect(),
               "in [kafka.properties], set " + KafkaOptions.TOPIC_PREFIX + flaw.setting(),
+              false,
               flaw.chosen()));
     }
   }
 
-  /** Those of any one broker; empty if they may not be read. */
-  Optional<Config> brokerConfig() {
-    return brokerConfig(topics.brokers().iterator().next());
-  }
-
-  Optional<Config> brokerConfig(Node broker) {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.BROKER, broker.idString());
-    var answer = clients.admin().describeConfigs(List.of(resource)).all();
-    return Futures.failsWith(AuthorizationException.class, "read Kafka's settings", answer)
-        ? Optional.empty()
-        : Optional.of(requireNonNull(Futures.await("read Kafka's settings", answer).get(resource)));
-  }
-
   private void checkBroker(boolean hasTransactionLog, List<Problem> problems) {
     Collection<Node> brokers = topics.brokers();
-    Config broker = brokerConfig().orElse(null);
+    Config broker = new BrokerConfigs(clients, topics).ofAny().orElse(null);
     if (broker == null) {
       problems.add(
-          new Problem(
+          Problem.note(
               "the brokers' own settings were not checked, only the topics'",
-              "to check them too, grant DESCRIBE_CONFIGS on the cluster",
-              true));
+              "to check them too, grant DESCRIBE_CONFIGS on the cluster"));
       return;
     }
     long allowedMillis = number(value(broker, "transaction.max.timeout.ms"), Long.MAX_VALUE);
@@ -240,6 +224,7 @@ public final class SettingsCheck {
         listed(affected) + ": " + flaw.effect(),
         "kafka-configs.sh --bootstrap-server BROKER --alter --topic %s --add-config %s"
             .formatted(affected.size() == 1 ? affected.getFirst() : "TOPIC", flaw.setting()),
+        false,
         flaw.chosen());
   }
 
@@ -247,15 +232,5 @@ public final class SettingsCheck {
     String shown = String.join(", ", names.subList(0, Math.min(NAMES_SHOWN, names.size())));
     int others = names.size() - NAMES_SHOWN;
     return shown + (others > 0 ? " and " + others + " more" : "");
-  }
-
-  /** Empty for a setting that a hosted service hides. */
-  static String value(Config config, String name) {
-    ConfigEntry entry = config.get(name);
-    return entry == null || entry.value() == null ? "" : entry.value();
-  }
-
-  static long number(String value, long otherwise) {
-    return value.matches("-?[0-9]{1,18}") ? Long.parseLong(value) : otherwise;
   }
 }

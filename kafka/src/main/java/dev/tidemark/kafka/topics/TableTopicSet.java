@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -12,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.SourceAdmin.Problem;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

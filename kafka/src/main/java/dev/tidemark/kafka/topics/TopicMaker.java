@@ -44,7 +44,7 @@ public final class TopicMaker {
   private static final int RECORDS_PER_REQUEST = 8000;
 
   private static final int CREATE_MILLIS = 60_000;
-  private static final int SHORTAGE_PAUSE_MILLIS = 250;
+  private static final Duration SHORTAGE_PAUSE = Duration.ofMillis(250);
   private static final long SPREAD_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** The ids of the new topics, those that were there already, and why Kafka refused the rest. */
@@ -115,7 +115,7 @@ public final class TopicMaker {
     for (List<NewTopic> some : inRequests(topics)) {
       List<NewTopic> left = create(some, outcome);
       while (!left.isEmpty() && shortage.mayPass()) {
-        pause(SHORTAGE_PAUSE_MILLIS);
+        Futures.pause("wait for brokers", SHORTAGE_PAUSE);
         left = create(left, outcome);
       }
     }
@@ -246,15 +246,7 @@ public final class TopicMaker {
       if (answer.isPresent() || System.nanoTime() - startNanos > SPREAD_NANOS) {
         return answer;
       }
-      pause(20);
-    }
-  }
-
-  private static void pause(long millis) {
-    try {
-      Thread.sleep(millis);
-    } catch (InterruptedException e) {
-      throw PipelineException.of("wait for topics", e);
+      Futures.pause("wait for topics", Duration.ofMillis(20));
     }
   }
 

@@ -96,4 +96,14 @@ final class TopicSettings {
           default -> false;
         };
   }
+
+  /** Empty for a setting that a hosted service hides. */
+  static String value(Config config, String name) {
+    ConfigEntry entry = config.get(name);
+    return entry == null || entry.value() == null ? "" : entry.value();
+  }
+
+  static long number(String value, long otherwise) {
+    return value.matches("-?[0-9]{1,18}") ? Long.parseLong(value) : otherwise;
+  }
 }

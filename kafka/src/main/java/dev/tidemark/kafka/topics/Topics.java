@@ -2,6 +2,7 @@ package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
@@ -40,9 +41,14 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 
 /** Makes, finds, trims and deletes a pipeline's topics. Safe to share between threads. */
 public final class Topics {
+  private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
+
   /** The offsets that a partition holds, open transactions included. */
   public record Extent(long start, long end) {}
 
@@ -93,6 +99,12 @@ public final class Topics {
   /** True also of a topic that is denied, as it may exist. */
   public boolean exists(String topic) {
     return clients.brokerClients().use(brokerClient -> TopicMetadata.exists(brokerClient, topic));
+  }
+
+  /** Zero if there is no such topic. */
+  public int partitions(String topic) {
+    TopicDescription found = maker().describe(List.of(topic)).get(topic);
+    return found == null ? 0 : found.partitions().size();
   }
 
   public void createFixed() {
@@ -275,22 +287,19 @@ public final class Topics {
     read(topic, shard, record -> sink.accept(record.value()), false);
   }
 
-  /** As {@link #readAll}, but passes over each batch that fails Kafka's checksum. */
-  public void readIntact(Topic topic, int shard, Consumer<Slice> sink) {
-    readIntact(topic, shard, _ -> true, sink);
-  }
-
-  /** Only the records with such a key. */
-  public void readIntact(Topic topic, int shard, Predicate<Slice> key, Consumer<Slice> sink) {
-    read(
-        topic,
-        shard,
+  /** As {@link #readAll} for every shard. It passes over what Kafka or the sink finds damaged. */
+  public void readIntact(Topic topic, Consumer<Fetches.Fetched> sink) {
+    Consumer<Fetches.Fetched> ifIntact =
         record -> {
-          if (key.test(record.key())) {
-            sink.accept(record.value());
+          try {
+            sink.accept(record);
+          } catch (DamagedDataException | JacksonException damaged) {
+            LOG.debug("A damaged record of {} was passed over", names.of(topic), damaged);
           }
-        },
-        true);
+        };
+    for (int shard = 0; shard < shards(); shard++) {
+      read(topic, shard, ifIntact, true);
+    }
   }
 
   private void read(
@@ -307,11 +316,7 @@ public final class Topics {
     fromLeader(
         partition,
         fetches -> {
-          if (passesOverDamage) {
-            fetches.allIntact(partition, own);
-          } else {
-            fetches.all(partition, own);
-          }
+          fetches.all(partition, passesOverDamage, own);
           return partition;
         });
   }

@@ -3,10 +3,8 @@ package dev.tidemark.kafka.topics;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.output.SchemaJson;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -47,21 +45,19 @@ public final class WrittenTopics {
   }
 
   private static void read(Topics topics, Topic topic, Consumer<JsonNode> sink) {
-    for (TopicDescription existing :
-        topics.maker().describe(List.of(topics.names().of(topic))).values()) {
-      for (int shard = 0; shard < existing.partitions().size(); shard++) {
-        topics.readAll(
-            topic,
-            shard,
-            value -> {
-              try {
-                sink.accept(JsonMapper.shared().readTree(value.toArray()));
-              } catch (JacksonException damaged) {
-                LOG.warn(
-                    "A record of {} is damaged, so a table's topic may be missed", existing.name());
-              }
-            });
-      }
+    String name = topics.names().of(topic);
+    int shards = topics.partitions(name);
+    for (int shard = 0; shard < shards; shard++) {
+      topics.readAll(
+          topic,
+          shard,
+          value -> {
+            try {
+              sink.accept(JsonMapper.shared().readTree(value.toArray()));
+            } catch (JacksonException damaged) {
+              LOG.warn("A record of {} is damaged, so a table's topic may be missed", name);
+            }
+          });
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.kafka.upgrade;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
@@ -9,7 +7,6 @@ import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.batch.Headers;
-import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
@@ -82,11 +79,7 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
 
   @Override
   public long appendToCatalog(Slice record) {
-    var batch = Map.of(catalog, EncodedBatch.of(record));
-    return clients
-        .brokerClients()
-        .use(on ->
-            requireNonNull(new Appends(on, null, () -> {}).appendUnnumbered(batch).get(catalog)));
+    return clients.brokerClients().append(catalog, EncodedBatch.of(record), () -> {});
   }
 
   @Override

@@ -31,14 +31,6 @@ final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
   }
 
   @Override
-  public boolean hasBacklog() {
-    return false;
-  }
-
-  @Override
-  public void awaitRoom() {}
-
-  @Override
   public void write(Collection<PendingBatch> pendingBatches) {
     if (pastTails) {
       return;

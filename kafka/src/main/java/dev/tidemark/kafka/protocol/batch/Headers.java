@@ -4,6 +4,9 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.Lane;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** The Kafka headers of output records. Numbers are in decimal. */
 public final class Headers {
@@ -43,6 +46,17 @@ public final class Headers {
       count++;
     }
     return new Fixed(out.slice(), count);
+  }
+
+  public static @Nullable Slice find(ConsumerRecord<?, ?> record, String name) {
+    Header header = record.headers().lastHeader(name);
+    return header == null || header.value() == null ? null : Slice.of(header.value());
+  }
+
+  /** Empty if the record has no such header. */
+  public static String text(ConsumerRecord<?, ?> record, Slice name) {
+    Slice value = find(record, name.text());
+    return value == null ? "" : value.text();
   }
 
   static void write(ByteWriter out, Slice name, long number) {

@@ -18,6 +18,8 @@ import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -113,7 +115,7 @@ public final class Appends {
       }
     }
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
-    requests.forEach((leader, request) -> builders.put(leader, request.builder()));
+    requests.forEach((leader, one) -> builders.put(leader, request(one.batches, transactionalId)));
     Map<Node, AbstractResponse> answers = brokerClient.call(builders);
     for (AbstractResponse answer : answers.values()) {
       for (var topic : ((ProduceResponse) answer).data().responses()) {
@@ -138,6 +140,19 @@ public final class Appends {
       }
     });
     return answers.size() < requests.size() ? Errors.NETWORK_EXCEPTION : passing;
+  }
+
+  static ProduceRequest.Builder request(
+      Map<TopicPartition, MemoryRecords> batches, @Nullable String transactionalId) {
+    Map<String, TopicProduceData> topics = new LinkedHashMap<>();
+    batches.forEach((at, batch) ->
+        topics
+            .computeIfAbsent(at.topic(), name -> new TopicProduceData().setName(name))
+            .partitionData()
+            .add(new PartitionProduceData().setIndex(at.partition()).setRecords(batch)));
+    var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(REPLICATION_MILLIS);
+    data.topicData().addAll(topics.values());
+    return ProduceRequest.builder(data.setTransactionalId(transactionalId), true);
   }
 
   /** An internal topic goes first: if that is denied too, no table is to blame. */
@@ -238,8 +253,8 @@ public final class Appends {
     }
   }
 
-  private final class Request {
-    private final Map<String, ProduceRequestData.TopicProduceData> topics = new LinkedHashMap<>();
+  private static final class Request {
+    private final Map<TopicPartition, MemoryRecords> batches = new LinkedHashMap<>();
     private final int roomBytes;
     private long bytes;
 
@@ -256,25 +271,7 @@ public final class Appends {
       }
       bytes += addedBytes;
       write.inDoubt++;
-      topics
-          .computeIfAbsent(
-              partition.topic(), name -> new ProduceRequestData.TopicProduceData().setName(name))
-          .partitionData()
-          .add(
-              new ProduceRequestData.PartitionProduceData()
-                  .setIndex(partition.partition())
-                  .setRecords(batch));
-    }
-
-    ProduceRequest.Builder builder() {
-      ProduceRequestData data =
-          new ProduceRequestData()
-              .setAcks((short) -1)
-              .setTimeoutMs(REPLICATION_MILLIS)
-              .setTransactionalId(transactionalId)
-              .setTopicData(
-                  new ProduceRequestData.TopicProduceDataCollection(topics.values().iterator()));
-      return ProduceRequest.builder(data, true);
+      batches.put(partition, batch);
     }
   }
 }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
@@ -220,6 +222,27 @@ public final class BrokerClient implements AutoCloseable {
     return broker == null ? null : call(Map.of(broker, request)).get(broker);
   }
 
+  /** Asks each of these {@link #leaders} once, about all of its partitions. */
+  public Collection<AbstractResponse> callLeaders(
+      Map<TopicPartition, Node> leaders,
+      Function<List<TopicPartition>, AbstractRequest.Builder<?>> request) {
+    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+    leaders.keySet().stream()
+        .collect(Collectors.groupingBy(leaders::get))
+        .forEach((leader, led) -> requests.put(leader, request.apply(led)));
+    return call(requests).values();
+  }
+
+  /** Asks until some broker answers. {@code what} completes "cannot ...". */
+  AbstractResponse callAny(String what, AbstractRequest.Builder<?> request) {
+    Retries retries = retries(what);
+    AbstractResponse answer;
+    while ((answer = call(anyBroker(), request)) == null) {
+      retries.failed(Errors.NETWORK_EXCEPTION);
+    }
+    return answer;
+  }
+
   /** Asks these brokers side by side. One that gives no answer is left out of the result. */
   public Map<Node, AbstractResponse> call(Map<Node, AbstractRequest.Builder<?>> requests) {
     Map<Node, AbstractResponse> answers = new HashMap<>();
@@ -269,9 +292,6 @@ public final class BrokerClient implements AutoCloseable {
         requests.keySet().forEach(broker -> client.disconnect(broker.idString()));
       }
       poll(POLL_MILLIS);
-      if (unsent.isEmpty() && ended.size() == sent) {
-        break;
-      }
     }
     ended.forEach((broker, response) -> {
       if (response.versionMismatch() != null) {

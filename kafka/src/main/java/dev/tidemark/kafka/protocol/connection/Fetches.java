@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -25,8 +24,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 
@@ -75,15 +72,13 @@ public final class Fetches {
   /**
    * Gives each record with a value that was there before the call, and is not trimmed meanwhile.
    */
-  public void all(TopicPartition partition, Consumer<Fetched> sink) {
-    all(partition, offset -> from(partition, offset, BULK_BYTES), sink);
-  }
-
-  private void all(
-      TopicPartition partition, LongFunction<List<Fetched>> fetch, Consumer<Fetched> sink) {
+  public void all(TopicPartition partition, boolean passesOverDamage, Consumer<Fetched> sink) {
     long end = end(partition);
     for (long offset = 0; offset < end; ) {
-      List<Fetched> records = fetch.apply(offset);
+      List<Fetched> records =
+          passesOverDamage
+              ? intact(partition, offset, BULK_BYTES)
+              : from(partition, offset, BULK_BYTES);
       records.stream().filter(record -> record.value().length() > 0).forEach(sink);
       offset =
           records.isEmpty()
@@ -92,23 +87,12 @@ public final class Fetches {
     }
   }
 
-  /** As {@link #all}, but passes over each batch that fails Kafka's checksum. */
-  public void allIntact(TopicPartition partition, Consumer<Fetched> sink) {
-    all(
-        partition,
-        // A fetch of one byte brings one batch, so the damaged one takes no neighbour with it.
-        offset ->
-            ifIntact(partition, offset, BULK_BYTES)
-                .or(() -> ifIntact(partition, offset, 1))
-                .orElse(List.of()),
-        sink);
-  }
-
-  private Optional<List<Fetched>> ifIntact(TopicPartition partition, long offset, int maxBytes) {
+  /** A fetch of one byte brings one batch, so a damaged one takes no neighbour with it. */
+  private List<Fetched> intact(TopicPartition partition, long offset, int maxBytes) {
     try {
-      return Optional.of(from(partition, offset, maxBytes));
+      return from(partition, offset, maxBytes);
     } catch (DamagedDataException damaged) {
-      return Optional.empty();
+      return maxBytes > 1 ? intact(partition, offset, 1) : List.of();
     }
   }
 
@@ -158,6 +142,11 @@ public final class Fetches {
     }
   }
 
+  /** The value of the record at this offset, or else of the next. Empty as {@link #from} is. */
+  public Optional<Slice> at(TopicPartition partition, long offset) {
+    return from(partition, offset, 1).stream().findFirst().map(Fetched::value);
+  }
+
   /** The batches from {@code offset} on, still compressed. None if there is no such offset. */
   Iterable<? extends RecordBatch> batches(TopicPartition partition, long offset, int maxBytes) {
     return fetch(partition, offset, maxBytes, IsolationLevel.READ_UNCOMMITTED, retries(partition))
@@ -181,15 +170,8 @@ public final class Fetches {
       int maxBytes,
       IsolationLevel isolation,
       Retries retries) {
-    var wanted =
-        new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, maxBytes, Optional.empty());
-    int waitMillis = isolation == IsolationLevel.READ_COMMITTED ? SETTLE_MILLIS : 0;
     while (true) {
-      var request =
-          FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, Map.of(partition, wanted))
-              .isolationLevel(isolation);
-      FetchResponse response = (FetchResponse) call(partition, request, retries);
-      FetchResponseData.PartitionData result = only(response);
+      var result = fetchOnce(brokerClient, partition, wanted(offset, maxBytes), isolation);
       Errors error = Errors.forCode(result.errorCode());
       if (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE) {
         return error == Errors.NONE ? Optional.of(result) : Optional.empty();
@@ -198,23 +180,44 @@ public final class Fetches {
     }
   }
 
-  /** The answer for the one partition that was asked for. Over a quota, a broker leaves it out. */
-  static FetchResponseData.PartitionData only(FetchResponse response) {
+  /** Whatever keeps the leader from answering shows as the result's error. */
+  static FetchResponseData.PartitionData fetchOnce(
+      BrokerClient brokerClient,
+      TopicPartition partition,
+      FetchRequest.PartitionData wanted,
+      IsolationLevel isolation) {
+    int waitMillis = isolation == IsolationLevel.READ_COMMITTED ? SETTLE_MILLIS : 0;
+    var request =
+        FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, Map.of(partition, wanted))
+            .isolationLevel(isolation);
+    Node leader = brokerClient.leaders(List.of(partition)).get(partition);
+    if (!(brokerClient.call(leader, request) instanceof FetchResponse response)) {
+      return failure(leader == null ? brokerClient.absence(partition) : Errors.NETWORK_EXCEPTION);
+    }
+    // Over a quota, a broker leaves the partition out.
     Errors error =
         response.error() == Errors.NONE ? Errors.THROTTLING_QUOTA_EXCEEDED : response.error();
     return response.data().responses().stream()
         .flatMap(topic -> topic.partitions().stream())
         .findFirst()
-        .orElseGet(() -> new FetchResponseData.PartitionData().setErrorCode(error.code()));
+        .orElseGet(() -> failure(error));
+  }
+
+  private static FetchResponseData.PartitionData failure(Errors error) {
+    return new FetchResponseData.PartitionData().setErrorCode(error.code());
+  }
+
+  public static FetchRequest.PartitionData wanted(long offset, int maxBytes) {
+    return new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, maxBytes, Optional.empty());
   }
 
   public Optional<Slice> last(TopicPartition partition) {
     while (true) {
       long end = end(partition);
-      List<Fetched> found = end == 0 ? List.of() : from(partition, end - 1, 1);
+      Optional<Slice> found = end == 0 ? Optional.empty() : at(partition, end - 1);
       // Others may have appended meanwhile, and trimmed what was the last.
-      if (!found.isEmpty() || end(partition) == end) {
-        return found.stream().findFirst().map(Fetched::value);
+      if (found.isPresent() || end(partition) == end) {
+        return found;
       }
     }
   }
@@ -223,23 +226,11 @@ public final class Fetches {
     return brokerClient.retries("read " + partition).ifTopicIsMissing(recreateTopics);
   }
 
-  private AbstractResponse call(
-      TopicPartition partition, AbstractRequest.Builder<?> request, Retries retries) {
-    while (true) {
-      Node leader = brokerClient.leaders(List.of(partition)).get(partition);
-      AbstractResponse response = brokerClient.call(leader, request);
-      if (response != null) {
-        return response;
-      }
-      retries.failed(leader == null ? brokerClient.absence(partition) : Errors.NETWORK_EXCEPTION);
-    }
-  }
-
   private static Slice slice(ByteBuffer bytes) {
     return new Slice(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
   }
 
-  private static List<Fetched> parse(Records stored, long offset) {
+  static List<Fetched> parse(Records stored, long offset) {
     List<Fetched> records = new ArrayList<>();
     long[] openedBytes = {0};
     for (RecordBatch batch : stored.batches()) {

@@ -1,13 +1,17 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import dev.tidemark.kafka.common.PipelineException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
 
-/** Waits for the admin client, whose calls all have a time limit. {@code what} is for errors. */
+/**
+ * Waits for calls to Kafka, which all have a time limit. An interrupt ends the wait. {@code what}
+ * is for errors.
+ */
 public final class Futures {
   private Futures() {}
 
@@ -15,6 +19,14 @@ public final class Futures {
     try {
       return result.get();
     } catch (ExecutionException | InterruptedException e) {
+      throw PipelineException.of(what, e);
+    }
+  }
+
+  public static void pause(String what, Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
       throw PipelineException.of(what, e);
     }
   }

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.protocol.connection;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -9,9 +8,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
@@ -40,28 +37,13 @@ public enum OffsetLookup {
   public Answer ask(BrokerClient brokerClient, Collection<TopicPartition> partitions) {
     Errors error = Errors.NETWORK_EXCEPTION;
     Map<TopicPartition, Node> leaders = brokerClient.leaders(partitions);
-    Map<Node, List<ListOffsetsTopic>> questions = new HashMap<>();
     for (TopicPartition partition : partitions) {
-      Node leader = leaders.get(partition);
-      if (leader == null) {
+      if (!leaders.containsKey(partition)) {
         error = brokerClient.absence(partition);
-        continue;
       }
-      var wanted =
-          new ListOffsetsPartition()
-              .setPartitionIndex(partition.partition())
-              .setTimestamp(timestamp);
-      questions
-          .computeIfAbsent(leader, _ -> new ArrayList<>())
-          .add(new ListOffsetsTopic().setName(partition.topic()).setPartitions(List.of(wanted)));
     }
-    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-    questions.forEach((leader, topics) ->
-        requests.put(
-            leader,
-            ListOffsetsRequest.Builder.forConsumer(false, isolation).setTargetTimes(topics)));
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    for (AbstractResponse answer : brokerClient.call(requests).values()) {
+    for (AbstractResponse answer : brokerClient.callLeaders(leaders, this::request)) {
       for (var topic : ((ListOffsetsResponse) answer).topics()) {
         for (var result : topic.partitions()) {
           if (result.errorCode() == Errors.NONE.code()) {
@@ -73,5 +55,15 @@ public enum OffsetLookup {
       }
     }
     return new Answer(offsets, error);
+  }
+
+  private ListOffsetsRequest.Builder request(List<TopicPartition> partitions) {
+    Map<TopicPartition, ListOffsetsPartition> wanted = new HashMap<>();
+    for (TopicPartition at : partitions) {
+      wanted.put(
+          at, new ListOffsetsPartition().setPartitionIndex(at.partition()).setTimestamp(timestamp));
+    }
+    return ListOffsetsRequest.Builder.forConsumer(false, isolation)
+        .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(wanted));
   }
 }

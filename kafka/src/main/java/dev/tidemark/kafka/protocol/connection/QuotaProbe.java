@@ -1,12 +1,8 @@
 package dev.tidemark.kafka.protocol.connection;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 
 /**
@@ -17,12 +13,8 @@ public final class QuotaProbe {
 
   /** It writes nothing, as a broker also tells in its answer to a request without records. */
   public static boolean isExceeded(BrokerClient brokerClient, List<TopicPartition> partitions) {
-    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-    for (Node leader : brokerClient.leaders(partitions).values()) {
-      requests.put(
-          leader, ProduceRequest.builder(new ProduceRequestData().setAcks((short) 1), true));
-    }
-    return brokerClient.call(requests).values().stream()
+    var empty = ProduceRequest.builder(new ProduceRequestData().setAcks((short) 1), true);
+    return brokerClient.callLeaders(brokerClient.leaders(partitions), _ -> empty).stream()
         .anyMatch(answer -> answer.throttleTimeMs() > 0);
   }
 }

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 
@@ -74,14 +73,9 @@ public final class RequiredRequests {
 
   /** What a broker lacks, in a sentence. */
   public static Optional<String> shortfall(BrokerClient brokerClient) {
-    Retries retries = brokerClient.retries("ask Kafka which requests it has");
-    while (true) {
-      if (brokerClient.call(brokerClient.anyBroker(), new ApiVersionsRequest.Builder())
-          instanceof ApiVersionsResponse answer) {
-        return shortfall(answer.data());
-      }
-      retries.failed(Errors.NETWORK_EXCEPTION);
-    }
+    var answer =
+        brokerClient.callAny("ask Kafka which requests it has", new ApiVersionsRequest.Builder());
+    return shortfall(((ApiVersionsResponse) answer).data());
   }
 
   static Optional<String> shortfall(ApiVersionsResponseData offered) {

@@ -22,14 +22,8 @@ public final class TopicMetadata {
 
   /** Any one broker's, which may be out of date. */
   public static MetadataResponse.TopicMetadata describe(BrokerClient brokerClient, String topic) {
-    Retries retries = brokerClient.retries("look up " + topic);
-    while (true) {
-      if (brokerClient.call(brokerClient.anyBroker(), about(List.of(topic)))
-          instanceof MetadataResponse answer) {
-        return answer.topicMetadata().iterator().next();
-      }
-      retries.failed(Errors.NETWORK_EXCEPTION);
-    }
+    var answer = (MetadataResponse) brokerClient.callAny("look up " + topic, about(List.of(topic)));
+    return answer.topicMetadata().iterator().next();
   }
 
   /** The topic's id, if one broker knows the topic with at least so many partitions. */

@@ -10,14 +10,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsResponse;
@@ -96,25 +93,21 @@ public final class Trimmer {
 
   /** Takes out of {@code below} what is done, and returns whether that is all. */
   private boolean send(BrokerClient brokerClient, Map<TopicPartition, Long> below) {
-    Map<Node, DeleteRecordsRequestData> wishes = new HashMap<>();
     brokerClient
-        .leaders(below.keySet())
-        .forEach((partition, leader) -> {
-          var wish =
-              new DeleteRecordsPartition()
-                  .setPartitionIndex(partition.partition())
-                  .setOffset(requireNonNull(below.get(partition)));
-          wishes
-              .computeIfAbsent(
-                  leader, _ -> new DeleteRecordsRequestData().setTimeoutMs(REPLICATION_MILLIS))
-              .topics()
-              .add(
-                  new DeleteRecordsTopic().setName(partition.topic()).setPartitions(List.of(wish)));
-        });
-    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-    wishes.forEach((leader, data) -> requests.put(leader, new DeleteRecordsRequest.Builder(data)));
-    brokerClient.call(requests).values().forEach(answer -> note(answer, below));
+        .callLeaders(brokerClient.leaders(below.keySet()), led -> request(led, below))
+        .forEach(answer -> note(answer, below));
     return below.isEmpty();
+  }
+
+  private static DeleteRecordsRequest.Builder request(
+      List<TopicPartition> partitions, Map<TopicPartition, Long> below) {
+    var data = new DeleteRecordsRequestData().setTimeoutMs(REPLICATION_MILLIS);
+    for (TopicPartition at : partitions) {
+      long offset = requireNonNull(below.get(at));
+      var wish = new DeleteRecordsPartition().setPartitionIndex(at.partition()).setOffset(offset);
+      data.topics().add(new DeleteRecordsTopic().setName(at.topic()).setPartitions(List.of(wish)));
+    }
+    return new DeleteRecordsRequest.Builder(data);
   }
 
   private void note(AbstractResponse answer, Map<TopicPartition, Long> below) {
@@ -139,7 +132,6 @@ public final class Trimmer {
 
   /** An offset is out of range for a leader that is just taking over, or in a topic made anew. */
   private static boolean isLasting(Errors error) {
-    return !(error.exception() instanceof RetriableException)
-        && error != Errors.OFFSET_OUT_OF_RANGE;
+    return !Retries.passes(error) && error != Errors.OFFSET_OUT_OF_RANGE;
   }
 }

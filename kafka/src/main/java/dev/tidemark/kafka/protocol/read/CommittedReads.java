@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -59,7 +61,33 @@ public final class CommittedReads {
       TopicPartition partition,
       long fromOffset,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    read(partition, fromOffset, Long.MAX_VALUE, visitor);
+    read(partition, topics.extent(partition), fromOffset, Long.MAX_VALUE, visitor);
+  }
+
+  /** As {@link #committed}, from the oldest record to the end. */
+  public void all(TopicPartition partition, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
+    committed(
+        partition,
+        0,
+        record -> {
+          visitor.accept(record);
+          return true;
+        });
+  }
+
+  public Optional<ConsumerRecord<byte[], byte[]>> first(
+      TopicPartition partition, long fromOffset, Predicate<ConsumerRecord<byte[], byte[]>> wanted) {
+    List<ConsumerRecord<byte[], byte[]>> found = new ArrayList<>();
+    committed(
+        partition,
+        fromOffset,
+        record -> {
+          if (wanted.test(record)) {
+            found.add(record);
+          }
+          return found.isEmpty();
+        });
+    return found.stream().findFirst();
   }
 
   /**
@@ -68,7 +96,7 @@ public final class CommittedReads {
    */
   public void stable(TopicPartition partition, Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
     long end = topics.fromLeader(partition, fetches -> fetches.stable(partition));
-    read(partition, 0, end, visitor);
+    read(partition, topics.extent(partition), 0, end, visitor);
   }
 
   /**
@@ -89,14 +117,6 @@ public final class CommittedReads {
           end,
           record -> record.offset() < end && visitor.test(record));
     }
-  }
-
-  private void read(
-      TopicPartition partition,
-      long fromOffset,
-      long end,
-      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    read(partition, topics.extent(partition), fromOffset, end, visitor);
   }
 
   private void read(
@@ -130,13 +150,11 @@ public final class CommittedReads {
   /** A deposed leader answers with nothing new, so after such an answer others are asked. */
   private Optional<FetchResponseData.PartitionData> fetch(
       TopicPartition partition, long offset, boolean stalled) {
+    Function<Fetches, Optional<FetchResponseData.PartitionData>> read =
+        fetches -> fetches.settled(partition, offset, FETCH_BYTES);
     Optional<FetchResponseData.PartitionData> answer =
-        stalled
-            ? Optional.empty()
-            : brokerClients.use(brokerClient ->
-                new Fetches(brokerClient, () -> {}).settled(partition, offset, FETCH_BYTES));
-    return answer.or(() ->
-        topics.fromLeader(partition, fetches -> fetches.settled(partition, offset, FETCH_BYTES)));
+        stalled ? Optional.empty() : brokerClients.fetch(read, () -> {});
+    return answer.or(() -> topics.fromLeader(partition, read));
   }
 
   private long startBeyond(TopicPartition partition, long deleted) {

@@ -16,17 +16,13 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -59,7 +55,8 @@ public final class TailReader {
     while (!left.isEmpty()) {
       Map<TopicPartition, Long> before = Map.copyOf(left);
       Errors error = Errors.NETWORK_EXCEPTION;
-      for (AbstractResponse answer : brokerClient.call(requests()).values()) {
+      var leaders = brokerClient.leaders(left.keySet());
+      for (AbstractResponse answer : brokerClient.callLeaders(leaders, this::request)) {
         for (var topic : ((FetchResponse) answer).data().responses()) {
           for (var result : topic.partitions()) {
             take(new TopicPartition(topic.topic(), result.partitionIndex()), result);
@@ -75,26 +72,13 @@ public final class TailReader {
     }
   }
 
-  private Map<Node, AbstractRequest.Builder<?>> requests() {
-    Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> wishes = new HashMap<>();
-    brokerClient
-        .leaders(left.keySet())
-        .forEach((partition, leader) -> {
-          long offset = requireNonNull(left.get(partition));
-          wishes
-              .computeIfAbsent(leader, _ -> new HashMap<>())
-              .put(
-                  partition,
-                  new FetchRequest.PartitionData(
-                      Uuid.ZERO_UUID, offset, -1, PARTITION_BYTES, Optional.empty()));
-        });
-    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-    wishes.forEach((leader, wanted) ->
-        requests.put(
-            leader,
-            FetchRequest.Builder.forConsumer(Fetches.FETCH_VERSION, 0, 1, wanted)
-                .setMaxBytes(ANSWER_BYTES)));
-    return requests;
+  private FetchRequest.Builder request(List<TopicPartition> partitions) {
+    Map<TopicPartition, FetchRequest.PartitionData> wanted = new HashMap<>();
+    for (TopicPartition at : partitions) {
+      wanted.put(at, Fetches.wanted(requireNonNull(left.get(at)), PARTITION_BYTES));
+    }
+    return FetchRequest.Builder.forConsumer(Fetches.FETCH_VERSION, 0, 1, wanted)
+        .setMaxBytes(ANSWER_BYTES);
   }
 
   private void take(TopicPartition partition, FetchResponseData.PartitionData result) {

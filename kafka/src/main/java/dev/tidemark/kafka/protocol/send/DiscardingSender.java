@@ -6,13 +6,6 @@ import java.util.Collection;
  * Encodes pending batches and drops them. Nothing is stored, so nothing that waits for that is run.
  */
 public final class DiscardingSender implements PendingBatches.Outlet {
-  @Override
-  public boolean hasBacklog() {
-    return false;
-  }
-
-  @Override
-  public void awaitRoom() {}
 
   @Override
   public void write(Collection<PendingBatch> pendingBatches) {

@@ -6,7 +6,6 @@ import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
-import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +38,9 @@ public final class JournalWrites implements Sender.Worker {
   @Override
   public void work(Sender.Turn turn) {
     release = turn.release();
-    turn.queues().values().forEach(queue -> queue.forEach(this::enqueue));
+    for (Deque<PendingBatch> queue : turn.queues().values()) {
+      queue.forEach(batch -> Sender.enqueue(queues, batch, batchBytes));
+    }
     turn.queues().clear();
     resume();
   }
@@ -75,13 +76,6 @@ public final class JournalWrites implements Sender.Worker {
         ifTooLarge.run();
       }
       throw e;
-    }
-  }
-
-  private void enqueue(PendingBatch batch) {
-    Deque<PendingBatch> queue = queues.computeIfAbsent(batch.partition(), _ -> new ArrayDeque<>());
-    if (queue.isEmpty() || !queue.getLast().absorb(batch, batchBytes)) {
-      queue.add(batch);
     }
   }
 

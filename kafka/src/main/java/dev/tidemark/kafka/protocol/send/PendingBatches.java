@@ -28,9 +28,11 @@ public final class PendingBatches {
   /** Where pending batches go: a {@link Sender}, or a {@link DiscardingSender}. */
   public interface Outlet {
     /** Whether output is made faster than Kafka takes it. */
-    boolean hasBacklog();
+    default boolean hasBacklog() {
+      return false;
+    }
 
-    void awaitRoom();
+    default void awaitRoom() {}
 
     void write(Collection<PendingBatch> pendingBatches);
 

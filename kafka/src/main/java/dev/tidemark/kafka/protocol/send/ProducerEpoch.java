@@ -1,5 +1,17 @@
 package dev.tidemark.kafka.protocol.send;
 
-/** What a {@link ProducerFencer} grants: the sole right to write under a transactional id. */
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * What a {@link ProducerFencer} grants: the sole right to write under a transactional id.
+ *
+ * @param sequences the next batches' places in their partitions, by which a broker knows a resend.
+ *     One thread at a time writes to each partition.
+ */
 record ProducerEpoch(
-    String id, TransactionCoordinator coordinator, long producerId, short producerEpoch) {}
+    String id,
+    TransactionCoordinator coordinator,
+    long producerId,
+    short producerEpoch,
+    Map<TopicPartition, Integer> sequences) {}

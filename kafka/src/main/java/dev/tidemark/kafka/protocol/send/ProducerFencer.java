@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -51,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * transaction ends after that look, and successors fence at the same moment. Nothing is guessed
  * then: the shard's output is declared lost.
  *
- * <p>Markers are written only for an producer epoch that has ended, so a late copy of one can touch
+ * <p>Markers are written only for a producer epoch that has ended, so a late copy of one can touch
  * nothing. A user who may not write them has the coordinator do so, by an empty transaction over
  * those partitions that ends alike. That is at least two producer epochs up, so a successor can
  * tell it from any other, and knows that its own fence may abort what was committed.
@@ -194,7 +195,12 @@ public final class ProducerFencer {
       return Optional.empty();
     }
     return Optional.of(
-        new ProducerEpoch(id, coordinator, granted.producerId(), granted.producerEpoch()));
+        new ProducerEpoch(
+            id,
+            coordinator,
+            granted.producerId(),
+            granted.producerEpoch(),
+            new ConcurrentHashMap<>()));
   }
 
   /** Only the last transaction can lack markers, so all have one outcome. */

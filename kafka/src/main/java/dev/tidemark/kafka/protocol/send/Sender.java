@@ -203,7 +203,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     return new Turn(queues, afterCommit, this::release);
   }
 
-  private static void enqueue(
+  static void enqueue(
       Map<TopicPartition, Deque<PendingBatch>> queues, PendingBatch pendingBatch, long batchBytes) {
     Deque<PendingBatch> queue =
         queues.computeIfAbsent(pendingBatch.partition(), _ -> new ArrayDeque<>());

@@ -12,13 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
@@ -93,7 +91,8 @@ final class TransactionMarkers {
 
   private Map<TopicPartition, PartitionResponse> describe(Set<TopicPartition> partitions) {
     Map<TopicPartition, PartitionResponse> described = new HashMap<>();
-    for (var answer : brokerClient.call(requests(brokerClient.leaders(partitions))).values()) {
+    var leaders = brokerClient.leaders(partitions);
+    for (var answer : brokerClient.callLeaders(leaders, TransactionMarkers::question)) {
       for (var topic : ((DescribeProducersResponse) answer).data().topics()) {
         for (PartitionResponse result : topic.partitions()) {
           described.put(new TopicPartition(topic.name(), result.partitionIndex()), result);
@@ -148,19 +147,9 @@ final class TransactionMarkers {
     }
   }
 
-  private static Map<Node, AbstractRequest.Builder<?>> requests(Map<TopicPartition, Node> leaders) {
-    Map<Node, DescribeProducersRequestData> questions = new HashMap<>();
-    leaders.forEach((partition, leader) ->
-        questions
-            .computeIfAbsent(leader, _ -> new DescribeProducersRequestData())
-            .topics()
-            .add(
-                new DescribeProducersRequestData.TopicRequest()
-                    .setName(partition.topic())
-                    .setPartitionIndexes(List.of(partition.partition()))));
-    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-    questions.forEach(
-        (leader, data) -> requests.put(leader, new DescribeProducersRequest.Builder(data)));
-    return requests;
+  private static DescribeProducersRequest.Builder question(List<TopicPartition> partitions) {
+    var request = new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
+    partitions.forEach(at -> request.addTopic(at.topic()).partitionIndexes().add(at.partition()));
+    return request;
   }
 }

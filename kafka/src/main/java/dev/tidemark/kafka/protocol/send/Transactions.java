@@ -18,6 +18,7 @@ import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
@@ -49,7 +50,7 @@ public final class Transactions {
   private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
-   * A partition forgets an producer epoch that has been idle there for a day, and the coordinator
+   * A partition forgets a producer epoch that has been idle there for a day, and the coordinator
    * forgets the spare id after a week. A new run renews both.
    */
   private static final Duration RUN = Duration.ofHours(12);
@@ -66,7 +67,6 @@ public final class Transactions {
   private final Set<TopicPartition> joined = new HashSet<>();
   private final ProducerFencer mainFencer;
   private final ProducerFencer spareFencer;
-  private SequenceNumbers sequenceNumbers;
   private volatile ProducerEpoch own;
   private @Nullable ProducerEpoch spare;
   private long renewNanos;
@@ -99,7 +99,6 @@ public final class Transactions {
     spareFencer = new ProducerFencer(brokerClient, id + SPARE, past);
     own = mainFencer.raise(timeoutMillis);
     renewNanos = System.nanoTime() + RUN.toNanos();
-    sequenceNumbers = new SequenceNumbers(own);
     spare = spareFencer.raise(timeoutMillis);
   }
 
@@ -154,12 +153,14 @@ public final class Transactions {
 
   /** For a batch of the open transaction. */
   MemoryRecords number(TopicPartition partition, EncodedBatch batch) {
-    return sequenceNumbers.number(partition, batch);
+    int sequence = own.sequences().getOrDefault(partition, 0);
+    own.sequences().put(partition, DefaultRecordBatch.incrementSequence(sequence, batch.records()));
+    return batch.seal(own.producerId(), own.producerEpoch(), sequence);
   }
 
-  /** As {@link SequenceNumbers#takeBack}. */
+  /** This batch and all after it were certainly not stored, so their numbers are used again. */
   void takeBack(TopicPartition partition, MemoryRecords first) {
-    sequenceNumbers.takeBack(partition, first);
+    own.sequences().put(partition, first.firstBatch().baseSequence());
   }
 
   /** Call only when every batch has been acknowledged, with the offsets after the last ones. */
@@ -267,7 +268,6 @@ public final class Transactions {
     own = requireNonNull(spare);
     spare = null;
     unsettled.clear();
-    sequenceNumbers = new SequenceNumbers(own);
     renewNanos = System.nanoTime() + SHORT_RUN.toNanos();
   }
 }

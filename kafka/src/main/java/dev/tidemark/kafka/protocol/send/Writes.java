@@ -2,12 +2,12 @@ package dev.tidemark.kafka.protocol.send;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.protocol.connection.Outcome;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
@@ -84,8 +83,10 @@ final class Writes implements AutoCloseable {
             }
           });
     }
-    overlapping.forEach(
-        (at, writes) -> writes.forEach(write -> outcomes.merge(at, await(write), Outcome::and)));
+    overlapping.forEach((at, writes) ->
+        writes.stream()
+            .map(write -> Futures.await("write to Kafka", write))
+            .forEach(outcome -> outcomes.merge(at, outcome, Outcome::and)));
     return outcomes;
   }
 
@@ -105,15 +106,6 @@ final class Writes implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     brokerClient.close();
-  }
-
-  /** Throws what the write has thrown. An interrupt ends the wait. */
-  private static Outcome await(CompletableFuture<Outcome> write) {
-    try {
-      return write.get();
-    } catch (ExecutionException | InterruptedException e) {
-      throw PipelineException.of("write to Kafka", e);
-    }
   }
 
   private Overlap overlap(TopicPartition partition) {

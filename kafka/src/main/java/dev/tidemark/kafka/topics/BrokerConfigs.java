@@ -1,0 +1,82 @@
+package dev.tidemark.kafka.topics;
+
+import static dev.tidemark.kafka.topics.TopicSettings.value;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.common.BrokerCapacity;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
+
+/** The brokers' own settings, and what follows from them. */
+public record BrokerConfigs(Clients clients, Topics topics) {
+  /** A follower gets no more than its receive buffer holds in each round trip to a leader. */
+  private static final String RECEIVE_BUFFER = "replica.socket.receive.buffer.bytes";
+
+  private static final long AMPLE_BUFFER_BYTES = 1 << 20;
+  private static final String FETCHERS = "num.replica.fetchers";
+  private static final String SAVE_INTERVAL = "log.flush.start.offset.checkpoint.interval.ms";
+
+  /** Kafka's defaults, for a broker that hides its settings. */
+  private static final long SAVE_INTERVAL_MILLIS = 60_000;
+
+  private static final long FIRST_SAVE_MILLIS = 30_000;
+
+  /** For the write itself. */
+  private static final long SLACK_MILLIS = 2_000;
+
+  /** What they have to carry a copy with. Advises nothing on a setting that it may not read. */
+  public BrokerCapacity capacity() {
+    List<String> advice = new ArrayList<>();
+    if (topics.replicas() > 1) {
+      Config broker = ofAny().orElse(new Config(List.of()));
+      long bufferBytes = number(broker, RECEIVE_BUFFER, -1);
+      if (bufferBytes >= 0 && bufferBytes < AMPLE_BUFFER_BYTES) {
+        advice.add(RECEIVE_BUFFER + "=-1");
+      }
+      if (value(broker, FETCHERS).equals("1")) {
+        advice.add(FETCHERS + "=4");
+      }
+    }
+    return new BrokerCapacity(topics.brokers().size(), topics.replicas(), List.copyOf(advice));
+  }
+
+  /**
+   * How long a deletion of records takes to outlast a crash, on the slowest broker, which may have
+   * only just started. A broker confirms it at once, but saves its partitions' first offsets only
+   * on a timer, and no request shows that it has.
+   */
+  public Duration deletionDelay() {
+    long millis = 0;
+    for (Node node : topics.brokers()) {
+      Config broker = of(node).orElse(new Config(List.of()));
+      millis = Math.max(millis, number(broker, SAVE_INTERVAL, SAVE_INTERVAL_MILLIS));
+      millis = Math.max(millis, number(broker, "log.initial.task.delay.ms", FIRST_SAVE_MILLIS));
+    }
+    return Duration.ofMillis(millis + SLACK_MILLIS);
+  }
+
+  /** Those of any one broker; empty if they may not be read. */
+  Optional<Config> ofAny() {
+    return of(topics.brokers().iterator().next());
+  }
+
+  private Optional<Config> of(Node broker) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.BROKER, broker.idString());
+    var answer = clients.admin().describeConfigs(List.of(resource)).all();
+    return Futures.failsWith(AuthorizationException.class, "read Kafka's settings", answer)
+        ? Optional.empty()
+        : Optional.of(requireNonNull(Futures.await("read Kafka's settings", answer).get(resource)));
+  }
+
+  private static long number(Config broker, String name, long otherwise) {
+    return TopicSettings.number(value(broker, name), otherwise);
+  }
+}
