@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import static java.util.Objects.requireNonNullElse;
-
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 
@@ -19,10 +19,4 @@ public record Assignment(
     List<String> mergers,
     Map<String, Integer> readers,
     long readBytesPerSecond,
-    Map<String, Long> serverBytesPerSecond) {
-
-  /** Earlier releases wrote no caps for servers. */
-  public Assignment {
-    serverBytesPerSecond = requireNonNullElse(serverBytesPerSecond, Map.of());
-  }
-}
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> serverBytesPerSecond) {}

@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import static java.util.Objects.requireNonNullElse;
-
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +25,13 @@ public record NodeReport(
     int readerCapacity,
     long readBytesPerSecond,
     boolean capped,
-    Map<String, ReadRate> serverRates,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, ReadRate> serverRates,
     Map<Integer, Integer> shardLoads,
     int relayLoad,
     Fitness fitness,
     boolean cold,
     @Nullable String error,
     @Nullable String warning) {
-
-  /** Earlier releases wrote no rates for servers. */
-  public NodeReport {
-    serverRates = requireNonNullElse(serverRates, Map.of());
-  }
 
   /** Whether there is new trouble with the source, which should not wait for the next round. */
   boolean worsensFrom(NodeReport earlier) {

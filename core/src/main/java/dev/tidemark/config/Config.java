@@ -31,6 +31,7 @@ import java.util.function.Supplier;
  * @param shards used only when the pipeline is created
  * @param shardsAreSet whether the file names that number; if not, any that the pipeline has will do
  * @param tables by the name that users see, or by a pattern
+ * @param exclusions the lists of the sections that set {@code exclude_columns}
  * @param inheritableSections those with no keys but the ones that partitions take from a parent
  */
 public record Config(
@@ -45,6 +46,8 @@ public record Config(
     Node node,
     Map<String, Table> tables,
     TablePatterns sections,
+    Table defaults,
+    Map<String, Set<String>> exclusions,
     TablePatterns excludingSections,
     Set<String> inheritableSections,
     TopicNaming topics,
@@ -119,7 +122,6 @@ public record Config(
 
   public record Table(
       Optional<String> chunkColumn,
-      Set<String> excludeColumns,
       Format format,
       int partitions,
       boolean stopOnSchemaChange,
@@ -151,7 +153,7 @@ public record Config(
   }
 
   public boolean excludesColumns() {
-    return tables.values().stream().anyMatch(table -> !table.excludeColumns().isEmpty());
+    return !excludedColumns().isEmpty();
   }
 
   public boolean includes(TableName table) {
@@ -167,27 +169,7 @@ public record Config(
 
   /** The table's closest section, or the defaults if it has none. */
   public Table table(TableName table) {
-    Table own =
-        sections
-            .closest(table)
-            .map(tables::get)
-            .orElseGet(() ->
-                new Table(
-                    Optional.empty(),
-                    Set.of(),
-                    output.format(),
-                    1,
-                    source.stopOnSchemaChange(),
-                    kafka.compacts()));
-    Set<String> excluded =
-        excludingSection(table).map(tables::get).map(Table::excludeColumns).orElse(Set.of());
-    return new Table(
-        own.chunkColumn(),
-        excluded,
-        own.format(),
-        own.partitions(),
-        own.stopOnSchemaChange(),
-        own.compact());
+    return sections.closest(table).map(tables::get).orElse(defaults);
   }
 
   /** For a new table that is no partition. */
@@ -231,10 +213,8 @@ public record Config(
   /** With no gate stored. */
   public Gates gates() {
     Set<String> all = new TreeSet<>();
-    tables.values().forEach(table -> all.addAll(table.excludeColumns()));
-    ColumnLists lists =
-        new ColumnLists(
-            table -> excludingSection(table).map(tables::get).map(Table::excludeColumns), all);
+    exclusions.values().forEach(all::addAll);
+    ColumnLists lists = new ColumnLists(table -> excludingSection(table).map(exclusions::get), all);
     return new Gates(lists, this::includes, new GateHistories());
   }
 
@@ -263,8 +243,7 @@ public record Config(
 
   /** By section, for those that exclude any. */
   public Map<String, Set<String>> excludedColumns() {
-    Map<String, Set<String>> all = new TreeMap<>();
-    tables.forEach((section, table) -> all.put(section, table.excludeColumns()));
+    Map<String, Set<String>> all = new TreeMap<>(exclusions);
     all.values().removeIf(Set::isEmpty);
     return all;
   }

@@ -43,13 +43,18 @@ final class ConfigParser {
     Config.Kafka kafka = kafka(root.section("kafka"));
     Section sections = root.section("tables");
     Map<String, Config.Table> tables = new TreeMap<>();
+    Map<String, Set<String>> exclusions = new TreeMap<>();
     for (String table : sections.keys()) {
       if (!table.contains(".")) {
         throw sections.invalid(
             table,
             "must name a table or a pattern with its schema, in quotes: [tables.\"public.orders\"]");
       }
-      tables.put(table, table(sections.section(table), source, kafka, output, shards));
+      Section section = sections.section(table);
+      tables.put(table, table(section, source, kafka, output, shards));
+      if (section.keys().contains("exclude_columns")) {
+        exclusions.put(table, sorted(section.texts("exclude_columns", List.of())));
+      }
     }
     Section copy = root.section("copy").allowing("chunk_mb", "added_lag_ms", "always_replicate");
     return new Config(
@@ -67,10 +72,9 @@ final class ConfigParser {
         node(root.section("node"), folder),
         Collections.unmodifiableMap(tables),
         new TablePatterns(List.copyOf(tables.keySet())),
-        new TablePatterns(
-            tables.keySet().stream()
-                .filter(table -> sections.section(table).keys().contains("exclude_columns"))
-                .toList()),
+        table(Section.EMPTY, source, kafka, output, shards),
+        Collections.unmodifiableMap(exclusions),
+        new TablePatterns(List.copyOf(exclusions.keySet())),
         tables.keySet().stream()
             .filter(table -> Set.of("topic", "on_drop").containsAll(sections.section(table).keys()))
             .collect(Collectors.toUnmodifiableSet()),
@@ -218,7 +222,7 @@ final class ConfigParser {
         "topic",
         "on_drop");
     Optional<String> chunkColumn = section.text("chunk_column");
-    Set<String> excluded = sorted(section.texts("exclude_columns", List.of()));
+    List<String> excluded = section.texts("exclude_columns", List.of());
     if (chunkColumn.filter(excluded::contains).isPresent()) {
       throw section.invalid("chunk_column", "is in exclude_columns; choose another column");
     }
@@ -231,7 +235,6 @@ final class ConfigParser {
     }
     return new Config.Table(
         chunkColumn,
-        excluded,
         format,
         section.integer("partitions", 1, 1, shards),
         own.contains("on_schema_change")

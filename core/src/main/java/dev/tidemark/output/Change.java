@@ -1,6 +1,10 @@
 package dev.tidemark.output;
 
+import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +40,28 @@ public record Change(
   }
 
   /** Why a record that is no business event exists. */
+  @SuppressWarnings("ImmutableEnumChecker")
   public enum Origin {
     BOUNDARY,
-    REPAIR
+    REPAIR;
+
+    private static final Origin[] ALL = values();
+
+    private final Slice label = Slice.utf8(name().toLowerCase(Locale.ROOT));
+
+    /** The name that consumers see. */
+    public Slice label() {
+      return label;
+    }
+
+    public static Origin labelled(Slice label) {
+      for (Origin origin : ALL) {
+        if (origin.label.equals(label)) {
+          return origin;
+        }
+      }
+      throw new DamagedDataException("a record has an unknown origin");
+    }
   }
 
   public Change withImages(@Nullable Slice newBefore, @Nullable Slice newAfter) {
@@ -52,5 +75,25 @@ public record Change(
 
   public Change withOtherHalf(@Nullable Slice image) {
     return new Change(seq, pos, before, after, txid, commitMicros, origin, afterSeq, image);
+  }
+
+  /** Walks changes as rows of output. {@code ending} is the last one's. */
+  public static void forEach(
+      List<Change> run, RecordFlags ending, BiConsumer<OutputRow, RecordFlags> sink) {
+    for (int index = 0; index < run.size(); index++) {
+      Change change = run.get(index);
+      sink.accept(
+          new OutputRow(
+              change.seq(),
+              change.pos(),
+              Op.of(change),
+              1,
+              change.before(),
+              change.after(),
+              change.txid(),
+              change.commitMicros(),
+              change.origin()),
+          index == run.size() - 1 ? ending : RecordFlags.MORE);
+    }
   }
 }

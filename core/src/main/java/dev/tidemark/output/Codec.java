@@ -1,7 +1,6 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Segment;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -11,14 +10,7 @@ public interface Codec {
   void changes(List<Change> run, RecordFlags ending, RecordSink sink);
 
   /** As {@link Output#rows}. */
-  void rows(
-      long firstSeq,
-      long pos,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags ending,
-      RecordSink sink);
+  void rows(CopiedRows copied, RecordFlags ending, RecordSink sink);
 
   /**
    * Returns what takes records' values in order and hands on their rows. It also reads records that

@@ -1,8 +1,11 @@
 package dev.tidemark.output;
 
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
 import java.util.Locale;
 
 /** What a record does. */
+@SuppressWarnings("ImmutableEnumChecker")
 public enum Op {
   READ,
   INSERT,
@@ -10,11 +13,22 @@ public enum Op {
   DELETE,
   TRUNCATE;
 
-  private final String label = name().toLowerCase(Locale.ROOT);
+  private static final Op[] ALL = values();
+
+  private final Slice label = Slice.utf8(name().toLowerCase(Locale.ROOT));
 
   /** The name that consumers see. */
-  public String label() {
+  public Slice label() {
     return label;
+  }
+
+  public static Op labelled(Slice label) {
+    for (Op op : ALL) {
+      if (op.label.equals(label)) {
+        return op;
+      }
+    }
+    throw new DamagedDataException("a record has an unknown op");
   }
 
   public static Op of(Change change) {

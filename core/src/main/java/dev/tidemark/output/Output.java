@@ -1,6 +1,5 @@
 package dev.tidemark.output;
 
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
 
 /**
@@ -9,18 +8,8 @@ import dev.tidemark.model.table.Placement;
 public interface Output {
   void change(Lane lane, Change change, RecordFlags ending);
 
-  /**
-   * Copied rows: reads for positive counts and, in a repair, deletes for negative ones. They take
-   * one seq per entry, or per copy in a format without counts. {@code ending} is the last row's.
-   */
-  void rows(
-      Lane lane,
-      long firstSeq,
-      long pos,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags ending);
+  /** {@code ending} is the last row's. */
+  void rows(Lane lane, CopiedRows copied, RecordFlags ending);
 
   /** A change to a part that is not covered. Its seq counts the lane's early records. */
   void early(Lane lane, Change change);
@@ -32,7 +21,5 @@ public interface Output {
   default void discard(Placement table, int lane) {}
 
   /** For records that an earlier owner of the shard has been given. None of them is written. */
-  default Output muted() {
-    return new MutedOutput();
-  }
+  Output muted();
 }

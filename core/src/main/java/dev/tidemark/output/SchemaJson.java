@@ -100,8 +100,7 @@ public final class SchemaJson {
           LaneProgress last = report.lanes().getFirst();
           // The report of a lane that was never started has no settings.
           Format format = Format.valueOf(json.path("format").asString().toUpperCase(Locale.ROOT));
-          Settings settings =
-              requireNonNullElse(last.settings(), new Settings(format, false, false, false, false));
+          Settings settings = requireNonNullElse(last.settings(), Settings.of(format));
           Capture capture = new Capture(shape(json), last.placement(), settings, List.of());
           return new Lane(capture, last.lane(), json.path("fresh_seq").asLong(0), report);
         });

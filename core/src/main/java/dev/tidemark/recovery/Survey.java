@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Compares what is left of a pipeline with its source. It changes nothing. */
 public record Survey(Config config, Remains remains, Session session) {
@@ -69,10 +68,7 @@ public record Survey(Config config, Remains remains, Session session) {
   }
 
   List<ShardProgress> reports() {
-    return IntStream.range(0, remains.shards())
-        .boxed()
-        .flatMap(shard -> remains.progress().shard(shard).stream())
-        .toList();
+    return remains.progress().reports(remains.shards()).toList();
   }
 
   Map<TableName, Listing> included() {

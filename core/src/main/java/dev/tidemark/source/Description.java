@@ -12,13 +12,17 @@ public sealed interface Description {
     return this instanceof Usable(Shape shape) ? Optional.of(shape) : Optional.empty();
   }
 
-  /** Whether the table has this name now. */
-  default boolean isOf(TableName table) {
+  /** The name that the table has now. */
+  default Optional<TableName> table() {
     return switch (this) {
-      case Usable(Shape shape) -> shape.name().equals(table);
-      case Refused refused -> refused.name().equals(table);
-      case Dropped _ -> false;
+      case Usable(Shape shape) -> Optional.of(shape.name());
+      case Refused refused -> Optional.of(refused.name());
+      case Dropped _ -> Optional.empty();
     };
+  }
+
+  default boolean isOf(TableName name) {
+    return table().equals(Optional.of(name));
   }
 
   /** The table can be captured. */

@@ -67,7 +67,7 @@ final class DistinctKeys implements Step {
         new Capture(
             plain.shape(),
             plain.placement(),
-            plain.settings().withDistinctKeys(),
+            plain.settings().withKeys(plain.settings().pipeline(), false),
             plain.chunkColumns());
     List<String> textTypes = DebeziumCodec.typesWithTextInKeys(distinct);
     boolean movesRows =

@@ -3,8 +3,8 @@ package dev.tidemark.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.table.Format;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +39,7 @@ class ConfigTest {
     assertThat(config.node().listen().getHostString()).isEqualTo("127.0.0.1");
     assertThat(config.includes(SCANS)).isTrue();
     assertThat(config.settings(SCANS))
-        .isEqualTo(new Settings(Format.JSON, false, false, false, false));
+        .isEqualTo(Fixtures.settings(Format.JSON, false, false, false, false));
   }
 
   @Test
@@ -68,8 +68,8 @@ class ConfigTest {
                 exclude_columns = []
                 """);
     assertThat(config.table(SCANS).partitions()).isEqualTo(4);
-    assertThat(config.table(SCANS).excludeColumns()).containsExactly("phone");
-    assertThat(config.table(new TableName("public", "open_1")).excludeColumns()).isEmpty();
+    assertThat(config.gates().lists().of(SCANS, List.of())).containsExactly("phone");
+    assertThat(config.gates().lists().of(new TableName("public", "open_1"), List.of())).isEmpty();
   }
 
   @Test
@@ -90,12 +90,13 @@ class ConfigTest {
                 """);
     assertThat(config.settings(SCANS))
         .isEqualTo(
-            new Settings(Format.DEBEZIUM, true, false, true, false).withPipeline(config.name()));
+            Fixtures.settings(Format.DEBEZIUM, true, false, true, false)
+                .withKeys(config.name(), false));
     assertThat(config.table(SCANS).partitions()).isEqualTo(4);
     assertThat(config.table(SCANS).chunkColumn()).contains("depot_id");
     assertThat(config.gates().lists().of(SCANS, List.of())).containsExactly("phone");
     assertThat(config.settings(new TableName("public", "other")))
-        .isEqualTo(new Settings(Format.ARROW, false, false, false, false));
+        .isEqualTo(Fixtures.settings(Format.ARROW, false, false, false, false));
   }
 
   @Test

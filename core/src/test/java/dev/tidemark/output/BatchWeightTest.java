@@ -2,6 +2,7 @@ package dev.tidemark.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -27,7 +28,7 @@ class BatchWeightTest {
   })
   void recordsOpenToLessThanFourTimesTheirWeight(Format format, boolean schemas, int columns) {
     assertWeighsEnough(
-        new Settings(format, false, schemas, false, false),
+        Fixtures.settings(format, false, schemas, false, false),
         IntStream.range(0, columns)
             .mapToObj(index -> Samples.column("legacy_field_" + index, "text"))
             .toList());
@@ -46,7 +47,9 @@ class BatchWeightTest {
             });
     Slice row = Samples.image("x");
 
-    splitter.rows(1, 9, 0, Samples.segments(1, List.of(row)).getFirst(), false, RecordFlags.LAST);
+    splitter.rows(
+        new CopiedRows(1, 9, 0, Samples.segments(1, List.of(row)).getFirst(), false),
+        RecordFlags.LAST);
     assertThat(opened(out)).isLessThan(4 * weight[0]);
 
     weight[0] = 0;
@@ -60,7 +63,8 @@ class BatchWeightTest {
     List<String> labels = IntStream.range(0, 2000).mapToObj(index -> "zone " + index).toList();
     Column zone = new Column("zone", "zone", Column.Kind.TEXT, Column.Order.LABELS, true, labels);
 
-    assertWeighsEnough(new Settings(Format.DEBEZIUM, false, true, false, false), List.of(zone));
+    assertWeighsEnough(
+        Fixtures.settings(Format.DEBEZIUM, false, true, false, false), List.of(zone));
   }
 
   private static long opened(Recorder out) {

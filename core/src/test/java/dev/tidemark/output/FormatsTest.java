@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Segment;
@@ -57,7 +58,7 @@ class FormatsTest {
   void onlyDebeziumGivesACopiedRowTheTimeOfItsMark(Format format) {
     Recorder out = new Recorder(Samples.capture(TABLE, format));
     Segment row = Samples.segments(1, List.of(image("1", "a"))).getFirst();
-    out.splitter.rows(1, 9, 1_000_123, row, false, RecordFlags.LAST);
+    out.splitter.rows(new CopiedRows(1, 9, 1_000_123, row, false), RecordFlags.LAST);
 
     assertThat(out.decode())
         .extracting(OutputRow::commitMicros)
@@ -69,19 +70,16 @@ class FormatsTest {
   void aRepairDeletesAKeysOldRowBeforeItsNewOneAlsoAcrossSegments(Format format) {
     Recorder out = new Recorder(Samples.capture(TABLE, format));
     out.splitter.rows(
-        1,
-        9,
-        0,
-        Samples.segments(1, List.of(image("1", "a"), image("2", "a"))).getFirst(),
-        true,
+        new CopiedRows(
+            1,
+            9,
+            0,
+            Samples.segments(1, List.of(image("1", "a"), image("2", "a"))).getFirst(),
+            true),
         RecordFlags.MORE);
     assertThat(out.splitter.isHolding()).isTrue();
     out.splitter.rows(
-        3,
-        9,
-        0,
-        Samples.segments(-1, List.of(image("2", "b"))).getFirst(),
-        true,
+        new CopiedRows(3, 9, 0, Samples.segments(-1, List.of(image("2", "b"))).getFirst(), true),
         RecordFlags.EXACT);
     assertThat(out.splitter.isHolding()).isFalse();
     assertThat(out.decode())
@@ -98,11 +96,8 @@ class FormatsTest {
   void copiesAreCountedOrRepeated(Format format) {
     Recorder out = new Recorder(Samples.capture(TABLE, format));
     out.splitter.rows(
-        5,
-        9,
-        0,
-        Samples.segments(50_000, List.of(image("1", "a"))).getFirst(),
-        false,
+        new CopiedRows(
+            5, 9, 0, Samples.segments(50_000, List.of(image("1", "a"))).getFirst(), false),
         RecordFlags.EXACT);
     List<OutputRow> rows = out.decode();
     assertThat(rows.stream().mapToLong(OutputRow::count).sum()).isEqualTo(50_000);
@@ -119,7 +114,7 @@ class FormatsTest {
   @ParameterizedTest
   @EnumSource
   void olderRecordsAreReadAfterAColumnIsAddedButNotAfterOneIsRenamed(Format format) {
-    Settings settings = new Settings(format, false, true, false, false);
+    Settings settings = Fixtures.settings(format, false, true, false, false);
     Column id = column("id", "bigint");
     Recorder out = new Recorder(Samples.capture(TABLE, settings, List.of(id), List.of()));
     out.splitter.change(insert(1, 9, image("4")), RecordFlags.LAST);
@@ -143,16 +138,13 @@ class FormatsTest {
             .toList();
     Capture capture =
         Samples.capture(
-            TABLE, new Settings(format, false, false, false, false), columns, List.of());
+            TABLE, Fixtures.settings(format, false, false, false, false), columns, List.of());
     Slice row = image("1", "a\"\u0001", "t", "1.5", "2027-01-05 14:02:23.25+00", "\\x00");
     Recorder out = new Recorder(capture);
     out.splitter.change(insert(1, 9, row), RecordFlags.LAST);
     out.splitter.rows(
-        2,
-        9,
-        0,
-        Samples.segments(1, Collections.nCopies(200, row)).getFirst(),
-        false,
+        new CopiedRows(
+            2, 9, 0, Samples.segments(1, Collections.nCopies(200, row)).getFirst(), false),
         RecordFlags.LAST);
     Codec codec = Codecs.of(capture);
     Random random = new Random(5);
@@ -174,11 +166,12 @@ class FormatsTest {
   void jsonHasTheDocumentedBytes() {
     Recorder out = new Recorder(Samples.capture(TABLE, Format.JSON));
     out.splitter.rows(
-        41,
-        208,
-        0,
-        Samples.segments(200_000, List.of(image("7", "X\n\u0001"))).getFirst(),
-        false,
+        new CopiedRows(
+            41,
+            208,
+            0,
+            Samples.segments(200_000, List.of(image("7", "X\n\u0001"))).getFirst(),
+            false),
         RecordFlags.MORE);
     out.splitter.change(
         new Change(42, 960, image("7", null, "t"), image("-8", "", "f"), 731, 17, null),

@@ -1,5 +1,6 @@
 package dev.tidemark.output;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -36,7 +37,7 @@ public final class Samples {
   public static Capture capture(Placement placement, Format format) {
     return capture(
         placement,
-        new Settings(format, false, false, false, false),
+        Fixtures.settings(format, false, false, false, false),
         List.of(column("id", "bigint"), column("note", "text"), column("paid", "boolean")),
         List.of(0));
   }
@@ -77,7 +78,7 @@ public final class Samples {
   }
 
   public static LaneProgress live(Capture capture, long seq) {
-    return new LaneProgress(
+    return Fixtures.lane(
         capture.placement(),
         0,
         TableState.LIVE,

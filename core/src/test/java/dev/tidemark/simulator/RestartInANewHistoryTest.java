@@ -6,12 +6,12 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.HaltedException;
-import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.SourceException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -128,7 +128,7 @@ class RestartInANewHistoryTest {
               host.name,
               new SimulatedJournalWriter(broker, host),
               new SimulatedPipeline(broker, host),
-              NewTableFilter.NONE,
+              _ -> Map.of(),
               spills)) {
         while (true) {
           relay.step(world.now());

@@ -11,11 +11,12 @@ import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.OutputRow;
@@ -28,7 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** One owner's hold on a simulated shard. */
-final class SimulatedShardLog implements ShardLog, Output {
+final class SimulatedShardLog extends MutedOutput implements ShardLog {
   private final Broker broker;
   private final Host host;
   private final Broker.Topics topics;
@@ -197,31 +198,36 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public void rows(
-      Lane lane,
-      long firstSeq,
-      long pos,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags end) {
+  public void rows(Lane lane, CopiedRows copied, RecordFlags end) {
     List<Map.Entry<Slice, Long>> entries = new ArrayList<>();
     boolean counts = lane.capture().settings().format().hasCounts();
-    rows.forEach((image, count) ->
-        entries.addAll(
-            counts
-                ? List.of(Map.entry(image, count))
-                : Collections.nCopies(
-                    (int) Math.abs(count), Map.entry(image, (long) Long.signum(count)))));
-    Change.Origin origin = repair ? Change.Origin.REPAIR : null;
+    copied
+        .rows()
+        .forEach((image, count) ->
+            entries.addAll(
+                counts
+                    ? List.of(Map.entry(image, count))
+                    : Collections.nCopies(
+                        (int) Math.abs(count), Map.entry(image, (long) Long.signum(count)))));
+    Change.Origin origin = copied.repair() ? Change.Origin.REPAIR : null;
     for (int index = 0; index < entries.size(); index++) {
       Slice image = entries.get(index).getKey();
       long count = entries.get(index).getValue();
-      long seq = firstSeq + index;
+      long seq = copied.firstSeq() + index;
       OutputRow row =
           count > 0
-              ? new OutputRow(seq, pos, Op.READ, count, null, image, 0, commitMicros, origin)
-              : new OutputRow(seq, pos, Op.DELETE, -count, image, null, 0, commitMicros, origin);
+              ? new OutputRow(
+                  seq, copied.pos(), Op.READ, count, null, image, 0, copied.commitMicros(), origin)
+              : new OutputRow(
+                  seq,
+                  copied.pos(),
+                  Op.DELETE,
+                  -count,
+                  image,
+                  null,
+                  0,
+                  copied.commitMicros(),
+                  origin);
       send(lane, false, row, index == entries.size() - 1 ? end : RecordFlags.MORE);
     }
   }

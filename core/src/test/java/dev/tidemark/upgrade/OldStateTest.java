@@ -3,6 +3,7 @@ package dev.tidemark.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
@@ -119,7 +120,7 @@ class OldStateTest {
   })
   void aTableGetsNewKeysIfItsRowsHaveOtherBytesUnderThem(
       String type, String value, boolean schemas) {
-    Settings settings = new Settings(Format.DEBEZIUM, false, schemas, false, false);
+    Settings settings = Fixtures.settings(Format.DEBEZIUM, false, schemas, false, false);
     Capture plain = capture(settings, type);
     Slice oldKey = key(plain, value);
     ObjectNode lane = tree("{" + PLACEMENT + "}").set("capture", Trees.of(plain));
@@ -130,7 +131,7 @@ class OldStateTest {
     new DistinctKeys().apply(old);
 
     Capture upgraded = Trees.as(lane.get("capture"), Capture.class);
-    boolean differs = !key(capture(settings.withPipeline("p"), type), value).equals(oldKey);
+    boolean differs = !key(capture(settings.withKeys("p", false), type), value).equals(oldKey);
     assertThat(key(upgraded, value)).isEqualTo(oldKey);
     assertThat(upgraded.settings().plainKeys()).isEqualTo(differs);
     assertThat(old.risks()).hasSize(upgraded.settings().plainKeys() ? 1 : 0);

@@ -2,6 +2,7 @@ package dev.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -117,7 +118,7 @@ class RecordedLanesTest {
     List<Column> columns =
         Stream.of("id", "day").map(one -> Samples.column(one, type).withId(one.length())).toList();
     Settings settings =
-        new Settings(Format.DEBEZIUM, false, false, false, strings).withPipeline("p");
+        Fixtures.settings(Format.DEBEZIUM, false, false, false, strings).withKeys("p", false);
     return Samples.capture(placement, settings, columns, List.of(0, 1));
   }
 }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Tells by their effects whether mergers have met an operator's marks. A position beyond a mark
@@ -27,11 +26,7 @@ final class RequestEffects {
 
   /** Keeps what progress says now. */
   RequestEffects(ProgressView progress, int shardCount) {
-    shards =
-        IntStream.range(0, shardCount)
-            .boxed()
-            .flatMap(shard -> progress.shard(shard).stream())
-            .toList();
+    shards = progress.reports(shardCount).toList();
     for (ShardProgress shard : shards) {
       for (LaneProgress lane : shard.lanes()) {
         lanes.put(new LaneId(lane.placement(), shard.shard()), new Seen(shard.epoch(), lane));

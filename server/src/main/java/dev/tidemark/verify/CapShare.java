@@ -4,7 +4,6 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * The bytes a second that verifying may read, or zero for no cap. While it is connected, the
@@ -29,12 +28,7 @@ public final class CapShare implements LongSupplier {
   @Override
   public long getAsLong() {
     if (cap > 0 && System.nanoTime() - lookedNanos >= LOOK_NANOS) {
-      boolean nodesRead =
-          IntStream.range(0, shards)
-              .boxed()
-              .flatMap(shard -> progress.shard(shard).stream())
-              .flatMap(report -> report.lanes().stream())
-              .anyMatch(CapShare::isBeingRead);
+      boolean nodesRead = progress.allLanes(shards).anyMatch(CapShare::isBeingRead);
       share = Math.ceilDiv(cap, nodesRead ? 2 : 1);
       lookedNanos = System.nanoTime();
     }

@@ -14,6 +14,7 @@ import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
@@ -74,7 +75,10 @@ class AbortedRowsIT {
   private static void store(ShardLog log, Admin admin, Lane lane, List<Slice> rows) {
     long before = end(admin, lane);
     log.output()
-        .rows(lane, 2, 20, 0, Samples.segments(1, rows).getFirst(), false, RecordFlags.LAST);
+        .rows(
+            lane,
+            new CopiedRows(2, 20, 0, Samples.segments(1, rows).getFirst(), false),
+            RecordFlags.LAST);
     ((KafkaShardLog) log).flush();
     await(() -> end(admin, lane) > before);
   }

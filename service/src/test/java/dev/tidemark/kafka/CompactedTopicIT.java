@@ -5,10 +5,10 @@ import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
@@ -41,7 +41,7 @@ class CompactedTopicIT extends OnOneBroker {
 
   private Capture capture(boolean schemas, boolean compact) {
     Capture plain = Samples.capture(Samples.placement(name, "orders", 0), Format.DEBEZIUM);
-    var settings = new Settings(Format.DEBEZIUM, false, schemas, false, false, compact, false);
+    var settings = Fixtures.settings(Format.DEBEZIUM, false, schemas, false, false, compact, false);
     return new Capture(plain.shape(), plain.placement(), settings, List.of());
   }
 }

@@ -13,6 +13,7 @@ import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Codec;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
@@ -86,8 +87,8 @@ final class CopyBenchmark {
   private void shard(int chunks) {
     try (ShardLog log = pipeline.openShard(0, "benchmark")) {
       for (int index = 0; index < chunks; index++) {
-        emitChunk(
-            (first, rows) -> log.output().rows(lane, first, pos, 0, rows, false, RecordFlags.MORE));
+        emitChunk((first, rows) ->
+            log.output().rows(lane, new CopiedRows(first, pos, 0, rows, false), RecordFlags.MORE));
         log.commit(new byte[40], null, null);
       }
       Observe.commit(pipeline, log, pos);
@@ -100,7 +101,8 @@ final class CopyBenchmark {
     for (int index = 0; index < chunks; index++) {
       BatchBuilder batch =
           new BatchBuilder(Compression.of(compression).build(), 4 << 20).about(Headers.of(lane));
-      emitChunk((first, rows) -> codec.rows(first, pos, 0, rows, false, RecordFlags.MORE, batch));
+      emitChunk((first, rows) ->
+          codec.rows(new CopiedRows(first, pos, 0, rows, false), RecordFlags.MORE, batch));
       bytes += batch.build().bytes().remaining();
     }
     System.out.printf("%d stored bytes per row; ", bytes / chunks / CHUNK_ROWS);
@@ -129,7 +131,8 @@ final class CopyBenchmark {
       RecordSink sink = new ProducerSink(producer, lane.capture().placement().topic());
       for (int index = 0; index < chunks; index++) {
         producer.beginTransaction();
-        emitChunk((first, rows) -> codec.rows(first, pos, 0, rows, false, RecordFlags.MORE, sink));
+        emitChunk((first, rows) ->
+            codec.rows(new CopiedRows(first, pos, 0, rows, false), RecordFlags.MORE, sink));
         producer.commitTransaction();
       }
     }

@@ -18,6 +18,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
@@ -131,7 +132,7 @@ class OutputIT extends OnOneBroker {
       try (ShardLog log = pipeline.openShard(0, "a")) {
         long seq = 1;
         for (Segment segment : Samples.segments(1, images)) {
-          log.output().rows(lane, seq, 50, 0, segment, false, RecordFlags.MORE);
+          log.output().rows(lane, new CopiedRows(seq, 50, 0, segment, false), RecordFlags.MORE);
           seq += segment.entries();
         }
         log.output().change(lane, insert(seq, 50, image("-1")), RecordFlags.MORE);
@@ -201,7 +202,10 @@ class OutputIT extends OnOneBroker {
     List<Slice> images = IntStream.range(0, 2500).mapToObj(row -> image("" + row)).toList();
     try (ShardLog log = pipeline.openShard(0, "a")) {
       log.output()
-          .rows(lane, 1, 10, 0, Samples.segments(1, images).getFirst(), false, RecordFlags.LAST);
+          .rows(
+              lane,
+              new CopiedRows(1, 10, 0, Samples.segments(1, images).getFirst(), false),
+              RecordFlags.LAST);
       for (int row = 0; row < images.size(); row++) {
         log.output().early(lane, insert(row + 1, 10, images.get(row)));
       }

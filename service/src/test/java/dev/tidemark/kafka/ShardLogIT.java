@@ -25,6 +25,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
@@ -55,7 +56,7 @@ class ShardLogIT extends OnOneBroker {
       commit(pipeline, old, 10);
       long before = endOffset(name + ".public.orders");
       for (Segment segment : Samples.segments(1, Samples.images(100_000))) {
-        old.output().rows(lane, 2, 20, 0, segment, false, RecordFlags.MORE);
+        old.output().rows(lane, new CopiedRows(2, 20, 0, segment, false), RecordFlags.MORE);
       }
       await(() -> endOffset(name + ".public.orders") > before + 1);
       try (ShardLog next = pipeline.openShard(0, "b")) {

@@ -1,11 +1,11 @@
 package dev.tidemark.load;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
 import java.util.List;
 import java.util.Locale;
@@ -29,7 +29,7 @@ public final class OrderRows {
             .map(field -> Samples.column(field.name(), type(field.type())))
             .toList();
     return Samples.capture(
-        placement, new Settings(format, false, false, false, false), columns, List.of(0));
+        placement, Fixtures.settings(format, false, false, false, false), columns, List.of(0));
   }
 
   private static String type(Field.Type type) {

@@ -1,5 +1,6 @@
 package dev.tidemark.status;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.model.progress.LaneProgress;
@@ -24,7 +25,7 @@ final class Samples {
   }
 
   static LaneProgress lane(Placement placement, int lane, TableState state, long rows, String map) {
-    return new LaneProgress(
+    return Fixtures.lane(
         placement,
         lane,
         state,

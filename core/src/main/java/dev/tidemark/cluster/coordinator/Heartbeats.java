@@ -11,9 +11,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Writes the heartbeat marks. They move idle tables and the source's slot on, settle doubtful
- * commits, supply barriers and carry roll calls. Close it once a step has thrown.
+ * commits, supply barriers and carry roll calls.
  */
-public final class Heartbeats implements AutoCloseable {
+public final class Heartbeats {
   public static final long INTERVAL_MILLIS = 100;
 
   /** Each one reaches every other reader of the log, and some of those pass it on. */
@@ -70,10 +70,5 @@ public final class Heartbeats implements AutoCloseable {
       coordinatorState.setFailover(
           session.protection().failoverReadiness().map(FailoverReadiness::sentence).orElse(null));
     }
-  }
-
-  @Override
-  public void close() {
-    session.close();
   }
 }

@@ -48,12 +48,7 @@ public final class RollCaller {
     nextMillis =
         nowMillis + Math.clamp(tables.size() / TABLES_PER_MILLI, SHORTEST_MILLIS, LONGEST_MILLIS);
     Map<TableName, LaneProgress> lanes = new HashMap<>();
-    for (int shard = 0; shard < shards; shard++) {
-      progress
-          .shard(shard)
-          .ifPresent(report ->
-              report.lanes().forEach(lane -> lanes.merge(lane.placement().table(), lane, LATEST)));
-    }
+    progress.allLanes(shards).forEach(lane -> lanes.merge(lane.placement().table(), lane, LATEST));
     return tables.stream()
         .filter(table -> !accountsFor(lanes.get(table.name()), table))
         .map(Listing::name)

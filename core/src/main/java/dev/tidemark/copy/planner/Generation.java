@@ -39,6 +39,6 @@ record Generation(int epoch, long pos, boolean retracting) {
         return Optional.empty();
       }
     }
-    return Optional.of(new Repair(records, digest, retracting));
+    return Optional.of(new Repair(records, digest, retracting, null));
   }
 }

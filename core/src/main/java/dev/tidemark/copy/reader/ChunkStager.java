@@ -3,7 +3,6 @@ package dev.tidemark.copy.reader;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayDeque;
@@ -51,7 +50,7 @@ final class ChunkStager {
       unmerged.add(context.mark(staged));
       staged = null;
     } else if (unmerged.size() >= MARKS_AHEAD) {
-      if (mergedPos() < unmerged.getFirst()) {
+      if (context.ports().progress().pos(context.placement()) < unmerged.getFirst()) {
         return TaskRunner.Step.WAITING;
       }
       unmerged.removeFirst();
@@ -59,11 +58,6 @@ final class ChunkStager {
       staged = stageNext();
     }
     return TaskRunner.Step.BUSY;
-  }
-
-  private long mergedPos() {
-    ProgressView progress = context.ports().progress();
-    return context.placement().shards().stream().mapToLong(progress::pos).min().orElseThrow();
   }
 
   private Mark.High stageNext() {

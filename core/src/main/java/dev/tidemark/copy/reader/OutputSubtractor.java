@@ -32,10 +32,6 @@ final class OutputSubtractor {
   private OptionalLong retryMillis = OptionalLong.empty();
   private boolean missing;
 
-  OutputSubtractor(JobContext context, RowMultiset multiset, List<Repair.Records> records) {
-    this(context, multiset, records, null);
-  }
-
   /** See {@link Repair#abandoned}. */
   OutputSubtractor(
       JobContext context,

@@ -109,7 +109,8 @@ final class ScanJob implements Job {
             new OutputSubtractor(
                 context,
                 multiset,
-                share(requireNonNull(work.repair()).lanes(), reading - parts, parts));
+                share(requireNonNull(work.repair()).lanes(), reading - parts, parts),
+                null);
       }
       TaskRunner.Step step = subtractor.step(nowMillis);
       if (step != TaskRunner.Step.IDLE) {

@@ -67,7 +67,7 @@ final class SmallRead {
     context.localTask().checkCancelled();
     Repair earlier = requireNonNull(repair);
     try (RowMultiset emitted = newTally()) {
-      OutputSubtractor subtractor = new OutputSubtractor(context, emitted, earlier.lanes());
+      OutputSubtractor subtractor = new OutputSubtractor(context, emitted, earlier.lanes(), null);
       TaskRunner.Step step = TaskRunner.Step.BUSY;
       while (step == TaskRunner.Step.BUSY) {
         step = subtractor.step(0);

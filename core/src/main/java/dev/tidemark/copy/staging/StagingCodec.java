@@ -31,14 +31,9 @@ public final class StagingCodec {
 
   private StagingCodec() {}
 
-  public static byte[] encode(List<Segment> segments) {
-    return encode(segments, 0);
-  }
-
   /**
    * The salt gives the same rows another hash each time that they are staged. A chunk that a merger
-   * has passed over as lost could otherwise come back, in a partition that begins again. Zero is
-   * none.
+   * has passed over as lost could otherwise come back, in a partition that begins again.
    */
   public static byte[] encode(List<Segment> segments, long salt) {
     try (RowBlock blocks = new RowBlock()) {
@@ -49,9 +44,7 @@ public final class StagingCodec {
   private static byte[] encode(List<Segment> segments, long salt, RowBlock blocks) {
     Slice[] parts = new Slice[1 + 2 * segments.size()];
     ByteWriter first = new ByteWriter(Long.BYTES);
-    if (salt != 0) {
-      first.writeLong(salt);
-    }
+    first.writeLong(salt);
     parts[0] = first.slice();
     ByteWriter scratch = new ByteWriter(0);
     for (int index = 0; index < segments.size(); index++) {
@@ -71,7 +64,7 @@ public final class StagingCodec {
       parts[2 * index + 2] = large ? scratch.slice() : Slice.of(scratch.toArray());
       scratch = large ? new ByteWriter(0) : scratch;
     }
-    return Envelope.seal(salt == 0 ? UNSALTED : VERSION, parts);
+    return Envelope.seal(VERSION, parts);
   }
 
   public static List<Segment> decode(Slice record) {

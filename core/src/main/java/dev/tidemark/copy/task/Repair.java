@@ -18,9 +18,6 @@ public record Repair(
     Digest digest,
     boolean retracting,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Abandoned abandoned) {
-  public Repair(List<Records> lanes, Digest digest, boolean retracting) {
-    this(lanes, digest, retracting, null);
-  }
 
   /**
    * The records that a fresh copy has given up.

@@ -9,13 +9,13 @@ public final class Sequencer {
     void accept(Entry entry);
 
     /** The log above {@code from} and up to {@code to} is lost. It may end an open transaction. */
-    void gap(long from, long to);
+    default void gap(long from, long to) {}
 
     /** Kafka lacks batches that a relay knows it to have had. */
     default void journalLost() {}
 
     /** The first batch of an epoch has come, and the log goes on from this position. */
-    void restart(int epoch, long pos);
+    default void restart(int epoch, long pos) {}
   }
 
   /** For a merger that has nothing from any run of the source to doubt. No run has this id. */

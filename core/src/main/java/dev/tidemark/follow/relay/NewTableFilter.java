@@ -10,7 +10,6 @@ import java.util.Map;
  * holds for a table that goes before it has.
  */
 public interface NewTableFilter {
-  NewTableFilter NONE = _ -> Map.of();
 
   /**
    * A {@link Mark.Created} or a {@link Mark.Blocked} for each that the pipeline includes. Their

@@ -34,13 +34,7 @@ final class Routes {
 
   /** With the lanes of the name that it has now, which must not take that name for vacant. */
   int[] of(long relation, Description now) {
-    int[] named =
-        switch (now) {
-          case Description.Usable usable -> shardsByName.getOrDefault(usable.shape().name(), NONE);
-          case Description.Refused refused -> shardsByName.getOrDefault(refused.name(), NONE);
-          case Description.Dropped _ -> NONE;
-        };
-    return union(of(relation), named);
+    return union(of(relation), now.table().map(shardsByName::get).orElse(NONE));
   }
 
   private static int[] union(int[] some, int[] others) {

@@ -6,6 +6,7 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import java.util.function.Consumer;
@@ -93,10 +94,9 @@ final class LaneEmitter {
     digest = digest.plus(rows.digest());
     boolean counts = lane.capture().settings().format().hasCounts();
     long first = take(counts ? rows.entries() : rows.copies());
-    long pos = shard.pos();
-    long micros = micros();
+    CopiedRows copied = new CopiedRows(first, shard.pos(), micros(), rows, repair);
     Lane present = shard.stamp(lane);
-    hold(ending -> shard.output.rows(present, first, pos, micros, rows, repair, ending));
+    hold(ending -> shard.output.rows(present, copied, ending));
   }
 
   /** {@code bySource} tells the source's own truncate from one that precedes a fresh copy. */

@@ -42,8 +42,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       long budgetBytes,
       Path spillDirectory) {
     SpillManager spills = new SpillManager(budgetBytes, spillDirectory);
-    shard = new ShardContext(index, staging, windowStore, spills, output);
-    shard.resume(state);
+    shard = new ShardContext(index, staging, windowStore, spills, output, state);
     lanes = new Lanes(shard, state.lanes());
     gap = new ShardGap(state.gap());
     changes = state.changes();

@@ -23,7 +23,7 @@ final class ShardContext {
   Output output;
 
   /** The one being merged, or else the last one. */
-  Entry.Begin transaction = new Entry.Begin(0, 0, 0);
+  Entry.Begin transaction;
 
   int epoch;
   boolean paused;
@@ -50,15 +50,13 @@ final class ShardContext {
       StagingReader staging,
       WindowStore windowStore,
       SpillManager spills,
-      Output output) {
+      Output output,
+      MergerState state) {
     this.index = index;
     this.staging = staging;
     this.windowStore = windowStore;
     this.spills = spills;
     this.output = output;
-  }
-
-  void resume(MergerState state) {
     transaction = state.transaction();
     emitted = state.emitted();
     epoch = state.epoch();

@@ -43,7 +43,7 @@ final class Tombstones {
             new LaneEmitter.Saved(emitted.seq(), emitted.earlySeq(), 1, Digest.EMPTY));
       }
       Shape none = new Shape(lane.placement.table(), 0, 0, List.of(), List.of(), List.of());
-      Settings any = new Settings(Format.JSON, false, false, false, false);
+      Settings any = Settings.of(Format.JSON);
       end(
           lane,
           lane.hasTable()

@@ -44,7 +44,6 @@ final class JournalReplayer implements AutoCloseable {
   private final Findings findings;
   private final Archiving archiving;
   private final Sequencer sequencer;
-  private final Sequencer.Listener refill;
   private final Sequencer.Listener merge;
   private final long seqBase;
   private final List<Placement> started;
@@ -75,7 +74,6 @@ final class JournalReplayer implements AutoCloseable {
     this.checkpoint = saved.at();
     this.committed = committed;
     this.archiving = new Archiving(log, merger, checkpoint.cursor().pos());
-    this.refill = new Refill();
     merge = new PresentEntries(merger, saved);
     seqBase = saved.seqBase();
     started = saved.merger().started();
@@ -167,7 +165,7 @@ final class JournalReplayer implements AutoCloseable {
       }
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
       merger.setNovelty(novelty(next.offset()));
-      sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merge);
+      sequencer.accept(next.batch(), phase == Phase.REFILL ? this::refill : merge);
       if (!sequencer.cursor().betweenTransactions()) {
         merger.parkHeldChanges();
       }
@@ -280,19 +278,10 @@ final class JournalReplayer implements AutoCloseable {
   }
 
   /** A gap or a restart ends every window, so none that is open can need what lies before one. */
-  private final class Refill implements Sequencer.Listener {
-    /** Positions of an earlier epoch would pass for recent ones. */
-    @Override
-    public void accept(Entry entry) {
-      if (sequencer.epoch() == checkpoint.epoch()) {
-        merger.restore(entry);
-      }
+  private void refill(Entry entry) {
+    // Positions of an earlier epoch would pass for recent ones.
+    if (sequencer.epoch() == checkpoint.epoch()) {
+      merger.restore(entry);
     }
-
-    @Override
-    public void gap(long from, long to) {}
-
-    @Override
-    public void restart(int epoch, long pos) {}
   }
 }

@@ -39,10 +39,4 @@ final class RelayProof implements Sequencer.Listener {
 
   @Override
   public void accept(Entry entry) {}
-
-  @Override
-  public void gap(long from, long to) {}
-
-  @Override
-  public void restart(int epoch, long pos) {}
 }

@@ -35,11 +35,6 @@ public record Fingerprint(
     labels = Objects.requireNonNullElse(labels, List.of());
   }
 
-  public Fingerprint(
-      long relation, long file, long overflowFile, List<Field> fields, List<Long> facts) {
-    this(relation, file, overflowFile, fields, facts, List.of(), 0);
-  }
-
   /**
    * One label of an enum.
    *
@@ -63,9 +58,6 @@ public record Fingerprint(
       long version,
       boolean filled,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long unlimited) {
-    public Field(long identity, long version, boolean filled) {
-      this(identity, version, filled, 0);
-    }
 
     private boolean readsAs(Field older) {
       return identity == older.identity
@@ -88,7 +80,7 @@ public record Fingerprint(
       Field field = kept.get(index);
       if (field.unlimited == 0
           && !old.columns().get(index).type().equals(next.columns().get(index).type())) {
-        kept.set(index, new Field(0, field.version, field.filled));
+        kept.set(index, new Field(0, field.version, field.filled, 0));
       }
     }
     return new Fingerprint(relation, file, overflowFile, kept, facts, labels, logging);

@@ -21,48 +21,10 @@ public record Settings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys) {
-  /** For a topic that keeps every record, and is emptied when its table is dropped. */
-  public Settings(
-      Format format,
-      boolean stopOnSchemaChange,
-      boolean debeziumSchemas,
-      boolean tombstones,
-      boolean decimalStrings) {
-    this(format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, false, false);
-  }
 
-  /** With no name for debezium records. */
-  public Settings(
-      Format format,
-      boolean stopOnSchemaChange,
-      boolean debeziumSchemas,
-      boolean tombstones,
-      boolean decimalStrings,
-      boolean compact,
-      boolean keepOnDrop) {
-    this(
-        format,
-        stopOnSchemaChange,
-        debeziumSchemas,
-        tombstones,
-        decimalStrings,
-        compact,
-        keepOnDrop,
-        null,
-        false);
-  }
-
-  public Settings withPipeline(String name) {
-    return new Settings(
-        format,
-        stopOnSchemaChange,
-        debeziumSchemas,
-        tombstones,
-        decimalStrings,
-        compact,
-        keepOnDrop,
-        name,
-        plainKeys);
+  /** With every option off. */
+  public static Settings of(Format format) {
+    return new Settings(format, false, false, false, false, false, false, null, false);
   }
 
   public Settings withKeepOnDrop(boolean keeps) {
@@ -78,7 +40,8 @@ public record Settings(
         plainKeys);
   }
 
-  public Settings withDistinctKeys() {
+  /** With another {@link #pipeline} and {@link #plainKeys}, which both shape its Kafka keys. */
+  public Settings withKeys(@Nullable String name, boolean plain) {
     return new Settings(
         format,
         stopOnSchemaChange,
@@ -87,24 +50,13 @@ public record Settings(
         decimalStrings,
         compact,
         keepOnDrop,
-        pipeline,
-        false);
+        name,
+        plain);
   }
 
   /** Debezium settings that have no name stand for the topic's first word, and for plain keys. */
   public Settings completedFor(String topic) {
-    return format != Format.DEBEZIUM || pipeline != null
-        ? this
-        : new Settings(
-            format,
-            stopOnSchemaChange,
-            debeziumSchemas,
-            tombstones,
-            decimalStrings,
-            compact,
-            keepOnDrop,
-            nameIn(topic),
-            true);
+    return format != Format.DEBEZIUM || pipeline != null ? this : withKeys(nameIn(topic), true);
   }
 
   /** The name that debezium records give if their settings have none. */

@@ -1,6 +1,8 @@
 package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.Digest;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,34 +26,22 @@ public record Tombstone(
     List<Long> seqs,
     List<Long> earlySeqs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Kept> kept) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Kept> kept) {
 
   /** The lane's records from {@code firstSeq} to {@code seq} add up to {@code digest}. */
   public record Kept(int lane, long firstSeq, long seq, Digest digest) {}
 
-  public Tombstone {
-    kept = kept == null ? List.of() : kept;
-  }
-
-  public Tombstone(
-      Placement placement,
-      List<Long> relations,
-      List<Long> seqs,
-      List<Long> earlySeqs,
-      boolean leavesRows) {
-    this(placement, relations, seqs, earlySeqs, leavesRows, List.of());
-  }
-
   /** One that has used no seq. */
   public static Tombstone of(Placement placement, List<Long> relations) {
     List<Long> zeros = placement.shards().stream().map(_ -> 0L).toList();
-    return new Tombstone(placement, relations, zeros, zeros, false);
+    return new Tombstone(placement, relations, zeros, zeros, false, List.of());
   }
 
   /** One from which every lane goes on at this seq, with a fresh copy. */
   static Tombstone base(Placement placement, long seq) {
     List<Long> seqs = Collections.nCopies(placement.lanes(), seq);
-    return new Tombstone(placement, List.of(), seqs, seqs, true);
+    return new Tombstone(placement, List.of(), seqs, seqs, true, List.of());
   }
 
   Tombstone in(Placement other) {

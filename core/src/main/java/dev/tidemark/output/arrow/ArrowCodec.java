@@ -4,16 +4,15 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.ImageBuilder;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
-import dev.tidemark.output.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -44,23 +43,17 @@ public final class ArrowCodec implements Codec {
   @Override
   public void changes(List<Change> run, RecordFlags ending, RecordSink sink) {
     Vector[] vectors = vectors(run.size());
-    Rows.of(run, ending, new RowVectors(vectors)::add);
+    Change.forEach(run, ending, new RowVectors(vectors)::add);
     Change first = run.getFirst();
     write(run.size(), vectors, first.seq(), run.getLast().seq(), first.pos(), sink);
   }
 
   @Override
-  public void rows(
-      long firstSeq,
-      long pos,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags ending,
-      RecordSink sink) {
-    Vector[] vectors = vectors(rows.entries());
-    Rows.of(firstSeq, pos, commitMicros, rows, repair, ending, new RowVectors(vectors)::add);
-    write(rows.entries(), vectors, firstSeq, firstSeq + rows.entries() - 1, pos, sink);
+  public void rows(CopiedRows copied, RecordFlags ending, RecordSink sink) {
+    int entries = copied.rows().entries();
+    Vector[] vectors = vectors(entries);
+    copied.forEach(ending, new RowVectors(vectors)::add);
+    write(entries, vectors, copied.firstSeq(), copied.firstSeq() + entries - 1, copied.pos(), sink);
   }
 
   private Vector[] vectors(int rows) {

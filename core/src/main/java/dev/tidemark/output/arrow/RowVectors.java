@@ -5,7 +5,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.ImageBuilder;
-import dev.tidemark.output.Labels;
+import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ final class RowVectors {
     int row = rows++;
     vectors[SEQ].setLong(row, outputRow.seq());
     vectors[POS].setLong(row, outputRow.pos());
-    setLabel(OP, row, Labels.of(outputRow.op()));
+    setLabel(OP, row, outputRow.op().label());
     vectors[COUNT].setLong(row, outputRow.count());
     setImage(BEFORE, row, outputRow.before());
     setImage(after, row, outputRow.after());
@@ -60,7 +60,7 @@ final class RowVectors {
     }
     Change.Origin why = outputRow.origin();
     if (why != null) {
-      setLabel(origin, row, Labels.of(why));
+      setLabel(origin, row, why.label());
     }
     vectors[last].setBool(row, ending != RecordFlags.MORE);
     vectors[exact].setBool(row, ending == RecordFlags.EXACT);
@@ -71,13 +71,15 @@ final class RowVectors {
     return new OutputRow(
         vectors[SEQ].longAt(row),
         vectors[POS].longAt(row),
-        Labels.op(vectors[OP].textAt(row)),
+        Op.labelled(vectors[OP].textAt(row)),
         vectors[COUNT].longAt(row),
         getImage(BEFORE, row, image, scratch),
         getImage(after, row, image, scratch),
         vectors[txid].longAt(row),
         vectors[ts].longAt(row),
-        vectors[origin].isPresent(row) ? Labels.origin(vectors[origin].textAt(row)) : null);
+        vectors[origin].isPresent(row)
+            ? Change.Origin.labelled(vectors[origin].textAt(row))
+            : null);
   }
 
   private void setLabel(int vector, int row, Slice label) {

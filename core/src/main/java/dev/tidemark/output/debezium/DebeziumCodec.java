@@ -5,19 +5,17 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
-import dev.tidemark.output.Labels;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
-import dev.tidemark.output.Rows;
 import dev.tidemark.output.json.JsonObjects;
 import dev.tidemark.output.json.JsonScanner;
 import dev.tidemark.output.json.JsonText;
@@ -93,19 +91,12 @@ public final class DebeziumCodec implements Codec {
   public void changes(List<Change> run, RecordFlags ending, RecordSink sink) {
     // In this format each change is a run of its own.
     Slice otherHalf = run.size() == 1 ? run.getFirst().otherHalf() : null;
-    Rows.of(run, ending, new Writer(sink, otherHalf)::write);
+    Change.forEach(run, ending, new Writer(sink, otherHalf)::write);
   }
 
   @Override
-  public void rows(
-      long firstSeq,
-      long pos,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags ending,
-      RecordSink sink) {
-    Rows.of(firstSeq, pos, commitMicros, rows, repair, ending, new Writer(sink, null)::write);
+  public void rows(CopiedRows copied, RecordFlags ending, RecordSink sink) {
+    copied.forEach(ending, new Writer(sink, null)::write);
   }
 
   @Override
@@ -132,11 +123,7 @@ public final class DebeziumCodec implements Codec {
   /** Whether the value is an envelope, of any columns, that leaves a row under its key. */
   public static boolean leavesRow(Slice value) {
     try {
-      JsonScanner in = new JsonScanner(value);
-      if (in.take(EnvelopeFields.SCHEMA)) {
-        in.any();
-        in.expect(EnvelopeFields.PAYLOAD);
-      }
+      JsonScanner in = EnvelopeFields.payload(value);
       in.expect(EnvelopeFields.BEFORE);
       in.any();
       in.expect(EnvelopeFields.AFTER);
@@ -148,14 +135,7 @@ public final class DebeziumCodec implements Codec {
 
   /** A Kafka key without its schema. */
   public static Slice bareKey(Slice key) {
-    if (!new JsonScanner(key).take(WRAPPED)) {
-      return key;
-    }
-    JsonScanner in = new JsonScanner(key);
-    in.expect(EnvelopeFields.SCHEMA);
-    in.any();
-    in.expect(EnvelopeFields.PAYLOAD);
-    return in.any();
+    return new JsonScanner(key).take(WRAPPED) ? EnvelopeFields.payload(key).any() : key;
   }
 
   /** Whether a row has the same Kafka key under both captures, given the same key columns. */
@@ -301,7 +281,7 @@ public final class DebeziumCodec implements Codec {
       Change.Origin origin = outputRow.origin();
       if (origin != null) {
         out.write(EnvelopeFields.ORIGIN);
-        JsonText.write(out, Labels.of(origin));
+        JsonText.write(out, origin.label());
       }
     }
 

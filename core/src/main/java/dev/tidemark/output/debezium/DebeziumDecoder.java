@@ -7,7 +7,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.ImageBuilder;
-import dev.tidemark.output.Labels;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.json.JsonObjects;
@@ -52,11 +51,7 @@ final class DebeziumDecoder implements Consumer<Slice> {
   @Override
   public void accept(Slice value) {
     image.clear();
-    JsonScanner in = new JsonScanner(value);
-    if (in.take(EnvelopeFields.SCHEMA)) {
-      in.any();
-      in.expect(EnvelopeFields.PAYLOAD);
-    }
+    JsonScanner in = EnvelopeFields.payload(value);
     Slice beforeJson = member(in, EnvelopeFields.BEFORE);
     Slice afterJson = member(in, EnvelopeFields.AFTER);
     in.expect(EnvelopeFields.SOURCE);
@@ -69,7 +64,8 @@ final class DebeziumDecoder implements Consumer<Slice> {
     long txid = in.take(JsonText.NULL) ? 0 : in.number();
     long pos = Decimal.parse(member(in, EnvelopeFields.LSN));
     long seq = Decimal.parse(member(in, EnvelopeFields.SEQ));
-    Change.Origin origin = in.take(EnvelopeFields.ORIGIN) ? Labels.origin(in.string()) : null;
+    Change.Origin origin =
+        in.take(EnvelopeFields.ORIGIN) ? Change.Origin.labelled(in.string()) : null;
     boolean keyChange = in.take(EnvelopeFields.KEY_CHANGE) && !in.take(EnvelopeFields.LANE_CHANGE);
     Slice before =
         row.read(new JsonScanner(beforeJson), texts(in, EnvelopeFields.BEFORE_TEXT), image);

@@ -1,6 +1,7 @@
 package dev.tidemark.output.debezium;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.json.JsonScanner;
 
 /** The members of an envelope that are both written and read back, with their punctuation. */
 final class EnvelopeFields {
@@ -23,4 +24,14 @@ final class EnvelopeFields {
   static final Slice AFTER_TEXT = Slice.utf8(",\"after_text\":");
 
   private EnvelopeFields() {}
+
+  /** A scanner that has passed over the schema, if there is one. */
+  static JsonScanner payload(Slice json) {
+    JsonScanner in = new JsonScanner(json);
+    if (in.take(SCHEMA)) {
+      in.any();
+      in.expect(PAYLOAD);
+    }
+    return in;
+  }
 }

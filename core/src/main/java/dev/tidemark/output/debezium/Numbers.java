@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.Function;
@@ -134,13 +135,11 @@ final class Numbers {
     Converted value =
         new Converted(
             text -> {
-              int digits = text.contains("1") ? text.length() - text.indexOf('1') : 0;
-              byte[] bytes = new byte[(digits + Byte.SIZE - 1) / Byte.SIZE];
-              for (int bit = 0; bit < digits; bit++) {
-                int digit = text.charAt(text.length() - 1 - bit) - '0';
-                bytes[bit / Byte.SIZE] |= (byte) (digit << (bit % Byte.SIZE));
+              BitSet bits = new BitSet();
+              for (int bit = 0; bit < text.length(); bit++) {
+                bits.set(bit, text.charAt(text.length() - 1 - bit) == '1');
               }
-              return base64(bytes);
+              return base64(bits.toByteArray());
             },
             null);
     return Encoding.named("bytes", "io.debezium.data.Bits", value)

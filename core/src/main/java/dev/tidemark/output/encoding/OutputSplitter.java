@@ -10,6 +10,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
@@ -125,28 +126,23 @@ public final class OutputSplitter {
    * As {@link Output#rows}. Where a repair replaces the row of a key, the delete is put first: a
    * consumer that keeps rows by key would otherwise end up with neither.
    */
-  public void rows(
-      long firstSeq,
-      long rowsPos,
-      long commitMicros,
-      Segment rows,
-      boolean isRepair,
-      RecordFlags last) {
+  public void rows(CopiedRows copied, RecordFlags last) {
+    Segment rows = copied.rows();
     endRun(RecordFlags.MORE);
-    RowHasher byKey = isRepair ? keys : null;
+    RowHasher byKey = copied.repair() ? keys : null;
     if (byKey == null) {
       releaseReads();
       boolean fits = rows.entries() * rowWeightBytes <= PIECE_BYTES;
       if (fits && (format.hasCounts() || rows.copies() == rows.entries())) {
-        add(firstSeq, rowsPos, commitMicros, rows, isRepair, last);
+        add(copied, last);
         return;
       }
     }
-    nextSeq = heldReads.isEmpty() ? firstSeq : nextSeq;
-    endSeq = firstSeq + seqs(rows);
-    pos = rowsPos;
-    micros = commitMicros;
-    repair = isRepair;
+    nextSeq = heldReads.isEmpty() ? copied.firstSeq() : nextSeq;
+    endSeq = copied.firstSeq() + seqs(rows);
+    pos = copied.pos();
+    micros = copied.commitMicros();
+    repair = copied.repair();
     ending = last;
     rows.forEach(
         byKey == null ? this::put : (image, count) -> reorder(byKey.hash(image), image, count));
@@ -225,19 +221,15 @@ public final class OutputSplitter {
     recutEntries = 0;
     long firstSeq = nextSeq;
     nextSeq += seqs(rows);
-    add(firstSeq, pos, micros, rows, repair, nextSeq == endSeq ? ending : RecordFlags.MORE);
+    add(
+        new CopiedRows(firstSeq, pos, micros, rows, repair),
+        nextSeq == endSeq ? ending : RecordFlags.MORE);
   }
 
-  private void add(
-      long firstSeq,
-      long rowsPos,
-      long commitMicros,
-      Segment rows,
-      boolean isRepair,
-      RecordFlags last) {
+  private void add(CopiedRows copied, RecordFlags last) {
+    Segment rows = copied.rows();
     long bytes = rows.rows().length() + rowWeightBytes * rows.entries();
-    pieces.add(
-        bytes, sink -> codec.rows(firstSeq, rowsPos, commitMicros, rows, isRepair, last, sink));
+    pieces.add(bytes, sink -> codec.rows(copied, last, sink));
   }
 
   private long seqs(Segment rows) {

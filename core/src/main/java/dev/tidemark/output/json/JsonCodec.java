@@ -3,18 +3,16 @@ package dev.tidemark.output.json;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.ImageBuilder;
-import dev.tidemark.output.Labels;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
-import dev.tidemark.output.Rows;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -54,19 +52,12 @@ public final class JsonCodec implements Codec {
     if (afterSeq != null) {
       sink.header(AFTER_SEQ, afterSeq);
     }
-    Rows.of(run, ending, new Writer(sink)::write);
+    Change.forEach(run, ending, new Writer(sink)::write);
   }
 
   @Override
-  public void rows(
-      long firstSeq,
-      long pos,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags ending,
-      RecordSink sink) {
-    Rows.of(firstSeq, pos, commitMicros, rows, repair, ending, new Writer(sink)::write);
+  public void rows(CopiedRows copied, RecordFlags ending, RecordSink sink) {
+    copied.forEach(ending, new Writer(sink)::write);
   }
 
   private final class Writer {
@@ -93,7 +84,7 @@ public final class JsonCodec implements Codec {
         middle.write(POS);
         Decimal.write(middle, pos);
         middle.write(OP);
-        JsonText.write(middle, Labels.of(outputRow.op()));
+        JsonText.write(middle, outputRow.op().label());
         middle.write(COUNT);
         Decimal.write(middle, count);
         middle.write(BEFORE);
@@ -118,7 +109,7 @@ public final class JsonCodec implements Codec {
       Change.Origin origin = outputRow.origin();
       if (origin != null) {
         out.write(ORIGIN);
-        JsonText.write(out, Labels.of(origin));
+        JsonText.write(out, origin.label());
       }
       out.write(
           switch (ending) {
@@ -146,7 +137,7 @@ public final class JsonCodec implements Codec {
     in.expect(POS);
     long pos = in.number();
     in.expect(OP);
-    Op op = Labels.op(in.string());
+    Op op = Op.labelled(in.string());
     in.expect(COUNT);
     long count = in.number();
     in.expect(BEFORE);
@@ -155,7 +146,7 @@ public final class JsonCodec implements Codec {
     Slice after = row.read(in, Map.of(), image);
     long txid = in.take(TXID) ? in.number() : 0;
     long commitMicros = in.take(TS) ? in.number() : 0;
-    Change.Origin origin = in.take(ORIGIN) ? Labels.origin(in.string()) : null;
+    Change.Origin origin = in.take(ORIGIN) ? Change.Origin.labelled(in.string()) : null;
     JsonScanner.require(in.take(MORE) || in.take(LAST) || in.take(EXACT));
     return new OutputRow(seq, pos, op, count, before, after, txid, commitMicros, origin);
   }

@@ -2,8 +2,9 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.RollCall;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -14,7 +15,6 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,8 +44,9 @@ class RollCallerTest {
                 index -> new Listing(lanes.get(index).placement().table(), 7 + index, 0, 0, 0))
             .toList();
     ShardProgress report = new ShardProgress(0, 1, 100, 0, 0, true, lanes);
-    RollCaller caller =
-        new RollCaller(_ -> true, answering(ProgressView.class, Optional.of(report)), 1);
+    LatestProgress progress = new LatestProgress();
+    progress.add(report);
+    RollCaller caller = new RollCaller(_ -> true, progress, 1);
 
     assertThat(caller.call(answering(Session.class, tables), 0)).isEmpty();
   }
@@ -60,7 +61,7 @@ class RollCallerTest {
   }
 
   private static LaneProgress failed(Placement placement, long relation, long refusedRelation) {
-    return new LaneProgress(
+    return Fixtures.lane(
         placement,
         0,
         TableState.FAILED,

@@ -2,6 +2,7 @@ package dev.tidemark.copy.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LatestProgress;
@@ -69,7 +70,7 @@ class GenerationTest {
     LaneProgress.Frozen frozen =
         state == TableState.REPAIRING ? new LaneProgress.Frozen(9, Digest.EMPTY) : null;
     LaneProgress reported =
-        new LaneProgress(
+        Fixtures.lane(
             PLACEMENT,
             lane,
             state,

@@ -2,6 +2,7 @@ package dev.tidemark.copy.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.merge.merger.CopyView;
@@ -22,7 +23,6 @@ import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Op;
@@ -69,7 +69,10 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
     Placement placement = new Placement(shape.name(), "topic", false, List.of(0));
     capture =
         new Capture(
-            shape, placement, new Settings(Format.JSON, false, false, false, false), chunkColumns);
+            shape,
+            placement,
+            Fixtures.settings(Format.JSON, false, false, false, false),
+            chunkColumns);
     axis = new ValueAxis(FakeTable.SHAPE, chunkColumns);
     coverage = new Coverage(axis, List.of());
   }
@@ -136,7 +139,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
         earlier.stream().reduce(Digest.EMPTY, (sum, row) -> sum.plus(row, 1), Digest::plus);
     LaneProgress.Frozen frozen = new LaneProgress.Frozen(earlier.size(), digest);
     return List.of(
-        new LaneProgress(
+        Fixtures.lane(
             placement,
             0,
             TableState.REPAIRING,

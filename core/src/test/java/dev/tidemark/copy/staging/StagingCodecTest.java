@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.output.Samples;
@@ -47,14 +48,16 @@ class StagingCodecTest {
       images.add(Samples.image("x".repeat(70_000)));
       for (long count : new long[] {1, -1, 1L << 40}) {
         List<Segment> rows = Samples.segments(count, images);
-        assertThat(StagingCodec.decode(Slice.of(StagingCodec.encode(rows)))).isEqualTo(rows);
+        assertThat(StagingCodec.decode(Slice.of(StagingCodec.encode(rows, 7)))).isEqualTo(rows);
       }
     }
   }
 
   @Test
   void writesSavedBytes() {
-    assertThat(HexFormat.of().formatHex(StagingCodec.encode(MANY))).isEqualTo(SAVED_2);
+    Slice salt = Slice.of(HexFormat.of().parseHex("0000000000000007"));
+    Slice segments = Envelope.open("a chunk", 2, Slice.of(HexFormat.of().parseHex(SAVED_2)));
+    assertThat(StagingCodec.encode(MANY, 7)).isEqualTo(Envelope.seal(3, salt, segments));
   }
 
   @Test

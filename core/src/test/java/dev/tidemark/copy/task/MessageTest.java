@@ -2,6 +2,7 @@ package dev.tidemark.copy.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -11,7 +12,6 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.io.IOException;
@@ -50,9 +50,12 @@ class MessageTest {
     Shape shape = new Shape(name, 1, 1, List.of(), List.of(), List.of());
     Capture capture =
         new Capture(
-            shape, placement, new Settings(Format.JSON, false, false, false, false), List.of());
+            shape,
+            placement,
+            Fixtures.settings(Format.JSON, false, false, false, false),
+            List.of());
     Repair repair =
-        new Repair(List.of(new Repair.Records(0, 1, 8, false)), new Digest(1, 2, 3), false);
+        new Repair(List.of(new Repair.Records(0, 1, 8, false)), new Digest(1, 2, 3), false, null);
     List<Chunk> chunks = List.of(Chunk.of(new Range(List.of("1"), List.of())));
     Work.Scan scan =
         new Work.Scan(LAYOUT, repair, OPENED, List.of("id"), List.of(0), List.of(PIECE), true);

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
@@ -14,7 +15,6 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.RollCall;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -22,8 +22,9 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
-import dev.tidemark.output.Output;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
@@ -38,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a merger tells consumers besides rows, so that they can order records and trust a cut. */
-class ConsumerFactsTest implements Output {
+class ConsumerFactsTest extends MutedOutput {
   private static final Capture CAPTURE =
       Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
   private static final long RELATION = CAPTURE.shape().relation();
@@ -240,7 +241,7 @@ class ConsumerFactsTest implements Output {
 
   @Test
   void earlyRecordsHaveTheirOwnSchemaWhileTheTopicKeepsAnOlderOne() {
-    Settings debezium = new Settings(Format.DEBEZIUM, false, false, false, false);
+    Settings debezium = Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
     Shape old = CAPTURE.shape();
     mark(
         new Mark.Start(
@@ -350,7 +351,7 @@ class ConsumerFactsTest implements Output {
   }
 
   private Capture liveAndKept() {
-    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    Settings keep = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
     Capture kept = new Capture(CAPTURE.shape(), CAPTURE.placement(), keep, List.of());
     mark(new Mark.Start(kept, 0, pos, false, 0, 0));
     goLive();
@@ -407,14 +408,7 @@ class ConsumerFactsTest implements Output {
   }
 
   @Override
-  public void rows(
-      Lane lane,
-      long seq,
-      long at,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags end) {}
+  public void rows(Lane lane, CopiedRows copied, RecordFlags end) {}
 
   @Override
   public void early(Lane lane, Change change) {

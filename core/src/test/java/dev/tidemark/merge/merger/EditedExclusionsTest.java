@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
@@ -14,7 +15,6 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Image;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -23,8 +23,9 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
-import dev.tidemark.output.Output;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
@@ -39,7 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An edit of a gate reaches each lane as DDL. Each value is its column's name. */
-class EditedExclusionsTest implements Output {
+class EditedExclusionsTest extends MutedOutput {
   private static final long RELATION = 7;
   private static final List<String> COLUMNS = List.of("pan", "id", "cvv");
 
@@ -152,7 +153,7 @@ class EditedExclusionsTest implements Output {
   }
 
   private void startWithout(String... omitted) {
-    Settings settings = new Settings(format, stops, false, false, false);
+    Settings settings = Fixtures.settings(format, stops, false, false, false);
     Capture capture = new Capture(shape(COLUMNS, List.of(omitted)), table, settings, List.of());
     mark(new Mark.Start(capture, 0, pos, false, 0, 0));
   }
@@ -207,14 +208,7 @@ class EditedExclusionsTest implements Output {
   }
 
   @Override
-  public void rows(
-      Lane of,
-      long seq,
-      long at,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags end) {}
+  public void rows(Lane of, CopiedRows copied, RecordFlags end) {}
 
   @Override
   public void schema(Lane of, long seq, long at) {}

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -9,15 +10,14 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.Op;
-import dev.tidemark.output.Output;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
@@ -31,12 +31,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One lane's halves of debezium updates that move a row to or from another. */
-class LaneChangeTest implements Output {
+class LaneChangeTest extends MutedOutput {
   private static final Placement TABLE = Samples.placement("p", "t", 0, 1);
   private static final Capture CAPTURE =
       Samples.capture(
           TABLE,
-          new Settings(Format.DEBEZIUM, false, true, false, false),
+          Fixtures.settings(Format.DEBEZIUM, false, true, false, false),
           List.of(Samples.column("id", "bigint")),
           List.of(0));
 
@@ -113,14 +113,7 @@ class LaneChangeTest implements Output {
   }
 
   @Override
-  public void rows(
-      Lane lane,
-      long seq,
-      long at,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags end) {}
+  public void rows(Lane lane, CopiedRows copied, RecordFlags end) {}
 
   @Override
   public void early(Lane lane, Change change) {}

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -81,7 +82,7 @@ class LaneTransitionsTest {
       Format format, boolean shared, boolean keep, boolean stop, boolean keyed) {
     key = keyed ? List.of(0) : List.of();
     placement = new Placement(new TableName("public", "t"), "p.t", shared, List.of(0));
-    settings = new Settings(format, stop, false, false, false, false, keep);
+    settings = Fixtures.settings(format, stop, false, false, false, false, keep);
     ScriptedMerger first = new ScriptedMerger(spills, MergerState.EMPTY);
     first.mark(new Mark.Pause(placement, true));
     first.mark(new Mark.Pause(placement, false));

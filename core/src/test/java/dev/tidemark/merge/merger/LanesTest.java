@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class LanesTest {
   private static final Placement TABLE = Samples.placement("p", "t", 5, 3, 4);
 
-  private final Lanes lanes = new Lanes(new ShardContext(4, null, null, null, null), List.of());
+  private final Lanes lanes =
+      new Lanes(new ShardContext(4, null, null, null, null, MergerState.EMPTY), List.of());
 
   @Test
   void aRetractionGoesToThePartitionThatHasTheRows() {

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Entry;
@@ -26,8 +27,9 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
-import dev.tidemark.output.Output;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
@@ -58,7 +60,7 @@ class MergerTest {
 
   @TempDir Path spills;
 
-  private static final class Mirror implements Output {
+  private static final class Mirror extends MutedOutput {
     final Map<Slice, Long> counts = new HashMap<>();
     final List<Segment> segments = new ArrayList<>();
     final List<Change> changes = new ArrayList<>();
@@ -72,16 +74,9 @@ class MergerTest {
     }
 
     @Override
-    public void rows(
-        Lane lane,
-        long seq,
-        long pos,
-        long commitMicros,
-        Segment rows,
-        boolean repair,
-        RecordFlags end) {
-      rows.forEach((image, count) -> counts.merge(image, count, Long::sum));
-      segments.add(rows);
+    public void rows(Lane lane, CopiedRows copied, RecordFlags end) {
+      copied.rows().forEach((image, count) -> counts.merge(image, count, Long::sum));
+      segments.add(copied.rows());
       ending = end;
     }
 
@@ -105,7 +100,7 @@ class MergerTest {
     Shape shape =
         new Shape(
             PLACEMENT.table(), RELATION, LAYOUT, List.of(column, column), List.of(), List.of());
-    Settings settings = new Settings(Format.JSON, false, false, false, false);
+    Settings settings = Fixtures.settings(Format.JSON, false, false, false, false);
     mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, 0, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));
@@ -281,7 +276,7 @@ class MergerTest {
     Shape renamed =
         new Shape(
             old.name(), RELATION, LAYOUT + 1, old.columns().subList(0, 1), List.of(), List.of());
-    Settings debezium = new Settings(Format.DEBEZIUM, false, false, false, false);
+    Settings debezium = Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
     mark(new Mark.Start(new Capture(old, PLACEMENT, debezium, List.of(0)), 0, txid, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));

@@ -11,11 +11,11 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
-import dev.tidemark.output.Output;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Gives a merger one entry in each transaction, and notes what it emits. Ids equal positions. */
-final class ScriptedMerger implements Output {
+final class ScriptedMerger extends MutedOutput {
   /** The records of tables' topics and of early, each as its kind and its seq. */
   final List<String> records = new ArrayList<>();
 
@@ -97,15 +97,8 @@ final class ScriptedMerger implements Output {
   }
 
   @Override
-  public void rows(
-      Lane lane,
-      long seq,
-      long at,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags end) {
-    records.add("rows " + seq);
+  public void rows(Lane lane, CopiedRows copied, RecordFlags end) {
+    records.add("rows " + copied.firstSeq());
   }
 
   @Override

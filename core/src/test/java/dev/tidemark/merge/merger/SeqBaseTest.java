@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
@@ -41,7 +42,7 @@ class SeqBaseTest {
 
   @Test
   void inDebeziumItDeletesTheKeysThatItsTopicShows() {
-    Settings settings = new Settings(Format.DEBEZIUM, false, false, false, false);
+    Settings settings = Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
     Capture keyed =
         Samples.capture(TABLE, settings, List.of(Samples.column("id", "text")), List.of(0));
     shard.mark(shard.startOf(keyed).withSeqBase(5000));

@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -52,12 +53,12 @@ class ChangedSettingsTest {
 
   @Test
   void rowsAreDeletedUnderTheirFormerKeysBeforeTheyGetNewOnes() {
-    Settings former = new Settings(Format.DEBEZIUM, false, false, false, false);
+    Settings former = Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
     List<Column> bits = List.of(Samples.column("c", "bit varying"));
     table.capture = capture(PLACEMENT, former, bits, List.of(0));
     table.goLive();
     shard.insert("01");
-    table.start(capture(PLACEMENT, former.withPipeline("p"), bits, List.of(0)), true);
+    table.start(capture(PLACEMENT, former.withKeys("p", false), bits, List.of(0)), true);
     shard.settle();
 
     assertThat(shard.lane().retracting()).isTrue();
@@ -67,8 +68,10 @@ class ChangedSettingsTest {
   @Test
   void soTheyAreBeforeTheirKeysGetASchema() {
     List<Column> columns = table.capture.shape().columns();
-    Settings bare = new Settings(Format.DEBEZIUM, false, false, false, false).withPipeline("p");
-    Settings wrapped = new Settings(Format.DEBEZIUM, false, true, false, false).withPipeline("p");
+    Settings bare =
+        Fixtures.settings(Format.DEBEZIUM, false, false, false, false).withKeys("p", false);
+    Settings wrapped =
+        Fixtures.settings(Format.DEBEZIUM, false, true, false, false).withKeys("p", false);
     table.capture = capture(PLACEMENT, bare, columns, List.of(0));
     table.goLive();
     shard.insert("a");
@@ -82,8 +85,8 @@ class ChangedSettingsTest {
   @ValueSource(booleans = {true, false})
   void alsoInATableWithPlainKeys(boolean hadSchemas) {
     List<Column> columns = table.capture.shape().columns();
-    Settings old = new Settings(Format.DEBEZIUM, false, hadSchemas, false, false);
-    Settings next = new Settings(Format.DEBEZIUM, false, !hadSchemas, false, false);
+    Settings old = Fixtures.settings(Format.DEBEZIUM, false, hadSchemas, false, false);
+    Settings next = Fixtures.settings(Format.DEBEZIUM, false, !hadSchemas, false, false);
     table.capture = capture(PLACEMENT, old, columns, List.of(0));
     table.goLive();
     shard.insert("a");
@@ -111,14 +114,14 @@ class ChangedSettingsTest {
 
   @Test
   void soAreKeptRowsWhenANewTableTakesTheirName() {
-    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    Settings keep = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
     table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
     table.goLive();
     shard.insert("old");
     shard.drop();
     Shape old = table.capture.shape();
     Shape namesake = new Shape(old.name(), 2, 1, old.columns(), List.of(), List.of());
-    Settings json = new Settings(Format.JSON, false, false, false, false, false, true);
+    Settings json = Fixtures.settings(Format.JSON, false, false, false, false, false, true);
     table.capture = new Capture(namesake, PLACEMENT, json, List.of());
     shard.mark(new Mark.Created(table.capture, false, null));
     table.goLive();
@@ -135,7 +138,7 @@ class ChangedSettingsTest {
   }
 
   private static Capture debezium(String type, boolean decimalStrings) {
-    Settings settings = new Settings(Format.DEBEZIUM, false, false, false, decimalStrings);
+    Settings settings = Fixtures.settings(Format.DEBEZIUM, false, false, false, decimalStrings);
     return capture(PLACEMENT, settings, List.of(Samples.column("c", type)), List.of());
   }
 }

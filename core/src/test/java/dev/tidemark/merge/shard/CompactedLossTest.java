@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
@@ -86,7 +87,8 @@ class CompactedLossTest {
   }
 
   private void setCompact(boolean compact) {
-    Settings settings = new Settings(Format.DEBEZIUM, false, false, false, false, compact, false);
+    Settings settings =
+        Fixtures.settings(Format.DEBEZIUM, false, false, false, false, compact, false);
     table.capture = capture(PLACEMENT, settings, table.capture.shape().columns(), List.of(0));
   }
 

@@ -4,12 +4,11 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Fingerprint.Field;
 import dev.tidemark.model.table.Format;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +28,7 @@ class EarlierFingerprintTest {
     table.capture = limitedTo(10);
     table.goLive();
     shard.insert("old");
-    fingerprint(1, new Field(10, 1, false));
+    fingerprint(1, new Field(10, 1, false, 0));
   }
 
   @Test
@@ -62,13 +61,13 @@ class EarlierFingerprintTest {
   private static Capture limitedTo(int length) {
     return capture(
         PLACEMENT,
-        new Settings(Format.JSON, false, false, false, false),
+        Fixtures.settings(Format.JSON, false, false, false, false),
         List.of(Samples.column("c", "character varying(" + length + ")")),
         List.of());
   }
 
   private void fingerprint(long file, Field column) {
-    var now = new Fingerprint(1, file, 0, List.of(column), List.of());
+    var now = Fixtures.fingerprint(1, file, 0, List.of(column), List.of());
     shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now)));
     shard.settle();
   }

@@ -3,6 +3,7 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
@@ -151,7 +152,7 @@ class HolesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void soItDoesIfARenameHadEmptiedAKeptTable(boolean isForgotten) {
-    Settings kept = new Settings(Format.JSON, false, false, false, false, false, true);
+    Settings kept = Fixtures.settings(Format.JSON, false, false, false, false, false, true);
     table.capture =
         ScriptedTable.capture(PLACEMENT, kept, table.capture.shape().columns(), List.of(0));
     table.goLive();
@@ -191,7 +192,7 @@ class HolesTest {
 
   @Test
   void aDebeziumTableThatWasKeptLosesNoRow() {
-    Settings kept = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    Settings kept = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
     table.capture =
         ScriptedTable.capture(PLACEMENT, kept, table.capture.shape().columns(), List.of(0));
     table.goLive();

@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.chunk.Chunk;
@@ -304,7 +305,7 @@ class KeptRowsTest {
 
   @Test
   void rowsThatAreCopiedAfterTheDropAreKnownToBeKept() {
-    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    Settings keep = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
     table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
     table.beginRead();
     shard.mark(new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false));
@@ -452,7 +453,7 @@ class KeptRowsTest {
   }
 
   private void goLiveKeepingRows(Format format) {
-    Settings keep = new Settings(format, false, false, false, false, false, true);
+    Settings keep = Fixtures.settings(format, false, false, false, false, false, true);
     table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
     table.goLive();
     shard.insert("kept");

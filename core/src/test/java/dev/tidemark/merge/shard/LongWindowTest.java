@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -13,7 +14,6 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ class LongWindowTest {
       new Capture(
           new Shape(PLACEMENT.table(), 1, 1, List.of(COLUMN), List.of(), List.of()),
           PLACEMENT,
-          new Settings(Format.JSON, false, false, false, false),
+          Fixtures.settings(Format.JSON, false, false, false, false),
           List.of());
   private static final int ROWS = 20_000;
   private static final int STRETCHES = 16;

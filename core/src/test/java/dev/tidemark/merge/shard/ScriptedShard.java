@@ -22,7 +22,9 @@ import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.Description;
@@ -38,7 +40,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Shard 0 with a journal that a test writes, and owners that it starts. Ids equal positions. */
-final class ScriptedShard implements ShardLog, Output {
+final class ScriptedShard extends MutedOutput implements ShardLog {
   /** {@code what} is the value of the row, or "truncate". */
   record Sent(long seq, long pos, String what, RecordFlags ending) {}
 
@@ -187,7 +189,7 @@ final class ScriptedShard implements ShardLog, Output {
 
   private Staged stage(List<Segment> segments) {
     Staged staged =
-        new Staged(chunks.size(), StagingCodec.hash(Slice.of(StagingCodec.encode(segments))));
+        new Staged(chunks.size(), StagingCodec.hash(Slice.of(StagingCodec.encode(segments, 7))));
     chunks.put(staged, segments);
     return staged;
   }
@@ -405,16 +407,9 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public void rows(
-      Lane lane,
-      long firstSeq,
-      long pos,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags end) {
-    long[] seq = {firstSeq};
-    rows.forEach((image, _) -> send(new Sent(seq[0]++, pos, value(image), end)));
+  public void rows(Lane lane, CopiedRows copied, RecordFlags end) {
+    long[] seq = {copied.firstSeq()};
+    copied.rows().forEach((image, _) -> send(new Sent(seq[0]++, copied.pos(), value(image), end)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
@@ -93,7 +94,10 @@ final class ScriptedTable {
     Column column =
         new Column(columnName, "text", Column.Kind.TEXT, Column.Order.NONE, true, List.of());
     return capture(
-        placement, new Settings(format, false, false, false, false), List.of(column), List.of());
+        placement,
+        Fixtures.settings(format, false, false, false, false),
+        List.of(column),
+        List.of());
   }
 
   static Capture capture(

@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
@@ -47,7 +48,7 @@ class StoppedKeptTableTest {
   }
 
   private void stopTruncateAndDrop(Format format) {
-    Settings settings = new Settings(format, true, false, false, false, false, true);
+    Settings settings = Fixtures.settings(format, true, false, false, false, false, true);
     table.capture = capture(PLACEMENT, settings, table.capture.shape().columns(), List.of());
     table.goLive();
     shard.insert("kept");

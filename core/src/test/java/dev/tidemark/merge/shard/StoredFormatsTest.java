@@ -3,6 +3,7 @@ package dev.tidemark.merge.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
@@ -31,7 +32,6 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -60,7 +60,7 @@ class StoredFormatsTest {
       new Shape(PLACEMENT.table(), 7, 9, List.of(COLUMN), List.of(), List.of(List.of(0)));
   private static final Capture CAPTURE =
       new Capture(
-          SHAPE, PLACEMENT, new Settings(Format.JSON, false, false, false, false), List.of(0));
+          SHAPE, PLACEMENT, Fixtures.settings(Format.JSON, false, false, false, false), List.of(0));
   private static final Token TOKEN = new Token(50, List.of(48L));
   private static final Range LOWER = new Range(List.of(), List.of("5"));
   private static final Slice ROW = Image.of(List.of("8"));
@@ -159,8 +159,8 @@ class StoredFormatsTest {
                     TOKEN,
                     100,
                     List.of(
-                        new Fingerprint(
-                            7, 8, 9, List.of(new Fingerprint.Field(1, 2, true)), List.of(3L)))),
+                        Fixtures.fingerprint(
+                            7, 8, 9, List.of(new Fingerprint.Field(1, 2, true, 0)), List.of(3L)))),
                 new Mark.Scanned(
                     PLACEMENT, 100, 1, TOKEN, 2, List.of(new RunAddress(3, 4, 5)), true),
                 new Mark.Fold(PLACEMENT, 2, 1),
@@ -191,7 +191,8 @@ class StoredFormatsTest {
 
   @Test
   void savedMarksKeepTheirTombstone() throws IOException {
-    Tombstone tombstone = new Tombstone(PLACEMENT, List.of(7L), List.of(3L), List.of(2L), false);
+    Tombstone tombstone =
+        new Tombstone(PLACEMENT, List.of(7L), List.of(3L), List.of(2L), false, List.of());
 
     assertThat(sample("tombstone-marks-2.hex").text().lines())
         .map(line -> Mark.decode(Slice.of(HexFormat.of().parseHex(line))))

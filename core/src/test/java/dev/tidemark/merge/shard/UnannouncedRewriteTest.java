@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -105,7 +106,7 @@ class UnannouncedRewriteTest {
   }
 
   private void failAndWait(boolean stop) {
-    Settings settings = new Settings(Format.JSON, stop, false, false, false);
+    Settings settings = Fixtures.settings(Format.JSON, stop, false, false, false);
     table.capture = capture(PLACEMENT, settings, table.capture.shape().columns(), List.of());
     table.goLive();
     shard.insert("old");
@@ -119,7 +120,7 @@ class UnannouncedRewriteTest {
   }
 
   private void fingerprint(long relation, long file) {
-    var column = new Fingerprint.Field(1, file, false);
+    var column = new Fingerprint.Field(1, file, false, 0);
     var now = new Fingerprint(relation, file, 0, List.of(column), List.of(), List.of(), publishing);
     shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now)));
     shard.settle();

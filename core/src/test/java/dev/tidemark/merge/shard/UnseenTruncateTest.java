@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.mark.Mark;
@@ -25,7 +26,7 @@ class UnseenTruncateTest {
   void missATruncate(@TempDir Path spills) {
     shard = new ScriptedShard(spills);
     table = new ScriptedTable(shard);
-    Settings keep = new Settings(Format.JSON, false, false, false, false, false, true);
+    Settings keep = Fixtures.settings(Format.JSON, false, false, false, false, false, true);
     table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
     table.goLive();
     shard.insert("old");

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Samples;
 import java.util.List;
@@ -32,13 +32,13 @@ class ProgressJsonTest {
   @Test
   void everyFieldHasItsDocumentedNameAndComesBack() {
     LaneProgress lane =
-        new LaneProgress(
+        Fixtures.lane(
             new Placement(new TableName("public", "t"), "p.tables", true, List.of(3, 5)),
             1,
             TableState.REPAIRING,
             7,
             -9,
-            new Settings(Format.DEBEZIUM, true, true, true, true).withPipeline("p"),
+            Fixtures.settings(Format.DEBEZIUM, true, true, true, true).withKeys("p", false),
             300,
             40,
             3,

@@ -2,6 +2,7 @@ package dev.tidemark.model.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import java.util.Arrays;
@@ -108,7 +109,8 @@ class RowHashesTest {
   }
 
   private static Settings settings(boolean decimalStrings) {
-    return new Settings(Format.DEBEZIUM, false, false, false, decimalStrings).withPipeline("p");
+    return Fixtures.settings(Format.DEBEZIUM, false, false, false, decimalStrings)
+        .withKeys("p", false);
   }
 
   private static Shape shape(String type, List<Integer> key, String... names) {

@@ -7,6 +7,7 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
@@ -61,7 +62,7 @@ class ArrowCodecTest {
     List<Segment> segments = Samples.segments(3, Samples.images(5_000));
     long seq = 1;
     for (Segment segment : segments) {
-      out.splitter.rows(seq, 9, 0, segment, false, RecordFlags.MORE);
+      out.splitter.rows(new CopiedRows(seq, 9, 0, segment, false), RecordFlags.MORE);
       seq += segment.entries();
     }
     assertThat(out.records).hasSameSizeAs(segments);
@@ -83,7 +84,8 @@ class ArrowCodecTest {
       each.splitter.change(
           new Change(5, 9, null, null, 0, 0, Change.Origin.REPAIR), RecordFlags.EXACT);
       each.splitter.rows(
-          6, 10, 0, Samples.segments(3, Samples.images(1_000)).getFirst(), false, RecordFlags.LAST);
+          new CopiedRows(6, 10, 0, Samples.segments(3, Samples.images(1_000)).getFirst(), false),
+          RecordFlags.LAST);
     }
     List<String> lines = new ArrayList<>();
     out.records.forEach(record -> ArrowCodec.toJson(record.value(), lines::add));
@@ -95,7 +97,8 @@ class ArrowCodecTest {
   void theBytesStayTheSame() {
     out.splitter.change(Samples.insert(1, 9, image("1", "a", "t")), RecordFlags.LAST);
     out.splitter.rows(
-        2, 9, 0, Samples.segments(1, Samples.images(1_000)).getFirst(), false, RecordFlags.LAST);
+        new CopiedRows(2, 9, 0, Samples.segments(1, Samples.images(1_000)).getFirst(), false),
+        RecordFlags.LAST);
     assertThat(out.records)
         .extracting(record -> Digest.EMPTY.plus(record.value(), 1).hex())
         .containsExactly("b0235ef1e78597cff0bb35f7763604ee", "2fd40ddedd45b88811a8809edadc8043");

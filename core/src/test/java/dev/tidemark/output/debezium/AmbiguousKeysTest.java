@@ -2,6 +2,7 @@ package dev.tidemark.output.debezium;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
@@ -15,9 +16,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class AmbiguousKeysTest {
-  private static final Settings FORMER = new Settings(Format.DEBEZIUM, false, false, false, false);
+  private static final Settings FORMER =
+      Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
   private static final Settings SCHEMAS =
-      new Settings(Format.DEBEZIUM, false, true, false, false).withPipeline("p");
+      Fixtures.settings(Format.DEBEZIUM, false, true, false, false).withKeys("p", false);
 
   @ParameterizedTest
   @CsvSource(
@@ -100,7 +102,7 @@ class AmbiguousKeysTest {
   }
 
   private static String key(String type, String value) {
-    return key(FORMER.withPipeline("p"), type, value);
+    return key(FORMER.withKeys("p", false), type, value);
   }
 
   private static String key(Settings settings, String type, String value) {

@@ -2,11 +2,11 @@ package dev.tidemark.output.debezium;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
@@ -20,7 +20,7 @@ class ConnectSchemasTest {
   private static final Capture CAPTURE =
       Samples.capture(
           Samples.placement("p", "t", 0).withTopic("cdc.p.t"),
-          new Settings(Format.DEBEZIUM, false, true, false, false).withPipeline("p"),
+          Fixtures.settings(Format.DEBEZIUM, false, true, false, false).withKeys("p", false),
           List.of(required("id"), required("paid")),
           List.of(0));
 

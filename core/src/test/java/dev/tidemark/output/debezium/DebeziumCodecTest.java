@@ -5,6 +5,7 @@ import static dev.tidemark.output.Samples.image;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
@@ -76,7 +77,7 @@ class DebeziumCodecTest {
           """)
   void valuesAreEncodedAndComeBackExactly(
       String type, String text, String json, boolean needsNoText) {
-    Settings settings = new Settings(Format.DEBEZIUM, false, true, false, false);
+    Settings settings = Fixtures.settings(Format.DEBEZIUM, false, true, false, false);
     Recorder out =
         new Recorder(Samples.capture(TABLE, settings, List.of(column("v", type)), List.of()));
     out.splitter.change(new Change(1, 9, image(text), image(text), 5, 5, null), RecordFlags.LAST);
@@ -92,7 +93,7 @@ class DebeziumCodecTest {
 
   @Test
   void theEnvelopeHasTheDocumentedBytes() {
-    Settings strings = new Settings(Format.DEBEZIUM, false, false, false, true);
+    Settings strings = Fixtures.settings(Format.DEBEZIUM, false, false, false, true);
     Recorder out =
         new Recorder(Samples.capture(TABLE, strings, List.of(column("sum", "numeric")), List.of()));
     out.splitter.change(
@@ -111,7 +112,7 @@ class DebeziumCodecTest {
 
   @Test
   void aChangeOfKeyIsADeleteATombstoneAndAnInsert() {
-    Settings settings = new Settings(Format.DEBEZIUM, false, false, true, false);
+    Settings settings = Fixtures.settings(Format.DEBEZIUM, false, false, true, false);
     Recorder out =
         new Recorder(
             Samples.capture(TABLE, settings, List.of(column("id", "integer")), List.of(0)));

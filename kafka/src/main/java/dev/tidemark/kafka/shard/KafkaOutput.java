@@ -8,13 +8,13 @@ import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.model.progress.ProgressJson;
-import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.RecordFlags;
@@ -91,17 +91,10 @@ final class KafkaOutput implements Output {
   }
 
   @Override
-  public void rows(
-      Lane lane,
-      long firstSeq,
-      long pos,
-      long commitMicros,
-      Segment rows,
-      boolean repair,
-      RecordFlags ending) {
+  public void rows(Lane lane, CopiedRows copied, RecordFlags ending) {
     OutputSplitter splitter = writer(lane).splitter();
-    chunkPos = pos;
-    splitter.rows(firstSeq, pos, commitMicros, rows, repair, ending);
+    chunkPos = copied.pos();
+    splitter.rows(copied, ending);
     chunkPos = 0;
     note(splitter);
   }
@@ -157,17 +150,15 @@ final class KafkaOutput implements Output {
       }
 
       @Override
-      public void rows(
-          Lane lane,
-          long seq,
-          long pos,
-          long commitMicros,
-          Segment rows,
-          boolean repair,
-          RecordFlags end) {}
+      public void rows(Lane lane, CopiedRows copied, RecordFlags end) {}
 
       @Override
       public void schema(Lane lane, long seq, long pos) {}
+
+      @Override
+      public Output muted() {
+        return this;
+      }
     };
   }
 

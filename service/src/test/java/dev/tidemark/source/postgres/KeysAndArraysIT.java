@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
@@ -55,11 +56,12 @@ class KeysAndArraysIT {
               ("SELECT hashtextextended(concat_ws(' ', attnum, attname, atttypid, atttypmod), 0)"
                       + " FROM pg_attribute WHERE attrelid = %d AND attnum = %d")
                   .formatted(shape.relation(), fields.size() + 1));
-      fields.add(new Fingerprint.Field(Long.parseLong(identity), field.version(), field.filled()));
+      fields.add(
+          new Fingerprint.Field(Long.parseLong(identity), field.version(), field.filled(), 0));
     }
     long key = Long.parseLong(database.query("SELECT hashtextextended('key {1}', 0)"));
     return now.continues(
-        new Fingerprint(now.relation(), now.file(), now.overflowFile(), fields, List.of(key)));
+        Fixtures.fingerprint(now.relation(), now.file(), now.overflowFile(), fields, List.of(key)));
   }
 
   @Test
@@ -74,7 +76,7 @@ class KeysAndArraysIT {
         """);
     Shape shape = database.capture("t");
     Placement placement = Samples.placement("p", "t", 0);
-    Settings settings = new Settings(Format.DEBEZIUM, false, false, false, false);
+    Settings settings = Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
     Recorder out = new Recorder(new Capture(shape, placement, settings, List.of()));
     database
         .read(shape)

@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
@@ -138,7 +139,7 @@ class NeedlessCopiesIT {
             "SELECT hashtextextended(concat('label ', oid, ' ', xmin), 0) FROM pg_enum"
                 + " WHERE enumlabel = 'sad'");
     Fingerprint earlier =
-        new Fingerprint(
+        Fixtures.fingerprint(
             now.relation(),
             now.file(),
             now.overflowFile(),
@@ -159,7 +160,7 @@ class NeedlessCopiesIT {
         database.query(
             "SELECT hashtextextended(concat('logged f0', ARRAY[oid]), 0) FROM pg_publication_rel");
     Fingerprint earlier =
-        new Fingerprint(
+        Fixtures.fingerprint(
             before.relation(),
             before.file(),
             before.overflowFile(),

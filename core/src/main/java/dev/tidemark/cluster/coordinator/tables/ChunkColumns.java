@@ -51,13 +51,12 @@ final class ChunkColumns {
   }
 
   private static int find(Shape shape, String name) {
-    for (int position = 0; position < shape.columns().size(); position++) {
-      if (shape.columns().get(position).name().equals(name)) {
-        return position;
-      }
+    int position = shape.names().indexOf(name);
+    if (position < 0) {
+      throw new TableException(
+          "chunk_column \"%s\" is not a captured column of %s; correct or remove the setting"
+              .formatted(name, shape.name()));
     }
-    throw new TableException(
-        "chunk_column \"%s\" is not a captured column of %s; correct or remove the setting"
-            .formatted(name, shape.name()));
+    return position;
   }
 }

@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -187,10 +186,8 @@ final class Moves {
 
   private Collection<List<LaneProgress>> formerLanes() {
     Map<Placement.Id, List<LaneProgress>> found = new TreeMap<>();
-    IntStream.range(0, shards)
-        .mapToObj(progress::shard)
-        .flatMap(Optional::stream)
-        .flatMap(report -> report.lanes().stream())
+    progress
+        .allLanes(shards)
         .filter(lane -> placements.hasLeft(lane.placement()))
         .forEach(
             lane -> found.computeIfAbsent(lane.placement().id(), _ -> new ArrayList<>()).add(lane));

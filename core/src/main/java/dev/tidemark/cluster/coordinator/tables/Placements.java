@@ -25,12 +25,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,10 +139,8 @@ final class Placements {
   /** Takes back the buried tables whose topics have lost records, so that an operator sees them. */
   void exhume(ProgressView progress) {
     route(
-        IntStream.range(0, shards)
-            .mapToObj(progress::shard)
-            .flatMap(Optional::stream)
-            .flatMap(report -> report.lanes().stream())
+        progress
+            .allLanes(shards)
             .filter(lane -> lane.state() == TableState.FAILED && !lane.retry())
             .filter(lane -> !placed.containsKey(lane.placement().table()))
             .map(lane -> new Route(0, lane.placement()))

@@ -102,11 +102,7 @@ final class StartMarkGuard {
   static Map<TableName, Description> describe(Session session, List<TableName> tables) {
     Map<TableName, Description> descriptions = new HashMap<>();
     for (Description description : session.capture(tables)) {
-      switch (description) {
-        case Description.Usable usable -> descriptions.put(usable.shape().name(), usable);
-        case Description.Refused refused -> descriptions.put(refused.name(), refused);
-        case Description.Dropped _ -> {}
-      }
+      description.table().ifPresent(name -> descriptions.put(name, description));
     }
     return descriptions;
   }

@@ -3,6 +3,7 @@ package dev.tidemark.cluster.coordinator.tables;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.catalog.TableRecords;
 import dev.tidemark.follow.journal.Catalog;
@@ -117,7 +118,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   /** The lane in this state, with these facts of its merger's. */
   static LaneProgress with(LaneProgress lane, TableState state, long rows, long alteredBy) {
-    return new LaneProgress(
+    return Fixtures.lane(
         lane.placement(),
         lane.lane(),
         state,
@@ -154,7 +155,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
       long generation,
       @Nullable String refusal,
       long refusedRelation) {
-    return new LaneProgress(
+    return Fixtures.lane(
         placement,
         lane,
         state,

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -17,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** What the coordinator does about a debezium table that has plain keys. */
 class FormerKeysTest {
-  private static final Settings FORMER = new Settings(Format.DEBEZIUM, false, false, false, false);
+  private static final Settings FORMER =
+      Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
   private static final Config CONFIG =
       Config.parse(
           """
@@ -32,12 +34,12 @@ class FormerKeysTest {
     assertThat(markFor(FORMER))
         .isInstanceOfSatisfying(
             Mark.Start.class,
-            start -> assertThat(start.capture().settings()).isEqualTo(FORMER.withPipeline("p")));
+            start -> assertThat(start.capture().settings()).isEqualTo(FORMER.withKeys("p", false)));
   }
 
   @Test
   void anyOtherGoesOnUnderTheNameThatItHas() {
-    assertThat(markFor(FORMER.withPipeline("named-after-its-topic"))).isNull();
+    assertThat(markFor(FORMER.withKeys("named-after-its-topic", false))).isNull();
   }
 
   private static Mark markFor(Settings settings) {

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
@@ -74,7 +75,7 @@ class StartMarkGuardTest {
 
   private @Nullable Mark confirm(Shape described, long basis) {
     Placement placement = new Placement(name, "topic", false, List.of(0, 1));
-    Settings settings = new Settings(Format.JSON, false, false, false, false);
+    Settings settings = Fixtures.settings(Format.JSON, false, false, false, false);
     Mark start =
         new Mark.Start(
             new Capture(described, placement, settings, List.of()), 1, basis, false, 0, 0);

@@ -1,0 +1,123 @@
+package dev.tidemark;
+
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Values for tests, with defaults for the fields that few tests care about. */
+public final class Fixtures {
+  private Fixtures() {}
+
+  public static Fingerprint fingerprint(
+      long relation,
+      long file,
+      long overflowFile,
+      List<Fingerprint.Field> fields,
+      List<Long> facts) {
+    return new Fingerprint(relation, file, overflowFile, fields, facts, List.of(), 0);
+  }
+
+  /** For a topic that keeps every record, and is emptied when its table is dropped. */
+  public static Settings settings(
+      Format format,
+      boolean stopOnSchemaChange,
+      boolean debeziumSchemas,
+      boolean tombstones,
+      boolean decimalStrings) {
+    return new Settings(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        false,
+        false,
+        null,
+        false);
+  }
+
+  /** With no name for debezium records. */
+  public static Settings settings(
+      Format format,
+      boolean stopOnSchemaChange,
+      boolean debeziumSchemas,
+      boolean tombstones,
+      boolean decimalStrings,
+      boolean compact,
+      boolean keepOnDrop) {
+    return new Settings(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        keepOnDrop,
+        null,
+        false);
+  }
+
+  public static LaneProgress lane(
+      Placement placement,
+      int lane,
+      TableState state,
+      long relation,
+      int layout,
+      @Nullable Settings settings,
+      long generation,
+      long seq,
+      long earlySeq,
+      long firstSeq,
+      Digest digest,
+      LaneProgress.@Nullable Frozen frozen,
+      long copiedRows,
+      long copiedBytes,
+      long estimatedRows,
+      boolean paused,
+      boolean waiting,
+      @Nullable String error,
+      boolean retry,
+      LaneProgress.@Nullable Gap gap,
+      @Nullable Long eventsTo,
+      String map,
+      int scanPercent,
+      long refusedRelation,
+      long alteredBy,
+      long freshSeq) {
+    return new LaneProgress(
+        placement,
+        lane,
+        state,
+        relation,
+        layout,
+        settings,
+        generation,
+        seq,
+        earlySeq,
+        firstSeq,
+        digest,
+        frozen,
+        copiedRows,
+        copiedBytes,
+        estimatedRows,
+        paused,
+        waiting,
+        error,
+        retry,
+        gap,
+        eventsTo,
+        map,
+        scanPercent,
+        refusedRelation,
+        alteredBy,
+        freshSeq,
+        false,
+        null);
+  }
+}
