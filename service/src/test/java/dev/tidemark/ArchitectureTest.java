@@ -11,6 +11,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tidemark.failure.Polling;
 import dev.tidemark.recovery.Bases;
 import java.time.Clock;
 import java.time.Instant;
@@ -210,7 +211,7 @@ class ArchitectureTest {
         .callMethod(java.time.Instant.class, "now")
         .orShould()
         .dependOnClassesThat()
-        .belongToAnyOf(Thread.class, java.util.concurrent.Executors.class)
+        .belongToAnyOf(Thread.class, Polling.class, java.util.concurrent.Executors.class)
         .check(CODE);
   }
 

@@ -3,22 +3,19 @@ package dev.tidemark.cli;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Allowance;
 import dev.tidemark.control.Control;
-import dev.tidemark.status.Units;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(name = "allow", description = "Lets in a table or column that waits behind an exclusion.")
 final class AllowCommand implements Runnable {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption configOption;
 
   @Parameters(
@@ -39,13 +36,10 @@ final class AllowCommand implements Runnable {
     try (Control control = new Control(config)) {
       Set<String> allowed =
           new Allowance(config, control).allow(table, Set.copyOf(columns), TIMEOUT);
-      spec.commandLine()
-          .getOut()
-          .println(
-              Units.printable(
-                  allowed.isEmpty()
-                      ? "Nothing of " + table + " was waiting."
-                      : "Let in " + String.join(", ", allowed) + " of " + table + "."));
+      terminal.say(
+          allowed.isEmpty()
+              ? "Nothing of " + table + " was waiting."
+              : "Let in " + String.join(", ", allowed) + " of " + table + ".");
     }
   }
 }

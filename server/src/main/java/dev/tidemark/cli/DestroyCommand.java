@@ -9,23 +9,19 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.local.LocalNodes;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
-import dev.tidemark.status.Units;
-import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "destroy",
     description = "Lists or removes what Tidemark made in the source and Kafka.")
 final class DestroyCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption configOption;
 
   @Option(names = "--yes", description = "Removes it all, the tables' topics included.")
@@ -35,7 +31,6 @@ final class DestroyCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Config config = configOption.load();
-    PrintWriter out = spec.commandLine().getOut();
     boolean complete = true;
     // A node that has been without Kafka for a while shows neither there nor in the source.
     if (remove && LocalNodes.anyRuns(config)) {
@@ -43,13 +38,13 @@ final class DestroyCommand implements Callable<Integer> {
     }
     boolean brokerIsDown = Checks.embeddedBrokerIsDown(config);
     if (brokerIsDown) {
-      out.println("Kafka is not running. Its topics are in the folder given to up: delete that.");
+      terminal.say("Kafka is not running. Its topics are in the folder given to up: delete that.");
     } else {
       complete = report("Kafka", () -> destroyTopics(config));
     }
     complete &= report("the source", () -> destroySource(config, brokerIsDown));
     if (!remove) {
-      out.println("Nothing was changed. To remove these, add --yes.");
+      terminal.say("Nothing was changed. To remove these, add --yes.");
     }
     return complete ? 0 : 1;
   }
@@ -87,13 +82,12 @@ final class DestroyCommand implements Callable<Integer> {
   private boolean report(String place, Supplier<List<String>> action) {
     try {
       List<String> things = action.get();
-      PrintWriter out = spec.commandLine().getOut();
-      out.println(
+      terminal.say(
           (remove ? "Removed from " : "In ") + place + (things.isEmpty() ? ": nothing" : ":"));
-      things.forEach(thing -> out.println("  " + Units.printable(thing)));
+      things.forEach(thing -> terminal.say("  " + thing));
       return true;
     } catch (SourceException | PipelineException e) {
-      spec.commandLine().getErr().println("tidemark: " + Main.oneLine(e));
+      terminal.complain("tidemark: " + Main.oneLine(e));
       return false;
     }
   }

@@ -4,13 +4,12 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.status.Units;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(name = "down", description = "Stops what up started. Keeps the data.")
 final class DownCommand implements Runnable {
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
 
   @Option(names = "--dir", required = true, description = "The folder that was given to up.")
   private Path directory;
@@ -21,11 +20,9 @@ final class DownCommand implements Runnable {
   @Override
   public void run() {
     int stopped = new LocalCluster(directory).down(keepBroker);
-    spec.commandLine()
-        .getOut()
-        .println(
-            stopped == 0
-                ? "Nothing was running in " + directory + "."
-                : "Stopped " + Units.count(stopped) + (stopped == 1 ? " process." : " processes."));
+    terminal.say(
+        stopped == 0
+            ? "Nothing was running in " + directory + "."
+            : "Stopped " + Units.count(stopped) + (stopped == 1 ? " process." : " processes."));
   }
 }

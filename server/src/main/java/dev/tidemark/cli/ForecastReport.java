@@ -3,15 +3,14 @@ package dev.tidemark.cli;
 import dev.tidemark.control.Forecast;
 import dev.tidemark.control.Forecast.Straggler;
 import dev.tidemark.status.Units;
-import java.io.PrintWriter;
 import java.util.List;
 
 /** Prints {@code check}'s estimate of the first copy, with what would shorten it. */
-record ForecastReport(PrintWriter out, Forecast forecast) {
+record ForecastReport(Terminal terminal, Forecast forecast) {
   private static final int NAMED_TABLES = 10;
 
   void print() {
-    out.println(
+    terminal.say(
         "First copy of %s in %s: roughly %s, if the source is idle"
             .formatted(
                 Units.bytes(forecast.bytes()),
@@ -69,7 +68,7 @@ record ForecastReport(PrintWriter out, Forecast forecast) {
   }
 
   private void line(String label, String text) {
-    out.println("%9s: %s".formatted(label, Units.printable(text)));
+    terminal.say("%9s: %s".formatted(label, text));
   }
 
   private static String time(double seconds) {

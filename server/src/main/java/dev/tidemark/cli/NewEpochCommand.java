@@ -10,20 +10,16 @@ import dev.tidemark.recovery.Prospect;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.gate.Gates;
-import dev.tidemark.status.Units;
-import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "new-epoch",
     description = "After a lost history, lists the tables to copy again, or starts that.")
 final class NewEpochCommand implements Runnable {
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption configOption;
 
   @Option(names = "--yes", description = "Empties those tables downstream, and copies them again.")
@@ -57,16 +53,15 @@ final class NewEpochCommand implements Runnable {
   }
 
   private void run(NewEpoch epoch) {
-    PrintWriter out = spec.commandLine().getOut();
     Prospect prospect = epoch.prospect();
     if (acceptsGap) {
       var _ = prospect.unproved();
-      out.println("Every table gets a gap, and is repaired.");
+      terminal.say("Every table gets a gap, and is repaired.");
     } else {
-      describe(prospect, out);
+      describe(prospect);
     }
     if (!confirmed) {
-      out.println("Nothing was changed. To go on, add --yes.");
+      terminal.say("Nothing was changed. To go on, add --yes.");
       return;
     }
     if (acceptsGap) {
@@ -74,38 +69,34 @@ final class NewEpochCommand implements Runnable {
     } else {
       epoch.begin(prospect);
     }
-    out.println("Done. To see the tables go live, run tidemark status --wait-live.");
+    terminal.say("Done. To see the tables go live, run tidemark status --wait-live.");
   }
 
   /** Only names cross an epoch, so the operator must see that they still mean what they did. */
   private void describeRestricted(Config config, Session session, Pipeline pipeline) {
     Gates gates =
         pipeline.catalogLoss().isEmpty() ? config.gates().in(pipeline.catalog()) : config.gates();
-    PrintWriter out = spec.commandLine().getOut();
-    Allowance.restricted(gates, session).forEach(line -> out.println(Units.printable(line)));
+    Allowance.restricted(gates, session).forEach(terminal::say);
   }
 
-  private static void describe(Prospect prospect, PrintWriter out) {
-    out.println(
+  private void describe(Prospect prospect) {
+    terminal.say(
         prospect
             .halt()
             .map(halt -> "Stopped, as " + halt.reason() + ".")
             .orElse("The pipeline has not stopped, and needs this only if you know of a loss."));
     if (!prospect.shards().isEmpty()) {
-      out.println("Only the tables of the shards " + prospect.shards() + " are concerned.");
+      terminal.say("Only the tables of the shards " + prospect.shards() + " are concerned.");
     }
-    list("Emptied downstream, and copied again:", prospect.copied(), out);
-    list("Gone or no longer included, and left as they are:", prospect.absent(), out);
-    list(
-        "Set to stop at a change of schema, and copied with other columns:",
-        prospect.reshaped(),
-        out);
+    list("Emptied downstream, and copied again:", prospect.copied());
+    list("Gone or no longer included, and left as they are:", prospect.absent());
+    list("Set to stop at a change of schema, and copied with other columns:", prospect.reshaped());
   }
 
-  private static void list(String heading, List<TableName> tables, PrintWriter out) {
+  private void list(String heading, List<TableName> tables) {
     if (!tables.isEmpty()) {
-      out.println(heading);
-      tables.forEach(table -> out.println("  " + Units.printable(table.toString())));
+      terminal.say(heading);
+      tables.forEach(table -> terminal.say("  " + table.toString()));
     }
   }
 }

@@ -3,14 +3,12 @@ package dev.tidemark.cli;
 import dev.tidemark.control.Control;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "pause",
     description = "Pauses the copying of some tables or all. Following goes on.")
 final class PauseCommand implements Runnable {
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption config;
   @Mixin private RequestOptions request;
 
@@ -18,7 +16,7 @@ final class PauseCommand implements Runnable {
   public void run() {
     try (Control control = new Control(config.loadRunning())) {
       String tables = control.setPaused(request.tables(), true, request.timeout());
-      spec.commandLine().getOut().println("Paused copying " + tables + ".");
+      terminal.say("Paused copying " + tables + ".");
     }
   }
 }

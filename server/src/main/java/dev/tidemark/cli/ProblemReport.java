@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.status.Units;
-import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,14 +16,14 @@ import java.util.Map;
  *
  * @param grouped whether tables with the same problem share an entry
  */
-record ProblemReport(PrintWriter out, boolean grouped) {
+record ProblemReport(Terminal terminal, boolean grouped) {
   private static final int NAMED_TABLES = 5;
 
   /** Returns whether there were only notes. */
   boolean print(String subject, List<Problem> found) {
     List<Problem> problems = found.stream().filter(problem -> !problem.tolerated()).toList();
     List<Problem> scripted = problems.stream().filter(Problem::scripted).toList();
-    out.println(
+    terminal.say(
         subject + ": " + (problems.isEmpty() ? "ok" : Units.count(problems.size(), "problem")));
     print(
         problems.stream()
@@ -32,7 +31,7 @@ record ProblemReport(PrintWriter out, boolean grouped) {
             .sorted(Comparator.comparing(problem -> !problem.fatal()))
             .toList());
     if (!scripted.isEmpty()) {
-      out.println(
+      terminal.say(
           "The script that `tidemark check --sql` prints fixes %s:"
               .formatted(scripted.size() == problems.size() ? "these" : "the rest"));
       print(scripted);
@@ -59,8 +58,8 @@ record ProblemReport(PrintWriter out, boolean grouped) {
     Problem.Group group = first.group();
     String label = first.tolerated() ? "     note: " : "  problem: ";
     if (group == null || alike.size() == 1) {
-      out.println(label + Units.printable(first.cause()));
-      out.println("      fix: " + Units.printable(first.remedy()));
+      terminal.say(label + first.cause());
+      terminal.say("      fix: " + first.remedy());
       return;
     }
     List<String> named =
@@ -69,13 +68,13 @@ record ProblemReport(PrintWriter out, boolean grouped) {
             .map(problem -> requireNonNull(problem.group()).member())
             .toList();
     int others = alike.size() - named.size();
-    out.println(label + Units.printable(alike.size() + " " + group.cause()));
-    out.println(
+    terminal.say(label + alike.size() + " " + group.cause());
+    terminal.say(
         "           "
-            + Units.printable(String.join(", ", named))
+            + String.join(", ", named)
             + (others == 0 ? "" : " and " + others + " more, which --all lists"));
     if (!first.scripted()) {
-      out.println("      fix: " + Units.printable(group.remedy()));
+      terminal.say("      fix: " + group.remedy());
     }
   }
 }

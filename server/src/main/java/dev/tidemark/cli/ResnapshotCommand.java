@@ -9,13 +9,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(name = "resnapshot", description = "Reads tables again, and emits any difference.")
 final class ResnapshotCommand implements Runnable {
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption config;
   @Mixin private RequestOptions request;
 
@@ -53,9 +51,7 @@ final class ResnapshotCommand implements Runnable {
     try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());
       control.resnapshot(tables, remedy, request.timeout());
-      spec.commandLine()
-          .getOut()
-          .println("Reading " + Units.count(tables.size(), "table") + " again.");
+      terminal.say("Reading " + Units.count(tables.size(), "table") + " again.");
     }
   }
 }

@@ -3,12 +3,10 @@ package dev.tidemark.cli;
 import dev.tidemark.control.Control;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 @Command(name = "resume", description = "Resumes the copying of some tables or all.")
 final class ResumeCommand implements Runnable {
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption config;
   @Mixin private RequestOptions request;
 
@@ -16,7 +14,7 @@ final class ResumeCommand implements Runnable {
   public void run() {
     try (Control control = new Control(config.loadRunning())) {
       String tables = control.setPaused(request.tables(), false, request.timeout());
-      spec.commandLine().getOut().println("Resumed copying " + tables + ".");
+      terminal.say("Resumed copying " + tables + ".");
     }
   }
 }

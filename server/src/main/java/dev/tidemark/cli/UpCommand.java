@@ -11,15 +11,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(name = "up", description = "Starts nodes on this machine, or restarts the missing ones.")
 final class UpCommand implements Runnable {
   private static final int MAX_NODES = 10_000;
 
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption config;
 
   @Option(names = "--dir", required = true, description = "Holds logs, spills and process ids.")
@@ -51,23 +49,19 @@ final class UpCommand implements Runnable {
     Config.Kafka kafka = config.load().kafka();
     if (kafka.embedded()) {
       LocalUserAccess.whyOpen(kafka.address())
-          .ifPresent(why -> spec.commandLine().getErr().println("warning: " + why));
+          .ifPresent(why -> terminal.complain("warning: " + why));
     }
     if (!started.problems().isEmpty()) {
-      spec.commandLine()
-          .getErr()
-          .printf(
-              "warning: %s; tidemark check lists %s, with fixes%n",
-              Units.printable(started.problems().getFirst().cause()),
-              Units.count(started.problems().size(), "problem"));
+      terminal.complain(
+          "warning: %s; tidemark check lists %s, with fixes"
+              .formatted(
+                  started.problems().getFirst().cause(),
+                  Units.count(started.problems().size(), "problem")));
     }
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "Started %s; %s running, with logs in %s.%nWatch them: tidemark status --config %s --watch%n",
-            Units.count(started.nodes(), "node"),
-            Units.count(cluster.nodes().size()),
-            directory,
-            config.file());
+    String running = Units.count(cluster.nodes().size());
+    terminal.say(
+        "Started %s; %s running, with logs in %s."
+            .formatted(Units.count(started.nodes(), "node"), running, directory));
+    terminal.say("Watch them: tidemark status --config " + config.file() + " --watch");
   }
 }

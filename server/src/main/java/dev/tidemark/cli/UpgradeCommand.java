@@ -9,20 +9,17 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.status.Units;
 import dev.tidemark.upgrade.RefusedException;
 import dev.tidemark.upgrade.Upgrade;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "upgrade",
     description = "Migrates what an earlier release has stored. Stop its nodes first.")
 final class UpgradeCommand implements Runnable {
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption configOption;
 
   @Option(names = "--dir", description = "As for up. Starts its embedded broker, if that is down.")
@@ -41,7 +38,6 @@ final class UpgradeCommand implements Runnable {
       throw new IllegalStateException(
           "the embedded broker is not running; add --dir with the folder that you give to up");
     }
-    PrintWriter out = spec.commandLine().getOut();
     try (Pipeline pipeline = Pipeline.open(config);
         KafkaOldStore store = new KafkaOldStore(config)) {
       if (!pipeline.exists()) {
@@ -51,22 +47,22 @@ final class UpgradeCommand implements Runnable {
       }
       if (Upgrade.isNeeded(store)) {
         requireStopped(pipeline);
-        carryOut(new Upgrade(config, store), out);
+        carryOut(new Upgrade(config, store));
       } else {
-        out.println(config.name() + " needs no upgrade.");
+        terminal.say(config.name() + " needs no upgrade.");
       }
     }
   }
 
-  private void carryOut(Upgrade upgrade, PrintWriter out) {
+  private void carryOut(Upgrade upgrade) {
     upgrade.rehearse();
     if (!confirmed && !upgrade.risks().isEmpty()) {
-      upgrade.risks().forEach(risk -> out.println(Units.printable(risk)));
+      upgrade.risks().forEach(terminal::say);
       throw new RefusedException("nothing was changed; make sure of the above, and add --yes");
     }
     upgrade.write();
-    upgrade.notes().forEach(note -> out.println(Units.printable(note)));
-    out.println(
+    upgrade.notes().forEach(terminal::say);
+    terminal.say(
         "Upgraded. On PostgreSQL, run the script that tidemark check --sql prints. Then start the nodes.");
   }
 

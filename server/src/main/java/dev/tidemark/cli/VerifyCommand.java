@@ -9,14 +9,11 @@ import dev.tidemark.verify.BlobAudit;
 import dev.tidemark.verify.CapShare;
 import dev.tidemark.verify.Finding;
 import dev.tidemark.verify.Verifier;
-import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(
@@ -25,7 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class VerifyCommand implements Callable<Integer> {
   private static final long MAX_BUDGET_BYTES = 256 << 20;
 
-  @Spec private CommandSpec spec;
+  @Mixin private Terminal terminal;
   @Mixin private ConfigOption configOption;
   @Mixin private RequestOptions request;
 
@@ -59,7 +56,6 @@ final class VerifyCommand implements Callable<Integer> {
               : verifier.verify(control.tables(request.tables()));
       findings = blobs.amend(findings, pipeline.blobs()::missing);
     }
-    PrintWriter out = spec.commandLine().getOut();
     long exact = 0;
     long rows = 0;
     for (Finding finding : findings) {
@@ -67,21 +63,20 @@ final class VerifyCommand implements Callable<Integer> {
         case Finding.Exact table -> {
           exact++;
           rows += table.rows();
-          table.notes().forEach(note -> out.println(Units.printable(table.table() + ": " + note)));
+          table.notes().forEach(note -> terminal.say(table.table() + ": " + note));
           if (table.byDigest()) {
-            out.println(
-                Units.printable(
-                    table.table()
-                        + " was compared by its digest in progress, as old records have expired"));
+            terminal.say(
+                table.table()
+                    + " was compared by its digest in progress, as old records have expired");
           }
         }
-        case Finding.Differs table -> print(table, out);
+        case Finding.Differs table -> print(table);
         case Finding.Unverified table ->
-            out.println(Units.printable(table.table() + " is not verified: " + table.reason()));
+            terminal.say(table.table() + " is not verified: " + table.reason());
       }
     }
     String share = exact == findings.size() ? "" : Units.count(exact) + " of ";
-    out.println(
+    terminal.say(
         "Exact: "
             + share
             + Units.count(findings.size(), "table")
@@ -91,17 +86,18 @@ final class VerifyCommand implements Callable<Integer> {
     return exact == findings.size() ? 0 : 1;
   }
 
-  private static void print(Finding.Differs table, PrintWriter out) {
+  private void print(Finding.Differs table) {
     String counts =
         Units.count(table.missing(), "row") + " missing, " + Units.count(table.extra()) + " extra";
-    out.println(Units.printable(table.table() + " differs: " + counts));
-    table.flaws().forEach(flaw -> out.println("  " + Units.printable(flaw)));
+    terminal.say(table.table() + " differs: " + counts);
+    table.flaws().forEach(flaw -> terminal.say("  " + flaw));
     for (Finding.Row row : table.examples()) {
-      out.printf(
-          "  %s %s x %s%n",
-          row.surplus() < 0 ? "missing" : "extra  ",
-          Units.count(Math.abs(row.surplus())),
-          Units.printable(JsonMapper.shared().writeValueAsString(row.values())));
+      terminal.say(
+          "  %s %s x %s"
+              .formatted(
+                  row.surplus() < 0 ? "missing" : "extra  ",
+                  Units.count(Math.abs(row.surplus())),
+                  JsonMapper.shared().writeValueAsString(row.values())));
     }
   }
 }

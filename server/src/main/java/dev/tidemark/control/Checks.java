@@ -176,10 +176,15 @@ public final class Checks {
         .toList();
   }
 
-  /** The included tables. None if the source cannot be asked, which its own check reports. */
+  /** The included tables. */
   private static List<Session.Listing> listed(Config config) {
+    return allTables(config).stream().filter(table -> config.includes(table.name())).toList();
+  }
+
+  /** None if the source cannot be asked. Reading Kafka must not need it, and its check says why. */
+  static List<Session.Listing> allTables(Config config) {
     try (Session session = Sources.open(config).connect(Source.COMMAND)) {
-      return session.list().stream().filter(table -> config.includes(table.name())).toList();
+      return session.list();
     } catch (SourceException unreachable) {
       return List.of();
     }

@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
-import dev.tidemark.config.Sources;
 import dev.tidemark.config.Spelling;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
-import dev.tidemark.source.Source;
-import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,18 +72,10 @@ public final class TableChoice {
   /** The source knows of later attaches and detaches, and the catalog of dropped partitions. */
   private List<TableName> parents(Placement table) {
     if (listedParents == null) {
-      listedParents = list();
+      listedParents =
+          Checks.allTables(config).stream()
+              .collect(Collectors.toMap(one -> one.name().toString(), Session.Listing::parents));
     }
     return listedParents.getOrDefault(table.table().toString(), table.parents());
-  }
-
-  private Map<String, List<TableName>> list() {
-    try (Session session = Sources.open(config).connect(Source.COMMAND)) {
-      return session.list().stream()
-          .collect(Collectors.toMap(table -> table.name().toString(), Session.Listing::parents));
-    } catch (SourceException unreachable) {
-      // Reading Kafka must not need the source, and other commands report it when they connect.
-      return Map.of();
-    }
   }
 }

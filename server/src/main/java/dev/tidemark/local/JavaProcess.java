@@ -3,6 +3,7 @@ package dev.tidemark.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.failure.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,9 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A JVM on this class path, with its output appended to a log file. It may outlive this JVM. */
@@ -29,6 +27,7 @@ public final class JavaProcess implements AutoCloseable {
   static final String TIDEMARK = "dev.tidemark.cli.Main";
   private static final String TAG = "-Dtidemark.process=";
   private static final Duration GRACE = Duration.ofSeconds(30);
+  private static final Duration NAP = Duration.ofMillis(25);
 
   private final ProcessHandle handle;
   private final String tag;
@@ -136,7 +135,7 @@ public final class JavaProcess implements AutoCloseable {
 
   /** Waits until the process prints this text. Fails with its last words if it ends first. */
   public void awaitOutput(String text, Duration timeout) {
-    await(() -> output().contains(text) || !isAlive(), timeout);
+    Polling.until(timeout, NAP, () -> output().contains(text) || !isAlive());
     if (!output().contains(text)) {
       throw new IllegalStateException(
           (isAlive() ? "not ready after " + timeout.toSeconds() + " s" : lastWords())
@@ -158,7 +157,7 @@ public final class JavaProcess implements AutoCloseable {
 
   /** Waits for a process that this JVM started, and returns its exit code. */
   public int awaitExit(Duration timeout) {
-    if (!await(() -> !isAlive(), timeout)) {
+    if (!Polling.until(timeout, NAP, () -> !isAlive())) {
       throw new IllegalStateException("still running after " + timeout.toSeconds() + " s: " + log);
     }
     return requireNonNull(child).exitValue();
@@ -176,7 +175,7 @@ public final class JavaProcess implements AutoCloseable {
     if (isAlive()) {
       handle.destroyForcibly();
     }
-    await(() -> !isAlive(), GRACE);
+    Polling.until(GRACE, NAP, () -> !isAlive());
   }
 
   /** Asks the process to stop, and kills it if it has not after 30 seconds. */
@@ -187,7 +186,7 @@ public final class JavaProcess implements AutoCloseable {
   /** As {@link #stop}, side by side. */
   public static void stopAll(List<JavaProcess> processes) {
     processes.forEach(JavaProcess::terminate);
-    await(() -> processes.stream().noneMatch(JavaProcess::isAlive), GRACE);
+    Polling.until(GRACE, NAP, () -> processes.stream().noneMatch(JavaProcess::isAlive));
     processes.forEach(JavaProcess::kill);
   }
 
@@ -195,16 +194,5 @@ public final class JavaProcess implements AutoCloseable {
   @Override
   public void close() {
     kill();
-  }
-
-  private static boolean await(BooleanSupplier condition, Duration timeout) {
-    long deadline = System.nanoTime() + timeout.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadline > 0) {
-        return false;
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(25));
-    }
-    return true;
   }
 }

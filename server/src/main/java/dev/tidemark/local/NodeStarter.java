@@ -19,30 +19,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /** Starts nodes a few at a time, and waits until the cluster hears each of them. */
-final class NodeStarter {
+record NodeStarter(
+    Path directory,
+    Path configFile,
+    Config config,
+    NodeOptions options,
+    List<String> extraJvmOptions,
+    ClusterWatch watch) {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
-
-  private final Path directory;
-  private final Path configFile;
-  private final Config config;
-  private final NodeOptions options;
-  private final List<String> jvmOptions;
-  private final ClusterWatch watch;
-
-  NodeStarter(
-      Path directory,
-      Path configFile,
-      Config config,
-      NodeOptions options,
-      List<String> extraJvmOptions,
-      ClusterWatch watch) {
-    this.directory = directory;
-    this.configFile = configFile.toAbsolutePath();
-    this.config = config;
-    this.options = options;
-    this.watch = watch;
-    this.jvmOptions = options.jvmOptions(extraJvmOptions);
-  }
 
   void start(List<Integer> numbers) throws IOException {
     List<String> cacheOptions = List.of();
@@ -96,12 +80,13 @@ final class NodeStarter {
 
   private JavaProcess launch(int number, List<String> moreOptions) throws IOException {
     String name = LocalCluster.nodeName(number);
-    List<String> all = new ArrayList<>(jvmOptions);
+    List<String> all = options.jvmOptions(extraJvmOptions);
     all.addAll(moreOptions);
     Path log = directory.resolve(name + ".log");
     all.add(LogRotation.option(log));
     all.add("-Djava.io.tmpdir=" + LocalCluster.emptyFolder(directory.resolve("tmp").resolve(name)));
-    List<String> arguments = new ArrayList<>(List.of("node", "--config", configFile.toString()));
+    List<String> arguments =
+        new ArrayList<>(List.of("node", "--config", configFile.toAbsolutePath().toString()));
     InetSocketAddress listen = config.node().listen();
     if (listen.getPort() != 0) {
       arguments.add(

@@ -11,6 +11,7 @@ import dev.tidemark.cluster.coordinator.Strain;
 import dev.tidemark.cluster.coordinator.tables.ReleaseRepeater;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.config.Config;
+import dev.tidemark.failure.Polling;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.relay.WrongSourceException;
 import dev.tidemark.kafka.Pipeline;
@@ -21,15 +22,14 @@ import dev.tidemark.recovery.Restarter;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.StandbyWatch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** The coordinator's duties in one term, as roles for workers. */
 final class CoordinatorRoles {
-  private static final long LONGEST_WAIT_MILLIS = 3000;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   private final String self;
   private final Config config;
@@ -63,7 +63,7 @@ final class CoordinatorRoles {
   }
 
   /** The guard goes first, so that a dead predecessor's connections make room for the tables'. */
-  List<Role> roleSupervisor() {
+  List<Role> duties() {
     List<Role> roles = new ArrayList<>();
     roles.add(
         new Role("guard", SourceGuard.INTERVAL_MILLIS, gate::hasRoom, this::guard, gate::abort));
@@ -146,10 +146,8 @@ final class CoordinatorRoles {
 
   /** Each table that is published costs every writer some time, which busy ones cannot spare. */
   private void awaitWriters() {
-    long untilMillis = Clock.nowMillis() + LONGEST_WAIT_MILLIS;
-    while (coordinatorState.writersBehind() && Clock.nowMillis() < untilMillis) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SourceGuard.INTERVAL_MILLIS));
-    }
+    Duration nap = Duration.ofMillis(SourceGuard.INTERVAL_MILLIS);
+    Polling.until(LONGEST_WAIT, nap, () -> !coordinatorState.writersBehind());
   }
 
   /** Nothing is created in a database that the pipeline does not belong to. */

@@ -129,18 +129,11 @@ final class Gate implements Source {
   }
 
   private <T> T open(Pass pass, Supplier<T> connect, Consumer<T> close, Runnable onFailure) {
-    long startedMillis = Clock.nowMillis();
     try {
-      T connection = connect.get();
+      T connection = sourceHealth.connect(connect, onFailure);
       pass.closer = () -> close.accept(connection);
-      sourceHealth.connected(startedMillis);
       return connection;
     } catch (RuntimeException e) {
-      if (e instanceof SourceException refusal && refusal.isCrowded()) {
-        sourceHealth.answered();
-      } else {
-        onFailure.run();
-      }
       pass.close();
       throw e;
     }

@@ -13,6 +13,7 @@ import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.CopyService;
+import dev.tidemark.failure.Polling;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.kafka.ControlTopics;
 import dev.tidemark.kafka.Pipeline;
@@ -20,11 +21,10 @@ import dev.tidemark.source.Source;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +40,7 @@ public final class Node implements AutoCloseable {
    */
   private static final long RELAY_HANDOVER_MILLIS = 1500;
 
-  private static final long WIND_DOWN_MILLIS = 1000;
+  private static final Duration WIND_DOWN = Duration.ofSeconds(1);
 
   private final NodeIdentity identity;
   private final KafkaWait kafkaWait;
@@ -196,11 +196,7 @@ public final class Node implements AutoCloseable {
   public void close() {
     try (control) {
       roleSupervisor.stop();
-      long deadlineMillis = Clock.nowMillis() + WIND_DOWN_MILLIS;
-      while (!roleSupervisor.stopped() && Clock.nowMillis() < deadlineMillis) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
-      }
-      if (roleSupervisor.stopped()) {
+      if (Polling.until(WIND_DOWN, Duration.ofMillis(10), roleSupervisor::stopped)) {
         membership.depart(roleSupervisor.vitals(Clock.nowMillis()), Clock.nowMillis());
       }
     }

@@ -95,7 +95,7 @@ final class RoleHealth {
   /** Puts the error of the coordinator's last failing duty, if any, on its coordinator state. */
   void reportError(CoordinatorRoles held) {
     String error =
-        held.roleSupervisor().reversed().stream()
+        held.duties().reversed().stream()
             .flatMap(duty -> workers.worker(duty.name()).map(Worker::error).stream())
             .findFirst()
             .orElse(null);
@@ -104,7 +104,7 @@ final class RoleHealth {
 
   /** Why one of the coordinator's duties has failed again and again, unless Kafka is the cause. */
   Optional<RuntimeException> lastingFailure(CoordinatorRoles held) {
-    return held.roleSupervisor().stream()
+    return held.duties().stream()
         .flatMap(duty -> workers.worker(duty.name()).map(Worker::trouble).stream())
         .filter(trouble -> trouble.failures() >= LASTING_FAILURES)
         .map(Trouble::cause)

@@ -117,7 +117,7 @@ final class RoleSupervisor {
 
   private void changeOffice(Optional<CoordinatorState> coordinatorState) {
     if (coordinatorRoles != null) {
-      coordinatorRoles.roleSupervisor().forEach(duty -> workers.dismiss(duty.name()));
+      coordinatorRoles.duties().forEach(duty -> workers.dismiss(duty.name()));
     }
     coordinatorRoles =
         coordinatorState
@@ -151,7 +151,7 @@ final class RoleSupervisor {
               RELAY, 0, () -> prepared && gates.relay.hasRoom(), this::relay, gates.relay::abort));
     }
     if (coordinatorRoles != null) {
-      roles.addAll(coordinatorRoles.roleSupervisor());
+      roles.addAll(coordinatorRoles.duties());
     }
     for (int shard : Roles.shards(self, roster)) {
       roles.add(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +53,22 @@ final class SourceHealth {
     answeredMillis = Clock.nowMillis();
   }
 
-  void connected(long startedMillis) {
-    quickestConnectMillis.accumulateAndGet(Clock.nowMillis() - startedMillis, Math::min);
-    answered();
+  /** Notes how it went. A server that has no room has answered all the same. */
+  <T> T connect(Supplier<T> connect, Runnable onFailure) {
+    long startedMillis = Clock.nowMillis();
+    try {
+      T connection = connect.get();
+      quickestConnectMillis.accumulateAndGet(Clock.nowMillis() - startedMillis, Math::min);
+      answered();
+      return connection;
+    } catch (RuntimeException e) {
+      if (e instanceof SourceException refusal && refusal.isCrowded()) {
+        answered();
+      } else {
+        onFailure.run();
+      }
+      throw e;
+    }
   }
 
   void refused() {
@@ -95,15 +109,9 @@ final class SourceHealth {
 
   private void connectOnce() {
     try {
-      long startedMillis = Clock.nowMillis();
-      source.connect(owner).close();
-      connected(startedMillis);
+      connect(() -> source.connect(owner), this::refused).close();
     } catch (SourceException e) {
-      if (e.isCrowded()) {
-        answered();
-      } else {
-        refused();
-      }
+      // It has been noted.
     }
   }
 

@@ -3,7 +3,6 @@ package dev.tidemark.node;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.failure.Retryable;
 import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -26,7 +25,6 @@ final class Worker {
   private final Role role;
   private final Thread thread;
   private final ThreadCpuUsage coreUse;
-  private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean stopped;
   private volatile boolean retiring;
   private volatile @Nullable Trouble trouble;
@@ -53,27 +51,23 @@ final class Worker {
   /** Starts once the predecessor, which had the same role on this node, has ended. */
   Worker(Role role, @Nullable Worker predecessor, Consumer<Throwable> onBug) {
     this.role = role;
-    CountDownLatch turn = predecessor == null ? new CountDownLatch(0) : predecessor.ended;
+    Thread earlier = predecessor == null ? null : predecessor.thread;
     thread =
         Thread.ofPlatform()
             .name(role.name())
             .daemon()
             .uncaughtExceptionHandler((_, bug) -> onBug.accept(bug))
-            .unstarted(() -> work(turn));
+            .unstarted(() -> work(earlier));
     coreUse = new ThreadCpuUsage(thread);
     thread.start();
   }
 
-  private void work(CountDownLatch turn) {
-    try {
-      while (turn.getCount() > 0) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WAIT_MILLIS));
-      }
-      while (!stopped && !retiring) {
-        restUntil(Clock.nowMillis() + (role.mayStart().getAsBoolean() ? attempt() : WAIT_MILLIS));
-      }
-    } finally {
-      ended.countDown();
+  private void work(@Nullable Thread earlier) {
+    while (earlier != null && earlier.isAlive()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WAIT_MILLIS));
+    }
+    while (!stopped && !retiring) {
+      restUntil(Clock.nowMillis() + (role.mayStart().getAsBoolean() ? attempt() : WAIT_MILLIS));
     }
   }
 
@@ -161,7 +155,7 @@ final class Worker {
   }
 
   boolean ended() {
-    return ended.getCount() == 0;
+    return !thread.isAlive();
   }
 
   @Nullable Trouble trouble() {

@@ -242,7 +242,7 @@ class ValuesIT {
           "INSERT INTO bad VALUES (%s)".formatted(stray),
           "INSERT INTO good VALUES (%s, %s)".formatted(fine, stray));
 
-      String reason = CaptureProblems.reason(CaptureProblems.badText(bad.name()));
+      String reason = CaptureProblems.badText(bad.name()).sentence();
       Slice row = Image.of(List.of("é"));
       assertThat(odd.events())
           .containsExactly(

@@ -25,7 +25,7 @@ public final class CaptureProblems {
   static Optional<Problem> unloggable(TableName name, boolean logged, List<String> virtualColumns) {
     if (!logged) {
       return Optional.of(
-          problem(
+          new Problem(
                   name + " is unlogged",
                   "exclude it, or run ALTER TABLE " + Names.quote(name) + " SET LOGGED")
               .grouped(name, "tables are unlogged", "exclude each, or make it LOGGED"));
@@ -33,7 +33,7 @@ public final class CaptureProblems {
     return virtualColumns.stream()
         .findFirst()
         .map(column ->
-            problem(
+            new Problem(
                     "%s has the virtual generated column %s, so publishing it would break its updates"
                         .formatted(name, column),
                     "exclude the table, or replace the column with a STORED one")
@@ -44,7 +44,7 @@ public final class CaptureProblems {
   }
 
   static Problem noTable(TableName name) {
-    return problem(
+    return new Problem(
             name + " is a materialized view or foreign table, which the log does not cover",
             "add it to source.exclude")
         .grouped(
@@ -54,7 +54,7 @@ public final class CaptureProblems {
   }
 
   static Problem unloggedColumn(TableName name, String column) {
-    return problem(
+    return new Problem(
             "%s is captured without its generated column %s".formatted(name, column),
             "list it in exclude_columns, or use PostgreSQL 18, which logs it")
         .grouped(
@@ -70,7 +70,7 @@ public final class CaptureProblems {
     String grant =
         "run GRANT %s TO %s and then the set-up script"
             .formatted(Names.quote(owner), Names.quote(installer));
-    return problem(name + " belongs " + cause, "exclude it, or " + grant)
+    return new Problem(name + " belongs " + cause, "exclude it, or " + grant)
         .grouped(name, "tables belong " + cause, "exclude them, or " + grant);
   }
 
@@ -80,7 +80,7 @@ public final class CaptureProblems {
         .filter(column -> !columns.contains(column))
         .sorted()
         .findFirst()
-        .map(column -> problem(Objections.lacks(name, column), "correct exclude_columns"));
+        .map(column -> new Problem(Objections.lacks(name, column), "correct exclude_columns"));
   }
 
   public static Optional<Problem> forRole(
@@ -92,7 +92,7 @@ public final class CaptureProblems {
   }
 
   static Problem unreadable(TableName name, String role) {
-    return problem(
+    return new Problem(
             role + " may not read " + name,
             "run GRANT USAGE ON SCHEMA %s TO %s; GRANT SELECT ON %s TO %2$s"
                 .formatted(Names.quote(name.schema()), Names.quote(role), Names.quote(name)))
@@ -106,7 +106,7 @@ public final class CaptureProblems {
     }
     String quoted = String.join(", ", columns.stream().map(Names::quote).toList());
     return Optional.of(
-        problem(
+        new Problem(
                 "%s may not read %s of %s".formatted(role, String.join(", ", columns), name),
                 "add to exclude_columns, or run GRANT SELECT (%s) ON %s TO %s"
                     .formatted(quoted, Names.quote(name), Names.quote(role)))
@@ -118,7 +118,7 @@ public final class CaptureProblems {
 
   static Problem rowSecurity(TableName name, String role) {
     String bypass = "or run ALTER ROLE " + Names.quote(role) + " BYPASSRLS";
-    return problem(
+    return new Problem(
             "row-level security could hide rows of " + name + " from " + role,
             "exclude the table, " + bypass)
         .grouped(
@@ -128,7 +128,7 @@ public final class CaptureProblems {
   }
 
   public static Problem partialIdentity(TableName name) {
-    return problem(
+    return new Problem(
             "the log lacks the old rows of " + name,
             "run ALTER TABLE " + Names.quote(name) + " REPLICA IDENTITY FULL")
         .grouped(name, "tables lack REPLICA IDENTITY FULL", "set it on each");
@@ -150,14 +150,14 @@ public final class CaptureProblems {
   }
 
   static Problem unsettledType(TableName name, String column) {
-    return problem(
+    return new Problem(
         "an open transaction is changing the type of column %s of %s".formatted(column, name),
         "the table goes on by itself once that transaction has ended");
   }
 
   static Problem objectNames(TableName name, String column) {
     String accept = "add \"" + OBJECT_NAMES + "\" to source.accept_risks";
-    return problem(
+    return new Problem(
             "column %s of %s prints other objects' names, and renaming one would change its rows unnoticed"
                 .formatted(column, name),
             "put it in exclude_columns, or " + accept)
@@ -168,7 +168,7 @@ public final class CaptureProblems {
   }
 
   public static Problem moneyScale(TableName name, String column) {
-    return problem(
+    return new Problem(
             "column %s of %s is money in a currency without two decimals, and would print as if it had two"
                 .formatted(column, name),
             "make it numeric, put it in exclude_columns, or add \""
@@ -181,40 +181,32 @@ public final class CaptureProblems {
   }
 
   static Problem unpublished(TableName name) {
-    return problem(
+    return new Problem(
         name + " is not in Tidemark's publication",
         "Tidemark adds it as soon as no DDL or VACUUM holds a lock on it");
   }
 
   public static Problem publishingFailed(TableName name, String error) {
-    return problem(
+    return new Problem(
         "%s could not be added to Tidemark's publication (%s)".formatted(name, error),
         "if an event trigger of yours says that, give its function a search_path, or have it let Tidemark's role pass");
   }
 
   public static Problem badText(TableName name) {
-    return problem(
+    return new Problem(
         name + " holds text that cannot be converted to UTF-8",
         "correct it, or put its column in exclude_columns");
   }
 
   public static Problem unprintable(TableName name, String sqlState) {
-    return problem(
+    return new Problem(
         "%s has a value that PostgreSQL cannot print (error %s)".formatted(name, sqlState),
         "correct it, or put its column in exclude_columns");
   }
 
   public static Problem rowTooLarge(TableName name) {
-    return problem(
+    return new Problem(
         name + " has a row of over 1 GB of text, which PostgreSQL cannot send",
         "shorten the row, or put its large column in exclude_columns");
-  }
-
-  public static String reason(Problem problem) {
-    return problem.cause() + "; " + problem.remedy();
-  }
-
-  private static Problem problem(String cause, String remedy) {
-    return new Problem(cause, remedy, false);
   }
 }

@@ -9,7 +9,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Finds tables' columns as they are now. It takes no lock on them, and works before set-up. */
@@ -23,24 +22,23 @@ public record ColumnLookup(Database database, Names names) {
           coalesce(array_agg(attname::text), '{}') AS names,
           coalesce(array_agg(attgenerated <> ''
             AND current_setting('server_version_num')::int < 180000), '{}') AS unlogged,
-          coalesce(array_agg(has_column_privilege(c.oid, attnum, 'SELECT') IS FALSE), '{}') AS ungranted
+          coalesce(array_agg(has_column_privilege(c.oid, attnum, 'SELECT') IS FALSE), '{}') AS ungranted,
+          %s AS generated
         FROM (SELECT * FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-              ORDER BY attnum) columns) a
+              ORDER BY attnum) g) a
       WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid
       """
-          .formatted(ExclusionLookup.PARENTS, Inventory.PUBLISHED);
+          .formatted(ExclusionLookup.PARENTS, Inventory.PUBLISHED, GeneratedColumns.SQL);
 
   public List<TableColumns> of(List<Long> relations) {
     long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
-    Map<Long, GeneratedColumns> generated = GeneratedColumns.take(database, wanted);
-    return database.query(SQL, row -> read(row, generated), names.object(), wanted);
+    return database.query(SQL, ColumnLookup::read, names.object(), wanted);
   }
 
   /** As {@link Definition#columns}, which knows more of how columns are made. */
-  private static TableColumns read(ResultSet row, Map<Long, GeneratedColumns> generated)
-      throws SQLException {
+  private static TableColumns read(ResultSet row) throws SQLException {
     long relation = row.getLong(1);
-    GeneratedColumns own = generated.getOrDefault(relation, GeneratedColumns.NONE);
+    GeneratedColumns own = GeneratedColumns.in(row);
     boolean published = row.getBoolean("published");
     boolean closed = row.getBoolean("closed");
     List<String> columns = Inventory.texts(row, "names");

@@ -8,6 +8,7 @@ import dev.tidemark.model.table.Layout;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.TableColumns;
 import java.util.LinkedHashSet;
@@ -125,7 +126,7 @@ public record Definition(
         .or(() ->
             published
                 ? Optional.empty()
-                : Optional.of(CaptureProblems.reason(CaptureProblems.unpublished(name()))))
+                : Optional.of(CaptureProblems.unpublished(name()).sentence()))
         .<Description>map(reason -> new Description.Refused(name(), reason))
         .orElseGet(() -> new Description.Usable(shape(denied)));
   }
@@ -190,6 +191,6 @@ public record Definition(
         .or(() ->
             firstCaptured(denied, Attribute::unsettled)
                 .map(column -> CaptureProblems.unsettledType(name(), column)))
-        .map(CaptureProblems::reason);
+        .map(Problem::sentence);
   }
 }

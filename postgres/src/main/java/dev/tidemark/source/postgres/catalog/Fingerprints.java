@@ -11,7 +11,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -49,7 +48,8 @@ public record Fingerprints(Database database, Names names, SourceOptions options
           SELECT oid FROM pg_publication_rel WHERE prrelid = c.oid
             AND prpubid::bigint = ANY (ARRAY(
               SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}'))))),
-          0) AS logging
+          0) AS logging,
+        a.generated
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         SELECT coalesce(array_agg(attname::text) FILTER (WHERE logged), '{}') AS names,
           coalesce(array_agg(attnum::int) FILTER (WHERE logged), '{}') AS numbers,
@@ -59,7 +59,7 @@ public record Fingerprints(Database database, Names names, SourceOptions options
           coalesce(array_agg(unlimited) FILTER (WHERE logged), '{}') AS unlimited,
           array_agg(attnum) FILTER (WHERE NOT logged) AS unlogged,
           array_agg(atttypid) FILTER (WHERE atttypid >= 16384) AS types,
-          count(*) FILTER (WHERE attgenerated = 'v') AS virtual
+          count(*) FILTER (WHERE attgenerated = 'v') AS virtual, %s AS generated
         FROM (
           SELECT *, xmin::text::bigint AS version,
             hashtextextended(concat_ws(' ', attnum, attname, atttypid, atttypmod, (
@@ -71,30 +71,25 @@ public record Fingerprints(Database database, Names names, SourceOptions options
               THEN ' scale ' || ((atttypmod - 4) & 65535) END, 0), 0) AS unlimited,
             attgenerated = '' OR current_setting('server_version_num')::int >= 180000 AS logged
           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-          ORDER BY attnum) columns) a, LATERAL (
+          ORDER BY attnum) g) a, LATERAL (
         SELECT ARRAY(SELECT DISTINCT part FROM unnest(a.types) whole, unnest(%s) part
                      WHERE part >= 16384) OFFSET 0) u (types)
       WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid
       """
-          .formatted(TypeParts.of("whole"));
+          .formatted(GeneratedColumns.SQL, TypeParts.of("whole"));
 
   public List<Fingerprint> take(List<Long> relations) {
     long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
-    Map<Long, GeneratedColumns> generatedColumns = GeneratedColumns.take(database, wanted);
     Function<TableColumns, Set<String>> denied = options.gates().denied();
-    return database.query(
-        names.sql(SQL), row -> read(row, generatedColumns, denied), (Object) wanted);
+    return database.query(names.sql(SQL), row -> read(row, denied), (Object) wanted);
   }
 
-  private Fingerprint read(
-      ResultSet row,
-      Map<Long, GeneratedColumns> generatedColumns,
-      Function<TableColumns, Set<String>> denied)
+  private Fingerprint read(ResultSet row, Function<TableColumns, Set<String>> denied)
       throws SQLException {
     long relation = row.getLong(1);
     String[] columns = (String[]) row.getArray(6).getArray();
     Integer[] numbers = (Integer[]) row.getArray("numbers").getArray();
-    GeneratedColumns generated = generatedColumns.getOrDefault(relation, GeneratedColumns.NONE);
+    GeneratedColumns generated = GeneratedColumns.in(row);
     List<TableColumns.Member> members =
         IntStream.range(0, columns.length)
             .mapToObj(index ->

@@ -1,12 +1,12 @@
 package dev.tidemark.source.postgres.catalog;
 
-import dev.tidemark.source.postgres.connection.Database;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.core.type.TypeReference;
 
 /**
  * The generated columns of one table. One such as {@code lower(mail)} gives away the column that it
@@ -16,46 +16,27 @@ import org.jspecify.annotations.Nullable;
  *     generated, as PostgreSQL forbids that.
  */
 public record GeneratedColumns(Map<String, Set<String>> inputs) {
-  public static final GeneratedColumns NONE = new GeneratedColumns(Map.of());
 
-  /** Before 18 the log has no generated column, so what one reads does not matter. */
-  private static final String SQL =
+  /**
+   * An aggregate over a table's rows {@code g} of pg_attribute. Before 18 the log has no generated
+   * column, so what one reads does not matter.
+   */
+  static final String SQL =
       """
-      SELECT * FROM (
-        SELECT g.attrelid, g.attname, i.attname FROM pg_attrdef e
-        JOIN pg_attribute g ON g.attrelid = e.adrelid AND g.attnum = e.adnum AND g.attgenerated <> ''
-        JOIN pg_depend d ON d.classid = 'pg_attrdef'::regclass AND d.objid = e.oid
-          AND d.refclassid = 'pg_class'::regclass AND d.refobjid = e.adrelid AND d.deptype = 'n'
-        JOIN pg_attribute i ON i.attrelid = e.adrelid AND i.attnum = d.refobjsubid
-        WHERE current_setting('server_version_num')::int >= 180000
-        UNION ALL
-        SELECT attrelid, attname, NULL FROM pg_attribute WHERE attgenerated <> '' AND NOT attisdropped
-          AND current_setting('server_version_num')::int < 180000) links (relation, name, input)
+      coalesce(json_object_agg(g.attname, ARRAY(
+        SELECT i.attname FROM pg_attrdef e
+          JOIN pg_depend d ON d.classid = 'pg_attrdef'::regclass AND d.objid = e.oid
+            AND d.refclassid = 'pg_class'::regclass AND d.refobjid = e.adrelid AND d.deptype = 'n'
+          JOIN pg_attribute i ON i.attrelid = e.adrelid AND i.attnum = d.refobjsubid
+        WHERE e.adrelid = g.attrelid AND e.adnum = g.attnum
+          AND current_setting('server_version_num')::int >= 180000))
+        FILTER (WHERE g.attgenerated <> '' AND NOT g.attisdropped), '{}')
       """;
 
-  /** By relation, for each table that has any. */
-  public static Map<Long, GeneratedColumns> take(Database database) {
-    return query(database, SQL);
-  }
-
-  static Map<Long, GeneratedColumns> take(Database database, long[] relations) {
-    return query(database, SQL + " WHERE relation = ANY (?::bigint[]::oid[])", (Object) relations);
-  }
-
-  private static Map<Long, GeneratedColumns> query(
-      Database database, String sql, Object... parameters) {
-    record Link(long relation, String column, @Nullable String input) {}
-    Map<Long, GeneratedColumns> tables = new HashMap<>();
-    for (Link link :
-        database.query(
-            sql, row -> new Link(row.getLong(1), row.getString(2), row.getString(3)), parameters)) {
-      tables.merge(
-          link.relation(),
-          new GeneratedColumns(
-              Map.of(link.column(), link.input() == null ? Set.of() : Set.of(link.input()))),
-          GeneratedColumns::and);
-    }
-    return tables;
+  /** From a row that has {@link #SQL} as "generated". */
+  static GeneratedColumns in(ResultSet row) throws SQLException {
+    return new GeneratedColumns(
+        Definition.JSON.readValue(row.getString("generated"), new TypeReference<>() {}));
   }
 
   /** These columns, and those that are generated from any of them. */
@@ -71,15 +52,5 @@ public record GeneratedColumns(Map<String, Set<String>> inputs) {
 
   public Set<String> inputsOf(String column) {
     return inputs.getOrDefault(column, Set.of());
-  }
-
-  /** What either of the two says. */
-  public GeneratedColumns and(GeneratedColumns other) {
-    Map<String, Set<String>> both = new HashMap<>();
-    for (GeneratedColumns one : new GeneratedColumns[] {this, other}) {
-      one.inputs.forEach(
-          (column, read) -> both.computeIfAbsent(column, _ -> new HashSet<>()).addAll(read));
-    }
-    return new GeneratedColumns(both);
   }
 }

@@ -9,7 +9,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +89,8 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             (misprintsMoney(database, options) ? columnsOfType(TypeParts.MONEY) : columns("false"))
                 + " AS money",
             BULKY + " AS bulky",
+            "(SELECT %s FROM pg_attribute g WHERE g.attrelid = c.oid) AS generated"
+                .formatted(GeneratedColumns.SQL),
             PUBLISHED + " AS published",
             OTHER_OWNER + " AS owners",
             ConflictingPublication.sql(database) + " AS clash",
@@ -101,16 +102,11 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
                 + " AND c.relkind IN ('r', 'p', 'm', 'f') ORDER BY 1, 2");
     record Found(InventoriedTable table, String relation, List<String> line) {}
     ExclusionLookup exclusionLookup = new ExclusionLookup(database, options);
-    Map<Long, GeneratedColumns> generatedColumns = GeneratedColumns.take(database);
     String object = Names.of(options.pipeline()).object();
     List<Found> all =
         database.query(
             sql,
-            row ->
-                new Found(
-                    read(row, exclusionLookup, generatedColumns),
-                    row.getString("oid"),
-                    texts(row, "line")),
+            row -> new Found(read(row, exclusionLookup), row.getString("oid"), texts(row, "line")),
             object,
             object);
     // A grant on a partitioned table lets its next partitions be captured at once. It also opens
@@ -172,8 +168,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         .toList();
   }
 
-  private static InventoriedTable read(
-      ResultSet row, ExclusionLookup exclusionLookup, Map<Long, GeneratedColumns> generatedColumns)
+  private static InventoriedTable read(ResultSet row, ExclusionLookup exclusionLookup)
       throws SQLException {
     TableName name = new TableName(row.getString("nspname"), row.getString("relname"));
     return new InventoriedTable(
@@ -191,7 +186,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         texts(row, "unlogged"),
         texts(row, "naming"),
         texts(row, "money"),
-        generatedColumns.getOrDefault(row.getLong("oid"), GeneratedColumns.NONE),
+        GeneratedColumns.in(row),
         row.getBoolean("bulky"),
         row.getBoolean("published"),
         outsider(name, row),

@@ -1,11 +1,10 @@
 package dev.tidemark.source.postgres.connection;
 
+import dev.tidemark.failure.Polling;
 import dev.tidemark.source.Protection;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /**
  * The pipeline's connections as the server has them, which may be after their clients have gone.
@@ -20,7 +19,7 @@ public record Backends(Database database, Names names, int maxConnections) {
 
   private static final Duration EXIT = Duration.ofMillis(500);
   private static final Duration TAKEOVER = Duration.ofSeconds(5);
-  private static final Duration NAP = Duration.ofMillis(3);
+  static final Duration NAP = Duration.ofMillis(3);
 
   /** The relay's WAL sender takes the last place, and does not count towards a role's limit. */
   public static int share(int maxConnections) {
@@ -40,17 +39,15 @@ public record Backends(Database database, Names names, int maxConnections) {
               WHERE usename = session_user AND backend_type = 'client backend') connections
         """;
     int share = share(maxConnections);
-    return database
-        .query(
-            expand(sql),
-            row -> {
-              int room =
-                  row.getObject(4) == null ? share : Math.min(share, row.getInt(4) - row.getInt(2));
-              return new Protection.Places(
-                  room - row.getInt(1), share - room + row.getInt(3), row.getInt(3));
-            },
-            names.application(Source.COMMAND))
-        .getFirst();
+    return database.row(
+        expand(sql),
+        row -> {
+          int room =
+              row.getObject(4) == null ? share : Math.min(share, row.getInt(4) - row.getInt(2));
+          return new Protection.Places(
+              room - row.getInt(1), share - room + row.getInt(3), row.getInt(3));
+        },
+        names.application(Source.COMMAND));
   }
 
   /** Commands borrow readers' places, so there can be no more of them than of those. */
@@ -76,12 +73,14 @@ public record Backends(Database database, Names names, int maxConnections) {
         SELECT count(*) = 0 FROM pg_stat_activity
         WHERE @ours@ AND application_name NOT IN (?, '@name@ watchdog', '@name@ leaving')
         """;
-    return !await(EXIT, () -> database.test(expand(none), names.application(Source.COMMAND)));
+    return !Polling.until(
+        EXIT, NAP, () -> database.test(expand(none), names.application(Source.COMMAND)));
   }
 
   /** Waits a little for their places to be free. */
   public void end(String owner) {
-    var _ = await(EXIT, () -> noneLeft("application_name = ?", names.application(owner)));
+    var _ =
+        Polling.until(EXIT, NAP, () -> noneLeft("application_name = ?", names.application(owner)));
   }
 
   /** Ends both connections of a relay, and keeps others from doing so until this one closes. */
@@ -97,9 +96,10 @@ public record Backends(Database database, Names names, int maxConnections) {
                 AND (classid, objid, objsubid) = (hashtext('@name@')::oid, 0, 2)
                 AND (pid IS NULL OR pid IN (SELECT pid FROM pg_stat_activity WHERE (@ours@) IS NOT TRUE)))
             """);
-    if (!await(TAKEOVER, () -> database.test(turn))
-        || !await(
+    if (!Polling.until(TAKEOVER, NAP, () -> database.test(turn))
+        || !Polling.until(
             TAKEOVER,
+            NAP,
             () ->
                 noneLeft(
                     "(backend_type = 'walsender' OR application_name = ?)",
@@ -122,16 +122,5 @@ public record Backends(Database database, Names names, int maxConnections) {
   static String expand(String sql, Names names) {
     return names.sql(
         sql.replace("@ours@", "starts_with(application_name, '@name@ ') AND " + OUR_ROLE));
-  }
-
-  static boolean await(Duration patience, BooleanSupplier done) {
-    long deadlineNanos = System.nanoTime() + patience.toNanos();
-    while (!done.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        return false;
-      }
-      LockSupport.parkNanos(NAP.toNanos());
-    }
-    return true;
   }
 }

@@ -62,7 +62,11 @@ public final class Database implements AutoCloseable {
   public static Database open(PostgresUrl url, String application, boolean replication) {
     Database database = connect(url, application, replication);
     return database.orClose(() -> {
-      database.requirePrimary();
+      // A standby's snapshots leave out running transactions, so they are no tokens.
+      if (database.isStandby()) {
+        throw new SourceException(
+            "PostgreSQL at " + url.address() + " is a standby; source.url must name the primary");
+      }
       return database;
     });
   }
@@ -98,7 +102,10 @@ public final class Database implements AutoCloseable {
           : new SourceException(message, e);
     }
     return database.orClose(() -> {
-      database.requireVersion();
+      if (database.number("SHOW server_version_num") < 140_000) {
+        throw new SourceException(
+            "PostgreSQL at " + url.address() + " is older than 14; upgrade it");
+      }
       database.execute(SETTINGS);
       database.setSilenceMillis(SILENCE_MILLIS);
       return database;
@@ -144,6 +151,16 @@ public final class Database implements AutoCloseable {
     } catch (SQLException e) {
       throw failure(e);
     }
+  }
+
+  /** For a query that gives one row. */
+  public <T> T row(String sql, RowReader<T> reader, Object... parameters) {
+    return query(sql, reader, parameters).getFirst();
+  }
+
+  /** The first value of each row. */
+  public List<String> texts(String sql, Object... parameters) {
+    return query(sql, row -> row.getString(1), parameters);
   }
 
   /** The first value of the first row; empty if there is no row or the value is NULL. */
@@ -239,20 +256,6 @@ public final class Database implements AutoCloseable {
       connection.close();
     } catch (SQLException alreadyBroken) {
       // There is nothing left to release.
-    }
-  }
-
-  private void requireVersion() {
-    if (number("SHOW server_version_num") < 140_000) {
-      throw new SourceException("PostgreSQL at " + address + " is older than 14; upgrade it");
-    }
-  }
-
-  private void requirePrimary() {
-    // A standby's snapshots leave out running transactions, so they are no tokens.
-    if (isStandby()) {
-      throw new SourceException(
-          "PostgreSQL at " + address + " is a standby; source.url must name the primary");
     }
   }
 

@@ -41,12 +41,9 @@ public final class LoadSampler {
         FROM pg_stat_get_activity(NULL) WHERE NOT starts_with(application_name, '@name@ ')
         """;
     Sample now =
-        database
-            .query(
-                names.sql(sql),
-                row ->
-                    new Sample(row.getDouble(1), row.getInt(2), row.getLong(3), row.getBoolean(4)))
-            .getFirst();
+        database.row(
+            names.sql(sql),
+            row -> new Sample(row.getDouble(1), row.getInt(2), row.getLong(3), row.getBoolean(4)));
     Sample before = last;
     last = now;
     if (before == null || now.seconds() <= before.seconds()) {

@@ -1,7 +1,13 @@
 package dev.tidemark.source.postgres.connection;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.model.table.TableName;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,6 +58,15 @@ public record Names(String object) {
   /** Puts the pipeline's names into a statement. Users' text must be added afterwards. */
   public String sql(String template) {
     return template.replace("@publications@", publications()).replace("@name@", object);
+  }
+
+  /** A file of SQL that lies beside this class. */
+  public static String resource(Class<?> neighbour, String name) {
+    try (InputStream file = requireNonNull(neighbour.getResourceAsStream(name))) {
+      return new String(file.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Control characters are escaped, so that a name cannot end a comment in a printed script. */

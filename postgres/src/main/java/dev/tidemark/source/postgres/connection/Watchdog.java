@@ -1,12 +1,7 @@
 package dev.tidemark.source.postgres.connection;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
+import dev.tidemark.failure.Polling;
 import dev.tidemark.source.SourceException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -26,7 +21,7 @@ import java.util.function.Supplier;
  * one.
  */
 public final class Watchdog {
-  private static final String LOOP = load();
+  private static final String LOOP = Names.resource(Watchdog.class, "watchdog.sql");
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** The loop outlasts this connection, unless an administrator ends it. */
@@ -58,7 +53,7 @@ public final class Watchdog {
       // Readers begin together, and there is a place for only one more connection. The lock makes
       // them take turns, but its holder may be frozen, so nobody waits for it for long.
       String turn = names.sql("SELECT pg_try_advisory_lock(hashtext('@name@'), 1)");
-      var _ = Backends.await(PATIENCE, () -> isRunning() || database.test(turn));
+      var _ = Polling.until(PATIENCE, Backends.NAP, () -> isRunning() || database.test(turn));
       try {
         start();
       } finally {
@@ -90,7 +85,7 @@ public final class Watchdog {
     try (Database own = connect.get()) {
       own.execute("SET client_connection_check_interval = 0; SET lock_timeout = 0");
       own.wire().sendQuery(expand(LOOP));
-      if (!Backends.await(PATIENCE, this::isRunning)) {
+      if (!Polling.until(PATIENCE, Backends.NAP, this::isRunning)) {
         throw new SourceException("Tidemark's watchdog did not start; see PostgreSQL's log");
       }
     }
@@ -111,13 +106,5 @@ public final class Watchdog {
 
   private String expand(String sql) {
     return Backends.expand(sql.replace("@watchdog@", "@name@ watchdog"), names);
-  }
-
-  private static String load() {
-    try (InputStream file = requireNonNull(Watchdog.class.getResourceAsStream("watchdog.sql"))) {
-      return new String(file.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

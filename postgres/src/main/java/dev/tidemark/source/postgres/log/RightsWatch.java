@@ -51,8 +51,7 @@ final class RightsWatch implements AutoCloseable {
       LockSupport.parkNanos(askedNanos + LEAST_INTERVAL.toNanos() - System.nanoTime());
     }
     askedNanos = System.nanoTime();
-    Rights now =
-        database.query(question, row -> new Rights(row.getLong(1), row.getLong(2))).getFirst();
+    Rights now = database.row(question, row -> new Rights(row.getLong(1), row.getLong(2)));
     if (first) {
       shutIfChanged(now);
     } else if (now.hash != hash) {

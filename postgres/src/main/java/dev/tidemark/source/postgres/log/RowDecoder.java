@@ -65,10 +65,9 @@ final class RowDecoder {
       }
       TableName name = relation.name();
       if (before.hasBadText() || after.hasBadText()) {
-        transaction.addRefusal(id, name, CaptureProblems.reason(CaptureProblems.badText(name)));
+        transaction.addRefusal(id, name, CaptureProblems.badText(name).sentence());
       } else if (!whole) {
-        transaction.addRefusal(
-            id, name, CaptureProblems.reason(CaptureProblems.partialIdentity(name)));
+        transaction.addRefusal(id, name, CaptureProblems.partialIdentity(name).sentence());
       } else {
         Slice oldRow = hasOld ? image(id, relation, before, transaction) : null;
         Slice newRow = hasNew ? image(id, relation, after, transaction) : null;

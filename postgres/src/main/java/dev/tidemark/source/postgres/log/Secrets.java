@@ -26,10 +26,8 @@ final class Secrets {
     String sql =
         "SELECT encode(secret, 'hex'), encode(former_secret, 'hex'), former_until"
             + " FROM @name@.tidemark_state";
-    return database
-        .query(
-            names.sql(sql), row -> new Secrets(row.getString(1), row.getString(2), row.getLong(3)))
-        .getFirst();
+    return database.row(
+        names.sql(sql), row -> new Secrets(row.getString(1), row.getString(2), row.getLong(3)));
   }
 
   byte[] present() {

@@ -17,12 +17,11 @@ final class Timelines {
 
   /** Needs a replication connection. */
   static Timeline read(Database database) {
-    int id = database.query("IDENTIFY_SYSTEM", row -> row.getInt("timeline")).getFirst();
+    int id = database.row("IDENTIFY_SYSTEM", row -> row.getInt("timeline"));
     Map<Integer, Long> forks = new HashMap<>();
     if (id > 1) {
       Matcher line =
-          FORK.matcher(
-              database.query("TIMELINE_HISTORY " + id, row -> row.getString("content")).getFirst());
+          FORK.matcher(database.row("TIMELINE_HISTORY " + id, row -> row.getString("content")));
       while (line.find()) {
         forks.put(
             Integer.parseInt(line.group(1)), LogSequenceNumber.valueOf(line.group(2)).asLong());

@@ -108,14 +108,14 @@ public final class Copier {
 
   private static RuntimeException blame(SourceException error, TableName table) {
     if (ServerErrors.isBadText(error)) {
-      return new TableException(CaptureProblems.reason(CaptureProblems.badText(table)));
+      return new TableException(CaptureProblems.badText(table).sentence());
     }
     if (ServerErrors.isTooLarge(error)) {
-      return new TableException(CaptureProblems.reason(CaptureProblems.rowTooLarge(table)));
+      return new TableException(CaptureProblems.rowTooLarge(table).sentence());
     }
     return ServerErrors.isCausedByData(error)
         ? new TableException(
-            CaptureProblems.reason(CaptureProblems.unprintable(table, ServerErrors.state(error))))
+            CaptureProblems.unprintable(table, ServerErrors.state(error)).sentence())
         : error;
   }
 

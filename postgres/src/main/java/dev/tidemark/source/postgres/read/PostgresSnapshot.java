@@ -20,9 +20,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code REPEATABLE READ} transaction that holds the ordinary read lock on one table. */
-final class PostgresSnapshot implements Snapshot {
+public final class PostgresSnapshot implements Snapshot {
   /** Enough for bounds that are good to a fraction of a part. */
   private static final int SAMPLE_PAGES_PER_PART = 16;
 
@@ -37,9 +38,10 @@ final class PostgresSnapshot implements Snapshot {
   private final TableName name;
   private final long relation;
   private final List<Attribute> attributes;
-  private final Token token;
   private final Predicate<List<Integer>> lostIndex;
   private final boolean seesPlaces;
+  private Token token;
+  private @Nullable Runnable standbyProof;
   private boolean preferIndexes;
   private boolean closed;
 
@@ -59,6 +61,16 @@ final class PostgresSnapshot implements Snapshot {
     this.relation = shape.relation();
     this.attributes = attributes;
     this.token = token;
+  }
+
+  /**
+   * Makes it a read on a standby, where its own token is wrong. It is then good only if it can be
+   * closed: {@code proof} throws unless the standby was following the primary when the read began.
+   */
+  public Snapshot onStandby(Token seen, Runnable proof) {
+    token = seen;
+    standbyProof = proof;
+    return this;
   }
 
   @Override
@@ -100,7 +112,7 @@ final class PostgresSnapshot implements Snapshot {
 
   @Override
   public String share() {
-    return database.text("SELECT pg_export_snapshot()");
+    return standbyProof != null ? UNSHARED : database.text("SELECT pg_export_snapshot()");
   }
 
   @Override
@@ -156,6 +168,10 @@ final class PostgresSnapshot implements Snapshot {
     if (!closed) {
       closed = true;
       rollBack(database);
+      // The proof waits for replay, and replay may be waiting for the snapshot, so that ends first.
+      if (standbyProof != null) {
+        standbyProof.run();
+      }
     }
   }
 

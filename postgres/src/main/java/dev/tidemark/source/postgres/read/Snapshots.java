@@ -4,7 +4,6 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.ShapeChangedException;
-import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
@@ -36,12 +35,12 @@ public record Snapshots(
   static final String AFTER_CATALOG = "ROLLBACK TO catalog; RELEASE catalog;";
 
   /** {@code adopt} is a statement that imports another snapshot, or empty. */
-  public Snapshot begin(Shape shape, String adopt) {
+  public PostgresSnapshot begin(Shape shape, String adopt) {
     return begin(shape, "", adopt);
   }
 
   /** {@code before} ends with a semicolon, and runs just ahead of the transaction. */
-  public Snapshot begin(Shape shape, String before, String adopt) {
+  public PostgresSnapshot begin(Shape shape, String before, String adopt) {
     database.requireIdle();
     boolean byColumns = unlockable.contains(shape.relation());
     try {
@@ -58,15 +57,12 @@ public record Snapshots(
               + BEFORE_CATALOG);
       record Found(Token token, @Nullable String definition, boolean rowSecurity) {}
       Found found =
-          database
-              .query(
-                  names.sql(
-                      "SELECT pg_current_snapshot()::text, @name@.describe(oid),"
-                          + " row_security_active(oid) FROM (SELECT ?::oid) t (oid)"),
-                  row ->
-                      new Found(parseToken(row.getString(1)), row.getString(2), row.getBoolean(3)),
-                  shape.relation())
-              .getFirst();
+          database.row(
+              names.sql(
+                  "SELECT pg_current_snapshot()::text, @name@.describe(oid),"
+                      + " row_security_active(oid) FROM (SELECT ?::oid) t (oid)"),
+              row -> new Found(parseToken(row.getString(1)), row.getString(2), row.getBoolean(3)),
+              shape.relation());
       Definition definition =
           found.definition() == null ? null : Definition.parse(found.definition());
       if (definition == null) {
@@ -114,21 +110,18 @@ public record Snapshots(
   private boolean admit(Definition definition, Set<String> denied) {
     record Rights(boolean sameFile, boolean seesPlaces, List<String> withheld) {}
     Rights rights =
-        database
-            .query(
-                """
-                SELECT relfilenode = pg_relation_filenode(to_regclass(format('%%I.%%I', ?, ?))),
-                  has_column_privilege(oid, 'ctid', 'SELECT'), %s AS withheld
-                FROM pg_class c WHERE oid = ?::oid
-                """
-                    .formatted(Inventory.WITHHELD_COLUMNS),
-                row ->
-                    new Rights(
-                        row.getBoolean(1), row.getBoolean(2), Inventory.texts(row, "withheld")),
-                definition.schema(),
-                definition.table(),
-                definition.relation())
-            .getFirst();
+        database.row(
+            """
+            SELECT relfilenode = pg_relation_filenode(to_regclass(format('%%I.%%I', ?, ?))),
+              has_column_privilege(oid, 'ctid', 'SELECT'), %s AS withheld
+            FROM pg_class c WHERE oid = ?::oid
+            """
+                .formatted(Inventory.WITHHELD_COLUMNS),
+            row ->
+                new Rights(row.getBoolean(1), row.getBoolean(2), Inventory.texts(row, "withheld")),
+            definition.schema(),
+            definition.table(),
+            definition.relation());
     if (!rights.sameFile()) {
       throw new SourceException(definition.name() + " was rewritten as its read began");
     }
@@ -136,8 +129,7 @@ public record Snapshots(
     if (!withheld.isEmpty()) {
       String role = database.text("SELECT current_user");
       throw new TableException(
-          CaptureProblems.reason(
-              CaptureProblems.withheld(definition.name(), role, withheld).orElseThrow()));
+          CaptureProblems.withheld(definition.name(), role, withheld).orElseThrow().sentence());
     }
     return rights.seesPlaces();
   }
@@ -165,7 +157,6 @@ public record Snapshots(
   private TableException refusal(Shape shape, boolean readable) {
     String role = database.text("SELECT current_user");
     return new TableException(
-        CaptureProblems.reason(
-            CaptureProblems.forRole(shape.name(), role, readable, true).orElseThrow()));
+        CaptureProblems.forRole(shape.name(), role, readable, true).orElseThrow().sentence());
   }
 }

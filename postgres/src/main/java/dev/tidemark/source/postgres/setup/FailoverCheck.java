@@ -53,7 +53,7 @@ public record FailoverCheck(
             SELECT pid NOT IN (SELECT active_pid FROM pg_replication_slots WHERE active)
               AND NOT starts_with(application_name, 'tidemark_') FROM pg_stat_replication
             """),
-        primary.query(AWAITED, row -> row.getString(1)),
+        primary.texts(AWAITED),
         finder.othersThan(primary));
   }
 

@@ -50,7 +50,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
   /** Lists what exists and, if {@code remove}, removes it. */
   public List<String> destroy(Database database, boolean remove) {
     List<String> found =
-        database.query(
+        database.texts(
             names.sql(
                 """
                 SELECT 'replication slot ' || slot_name FROM pg_replication_slots
@@ -63,8 +63,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
                 UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger
                 JOIN pg_proc p ON p.oid = evtfoid WHERE pronamespace = to_regnamespace('@name@')
                 UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = '@name@'
-                """),
-            row -> row.getString(1));
+                """));
     if (remove && !found.isEmpty()) {
       new ReplicationSlot(database, names).drop();
       try {

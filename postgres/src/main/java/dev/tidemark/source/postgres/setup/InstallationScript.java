@@ -1,7 +1,5 @@
 package dev.tidemark.source.postgres.setup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.tidemark.source.postgres.catalog.ConflictingPublication;
@@ -10,9 +8,6 @@ import dev.tidemark.source.postgres.catalog.Subscriptions;
 import dev.tidemark.source.postgres.catalog.TypeParts;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PrimaryFinder;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 
 /** The SQL that makes a pipeline's objects, or brings those of an earlier release up to date. */
@@ -69,7 +64,10 @@ final class InstallationScript {
   private InstallationScript() {}
 
   static String write(Installation installation) {
-    String parts = String.join("\n", PARTS.stream().map(InstallationScript::resource).toList());
+    String parts =
+        PARTS.stream()
+            .map(part -> Names.resource(InstallationScript.class, part))
+            .collect(joining("\n"));
     String script =
         FRAME
             .replace("@parts@", parts)
@@ -102,13 +100,5 @@ final class InstallationScript {
 
   private static String array(List<String> texts) {
     return texts.stream().map(Names::literal).collect(joining(", ", "ARRAY[", "]::text[]"));
-  }
-
-  private static String resource(String name) {
-    try (InputStream file = requireNonNull(InstallationScript.class.getResourceAsStream(name))) {
-      return new String(file.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

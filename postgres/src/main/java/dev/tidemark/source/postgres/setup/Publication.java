@@ -41,8 +41,8 @@ public record Publication(Database database, Installation installation, SourceOp
         new ArrayList<>(
             publishAndDescribe(found.stream().filter(each -> each.doubt.isEmpty()).toList()));
     for (Found table : found) {
-      table.doubt.ifPresent(doubt ->
-          descriptions.add(new Description.Refused(table.name, CaptureProblems.reason(doubt))));
+      table.doubt.ifPresent(
+          doubt -> descriptions.add(new Description.Refused(table.name, doubt.sentence())));
     }
     return descriptions;
   }
@@ -94,8 +94,7 @@ public record Publication(Database database, Installation installation, SourceOp
         .filter(_ -> !table.published())
         .or(() -> forRole)
         .or(() -> CaptureProblems.withheld(table.name(), installation.role(), withheld))
-        .<Description>map(
-            found -> new Description.Refused(table.name(), CaptureProblems.reason(found)))
+        .<Description>map(found -> new Description.Refused(table.name(), found.sentence()))
         .orElseGet(() -> table.describe(denied, options));
   }
 

@@ -39,11 +39,9 @@ public record ReplicationSlot(Database database, Names names) {
   public record Relayed(long exactly, long atLeast) {}
 
   public Relayed relayed() {
-    return database
-        .query(
-            names.sql("SELECT exactly, at_least FROM @name@.relayed()"),
-            row -> new Relayed(row.getLong(1), row.getLong(2)))
-        .getFirst();
+    return database.row(
+        names.sql("SELECT exactly, at_least FROM @name@.relayed()"),
+        row -> new Relayed(row.getLong(1), row.getLong(2)));
   }
 
   /** Must be run before a relay drops the slot, as that relay may die before it has told Kafka. */

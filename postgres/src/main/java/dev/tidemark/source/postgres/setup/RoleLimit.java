@@ -33,17 +33,15 @@ record RoleLimit(String role, int present, int wanted) {
         FROM pg_roles r WHERE rolname = session_user
         """;
     int share = Backends.share(maxConnections);
-    return database
-        .query(
-            names.sql(sql.replace("@tables@", Inventory.TABLES)),
-            row -> {
-              int present = row.getBoolean(2) ? -1 : row.getInt(1);
-              boolean shared =
-                  row.getBoolean(2) || row.getBoolean(3) || (present >= 0 && row.getBoolean(4));
-              boolean tooLow = present >= 0 && present < share;
-              return new RoleLimit(role, present, shared && !tooLow ? present : share);
-            })
-        .getFirst();
+    return database.row(
+        names.sql(sql.replace("@tables@", Inventory.TABLES)),
+        row -> {
+          int present = row.getBoolean(2) ? -1 : row.getInt(1);
+          boolean shared =
+              row.getBoolean(2) || row.getBoolean(3) || (present >= 0 && row.getBoolean(4));
+          boolean tooLow = present >= 0 && present < share;
+          return new RoleLimit(role, present, shared && !tooLow ? present : share);
+        });
   }
 
   Optional<Problem> problem() {

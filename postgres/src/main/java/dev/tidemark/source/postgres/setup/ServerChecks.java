@@ -3,7 +3,6 @@ package dev.tidemark.source.postgres.setup;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
@@ -23,7 +22,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
   /** Throws if any problem is fatal. */
   public void enforce() {
     List<String> reasons =
-        problems().stream().filter(Problem::fatal).map(CaptureProblems::reason).toList();
+        problems().stream().filter(Problem::fatal).map(Problem::sentence).toList();
     if (!reasons.isEmpty()) {
       throw new SourceException(String.join(". Also, ", reasons));
     }
@@ -203,14 +202,13 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     }
     // Tidemark's own session sees only the server's and its database's value.
     for (String other :
-        database.query(
+        database.texts(
             """
             SELECT DISTINCT pg_get_userbyid(setrole)::text FROM pg_db_role_setting, unnest(setconfig) setting
             WHERE setrole <> 0 AND setting ~* '^event_triggers=(of|[fn0])'
               AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
             ORDER BY 1
-            """,
-            row -> row.getString(1))) {
+            """)) {
       problems.add(
           risk(
               "hidden_ddl",
@@ -252,7 +250,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
    */
   private void forgers(List<Problem> problems) {
     for (String reader :
-        database.query(
+        database.texts(
             """
             SELECT rolname::text FROM pg_roles r
             WHERE rolcanlogin AND NOT rolsuper AND NOT rolreplication AND rolname <> current_user
@@ -260,8 +258,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
                 SELECT FROM pg_proc p WHERE proname = 'pg_logical_emit_message'
                   AND has_function_privilege(r.oid, p.oid, 'EXECUTE'))
             ORDER BY 1
-            """,
-            row -> row.getString(1))) {
+            """)) {
       Problem risk =
           risk(
               "secret_readers",

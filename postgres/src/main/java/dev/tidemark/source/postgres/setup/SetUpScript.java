@@ -1,7 +1,6 @@
 package dev.tidemark.source.postgres.setup;
 
 import dev.tidemark.source.SourceAdmin.Problem;
-import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.InventoriedTable;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Names;
@@ -26,8 +25,7 @@ public final class SetUpScript {
       script.steps.add(
           "DO $$ BEGIN RAISE %s USING MESSAGE = %s; END $$;"
               .formatted(
-                  reader.fatal() ? "EXCEPTION" : "NOTICE",
-                  Names.literal(CaptureProblems.reason(reader))));
+                  reader.fatal() ? "EXCEPTION" : "NOTICE", Names.literal(reader.sentence())));
     }
     script.undo.add(
         installation
@@ -142,7 +140,7 @@ public final class SetUpScript {
                 .collect(Collectors.joining(", ", "ARRAY[", "]")));
       }
       for (Problem caution : table.cautions()) {
-        steps.add(comment(CaptureProblems.reason(caution)));
+        steps.add(comment(caution.sentence()));
       }
       steps.add(names.sql("CALL @name@.prepare(") + String.join(", ", arguments) + ");");
       if (!table.granted()) {

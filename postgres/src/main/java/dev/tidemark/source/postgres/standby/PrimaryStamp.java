@@ -33,17 +33,15 @@ record PrimaryStamp(Database primary, Names names, long boot, long pos, Token to
           setval('@name@.stamp_pos', (pg_current_wal_insert_lsn() - '0/0')::bigint),
           pg_current_snapshot()::text
         """;
-    return primary
-        .query(
-            names.sql(sql),
-            row ->
-                new PrimaryStamp(
-                    primary,
-                    names,
-                    row.getLong(1),
-                    row.getLong(2),
-                    Snapshots.parseToken(row.getString(3))))
-        .getFirst();
+    return primary.row(
+        names.sql(sql),
+        row ->
+            new PrimaryStamp(
+                primary,
+                names,
+                row.getLong(1),
+                row.getLong(2),
+                Snapshots.parseToken(row.getString(3))));
   }
 
   /** Returns once the standby shows this stamp or a later one, or throws. */
@@ -72,12 +70,9 @@ record PrimaryStamp(Database primary, Names names, long boot, long pos, Token to
           (SELECT last_value FROM @name@.stamp_boot)
         """;
     Shown shown =
-        standby
-            .query(
-                names.sql(sql),
-                row ->
-                    new Shown(row.getBoolean(1), row.getLong(2) >= pos && row.getLong(3) == boot))
-            .getFirst();
+        standby.row(
+            names.sql(sql),
+            row -> new Shown(row.getBoolean(1), row.getLong(2) >= pos && row.getLong(3) == boot));
     if (!shown.stamp() && !shown.recovering()) {
       throw new SourceException(PROMOTED);
     }

@@ -39,9 +39,8 @@ final class ReplayWatch implements StandbyWatch {
     // A reader looks to the watchdog only between its statements.
     watchdog.wake();
     Sample now =
-        database
-            .query(SQL, row -> new Sample(System.nanoTime() / 1000, row.getLong(1), row.getLong(2)))
-            .getFirst();
+        database.row(
+            SQL, row -> new Sample(System.nanoTime() / 1000, row.getLong(1), row.getLong(2)));
     if (unreplayed.size() < MOST_SAMPLES) {
       unreplayed.add(now);
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.standby;
 
+import dev.tidemark.failure.Polling;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
@@ -7,7 +8,7 @@ import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * Says what a standby lacks. It may not write a stamp, so it goes by positions in the log. No
@@ -59,18 +60,12 @@ record StandbyCheck(PostgresUrl url, Database primary, Names names) {
 
   /** Whether it soon reaches where the primary is now, without passing the primary. */
   private boolean follows(Database standby) {
-    long deadlineNanos = System.nanoTime() + PrimaryStamp.PATIENCE.toNanos();
     long flushed = flushed();
     // A flush that ends with a page may end inside a record, which replay cannot reach yet.
     long wanted = flushed % PAGE_BYTES == 0 ? flushed - PAGE_BYTES : flushed;
-    long replayed;
-    while ((replayed = standby.number("SELECT pg_last_wal_replay_lsn() - '0/0'")) < wanted) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        return false;
-      }
-      LockSupport.parkNanos(NAP.toNanos());
-    }
-    return replayed <= flushed();
+    LongSupplier replayed = () -> standby.number("SELECT pg_last_wal_replay_lsn() - '0/0'");
+    return Polling.until(PrimaryStamp.PATIENCE, NAP, () -> replayed.getAsLong() >= wanted)
+        && replayed.getAsLong() <= flushed();
   }
 
   private long flushed() {

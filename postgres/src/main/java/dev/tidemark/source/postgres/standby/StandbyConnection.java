@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Shape;
-import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
@@ -12,6 +11,7 @@ import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.read.Copier;
+import dev.tidemark.source.postgres.read.PostgresSnapshot;
 import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.read.WholeTables;
 import java.util.HashSet;
@@ -39,7 +39,7 @@ final class StandbyConnection implements AutoCloseable {
   private static final String PROBE = "SELECT set_config('@name@.token', @name@.probe(), true)";
 
   /** A snapshot's own token is wrong on a standby. */
-  record Begun(Snapshot snapshot, Token token) {}
+  record Begun(PostgresSnapshot snapshot, Token token) {}
 
   private final Database database;
   private final Names names;
@@ -72,7 +72,7 @@ final class StandbyConnection implements AutoCloseable {
                 seed.end(), seed.running().stream().map(String::valueOf).collect(joining(",")));
     long deadlineNanos = System.nanoTime() + PrimaryStamp.PATIENCE.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      Snapshot snapshot = snapshots.begin(shape, catchUp, names.sql(PROBE));
+      PostgresSnapshot snapshot = snapshots.begin(shape, catchUp, names.sql(PROBE));
       String text = database.text(names.sql("SELECT current_setting('@name@.token')"));
       Token token = text.isEmpty() ? null : Snapshots.parseToken(text);
       if (token != null && token.running().size() <= seed.running().size() + MOST_NEWLY_RUNNING) {

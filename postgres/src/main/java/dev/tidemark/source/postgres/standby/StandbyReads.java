@@ -112,7 +112,7 @@ public final class StandbyReads implements AutoCloseable {
     StandbyConnection.Begun begun = open.begin(shape, PrimaryStamp.write(primary, names));
     PrimaryStamp after = PrimaryStamp.write(primary, names);
     BrokenReads.Attempt attempt = standbys.brokenReads().begin(shape.relation());
-    return new StandbySnapshot(begun.snapshot(), begun.token(), () -> prove(open, after, attempt));
+    return begun.snapshot().onStandby(begun.token(), () -> prove(open, after, attempt));
   }
 
   /** A read that broke has closed its connection, so it fails here too. */
