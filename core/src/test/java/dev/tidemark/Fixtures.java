@@ -1,5 +1,6 @@
 package dev.tidemark;
 
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
@@ -119,5 +120,19 @@ public final class Fixtures {
         freshSeq,
         false,
         null);
+  }
+
+  public static Mark.Start withSeqBase(Mark.Start start, long base) {
+    return new Mark.Start(
+        start.capture(),
+        start.epoch(),
+        start.basis(),
+        start.written(),
+        start.estimatedBytes(),
+        start.estimatedRows(),
+        start.describedAfter(),
+        start.late(),
+        start.replacesDropped(),
+        base);
   }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.verify;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.model.progress.TableState;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,15 +27,10 @@ public final class CapShare implements LongSupplier {
   @Override
   public long getAsLong() {
     if (cap > 0 && System.nanoTime() - lookedNanos >= LOOK_NANOS) {
-      boolean nodesRead = progress.allLanes(shards).anyMatch(CapShare::isBeingRead);
+      boolean nodesRead = progress.allLanes(shards).anyMatch(LaneProgress::beingRead);
       share = Math.ceilDiv(cap, nodesRead ? 2 : 1);
       lookedNanos = System.nanoTime();
     }
     return share;
-  }
-
-  private static boolean isBeingRead(LaneProgress lane) {
-    return !lane.paused()
-        && (lane.state() == TableState.COPYING || lane.state() == TableState.REPAIRING);
   }
 }

@@ -3,7 +3,6 @@ package dev.tidemark.copy.planner;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ record Generation(int epoch, long pos, boolean retracting) {
         records.add(
             new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
         digest = digest.plus(lane.frozen().digest());
-      } else if (lane.state() != TableState.COPYING && lane.state() != TableState.REPAIRING) {
+      } else if (!lane.state().hasCopy()) {
         // A lane has a generation in every state, but only a copy can have nothing to subtract.
         return Optional.empty();
       }

@@ -2,7 +2,6 @@ package dev.tidemark.copy.planner;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.model.progress.TableState;
 import java.util.stream.IntStream;
 
 /**
@@ -30,15 +29,10 @@ final class LagShare {
   private static long rowsLeft(ProgressView progress, int shard) {
     return progress.shard(shard).stream()
         .flatMap(report -> report.lanes().stream())
-        .filter(LagShare::isBeingRead)
+        .filter(LaneProgress::beingRead)
         .mapToLong(lane ->
             Math.max(0, lane.estimatedRows() / lane.placement().lanes() - lane.copiedRows()))
         .max()
         .orElse(0);
-  }
-
-  private static boolean isBeingRead(LaneProgress lane) {
-    return !lane.paused()
-        && (lane.state() == TableState.COPYING || lane.state() == TableState.REPAIRING);
   }
 }

@@ -142,20 +142,6 @@ public sealed interface Mark {
       this(capture, epoch, basis, written, bytes, rows, 0, false, false, 0);
     }
 
-    public Start withSeqBase(long base) {
-      return new Start(
-          capture,
-          epoch,
-          basis,
-          written,
-          estimatedBytes,
-          estimatedRows,
-          describedAfter,
-          late,
-          replacesDropped,
-          base);
-    }
-
     public Start confirmed(long pos, boolean isLate) {
       return new Start(
           capture,

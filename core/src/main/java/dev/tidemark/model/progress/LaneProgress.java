@@ -153,6 +153,10 @@ public record LaneProgress(
     return state == TableState.REPAIRING && relation == 0;
   }
 
+  public boolean beingRead() {
+    return state.hasCopy() && !paused;
+  }
+
   /**
    * Whether consumers may hold rows of a retired lane. A format with no truncate gives up counting
    * the rows that it keeps, so its digest does not show them.

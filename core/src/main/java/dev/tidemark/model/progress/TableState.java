@@ -9,5 +9,10 @@ public enum TableState {
   LIVE,
   FAILED,
   /** Dropped, or no longer included. */
-  RETIRED
+  RETIRED;
+
+  /** Whether a copy or a repair is under way. */
+  public boolean hasCopy() {
+    return this == COPYING || this == REPAIRING;
+  }
 }

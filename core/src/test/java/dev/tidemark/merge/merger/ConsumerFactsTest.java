@@ -77,7 +77,7 @@ class ConsumerFactsTest extends MutedOutput {
   void recordsNameTheirEpochAndEarlyOnesTheirPlace(@TempDir Path spills) {
     insert();
     merger = resume(MergerState.blank(2, false), spills);
-    mark(new Mark.Start(CAPTURE, 2, pos, false, 0, 0).withSeqBase(1000));
+    mark(Fixtures.withSeqBase(new Mark.Start(CAPTURE, 2, pos, false, 0, 0), 1000));
     insert();
     assertThat(told)
         .containsExactly(

@@ -31,9 +31,9 @@ class SeqBaseTest {
 
   @Test
   void aBlankLaneBeginsWithOneTruncateAboveItsBase() {
-    shard.mark(shard.startOf(JSON).withSeqBase(5000));
+    shard.mark(Fixtures.withSeqBase(shard.startOf(JSON), 5000));
     shard.insert(JSON);
-    shard.mark(shard.startOf(JSON).withSeqBase(5000));
+    shard.mark(Fixtures.withSeqBase(shard.startOf(JSON), 5000));
     shard.cover();
     shard.insert(JSON);
 
@@ -45,13 +45,13 @@ class SeqBaseTest {
     Settings settings = Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
     Capture keyed =
         Samples.capture(TABLE, settings, List.of(Samples.column("id", "text")), List.of(0));
-    shard.mark(shard.startOf(keyed).withSeqBase(5000));
+    shard.mark(Fixtures.withSeqBase(shard.startOf(keyed), 5000));
 
     assertThat(shard.lane().retracting()).isTrue();
     assertThat(shard.merger.copies().getFirst().abandoned().orElseThrow().fromSeq()).isOne();
 
     shard.cover();
-    shard.mark(shard.startOf(keyed).withSeqBase(5000));
+    shard.mark(Fixtures.withSeqBase(shard.startOf(keyed), 5000));
     shard.cover();
     shard.insert(keyed);
     assertThat(shard.records).containsExactly("change 5001");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Cursor;
@@ -179,7 +180,7 @@ class LostShardTest {
   private void start(long base) {
     Mark.Start start =
         new Mark.Start(table.capture, shard.lineage.epoch(), Long.MAX_VALUE, false, 0, 0);
-    table.generation = shard.mark(start.withSeqBase(base));
+    table.generation = shard.mark(Fixtures.withSeqBase(start, base));
     table.heartbeat();
     table.token = new Token(shard.cursor.pos() + 1, List.of());
     shard.mark(new Mark.Low(ScriptedTable.PLACEMENT, table.generation, 1, Range.ALL));

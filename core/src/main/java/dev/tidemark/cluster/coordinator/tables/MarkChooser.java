@@ -1,6 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
@@ -38,14 +39,7 @@ final class MarkChooser {
   /**
    * @param restMillis the least time before the table is looked at again
    */
-  record Decision(Placement placement, @Nullable Mark mark, long restMillis) {
-    /** Every start has the base, as only a lane knows for certain whether it has started blank. */
-    Decision above(long seqBase) {
-      return mark instanceof Mark.Start start
-          ? new Decision(placement, start.withSeqBase(seqBase), restMillis)
-          : this;
-    }
-  }
+  record Decision(Placement placement, @Nullable Mark mark, long restMillis) {}
 
   private record Audit(int layout, List<TableName> parents) {}
 
@@ -75,7 +69,10 @@ final class MarkChooser {
   }
 
   Decision choose(
-      PendingTable table, Description description, int epoch, Supplier<List<TableName>> all) {
+      PendingTable table,
+      Description description,
+      Catalog.Binding binding,
+      Supplier<List<TableName>> all) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {
       return refuse(
@@ -92,7 +89,7 @@ final class MarkChooser {
       case Description.Usable(Shape shape) ->
           doubt(table, all)
               .map(reason -> refuse(table, reason))
-              .orElseGet(() -> accept(table, shape, epoch));
+              .orElseGet(() -> accept(table, shape, binding));
       case Description.Refused refused -> refuse(table, refused.reason());
       case Description.Dropped _ -> new Decision(table.placement(), null, 0);
     };
@@ -104,7 +101,7 @@ final class MarkChooser {
     return neverStarted ? config.doubt(table.name(), all) : Optional.empty();
   }
 
-  private Decision accept(PendingTable table, Shape shape, int epoch) {
+  private Decision accept(PendingTable table, Shape shape, Catalog.Binding binding) {
     if (shape.relation() != table.listing().relation()
         || !shape.isAttachedAs(table.listing().attachment())) {
       // It was replaced or moved after the list was made, and only the next list says what became
@@ -130,10 +127,11 @@ final class MarkChooser {
     }
     RowHashes hashes = RowHashes.choose(shape, table.placement(), table.record().laneColumns());
     Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
+    // Every start has the base, as only a lane knows for certain whether it has started blank.
     Mark start =
         new Mark.Start(
             capture,
-            epoch,
+            binding.epoch(),
             table.basis(),
             PendingTable.written(table.lanes()),
             table.listing().bytes(),
@@ -141,7 +139,7 @@ final class MarkChooser {
             0,
             false,
             table.lanes().stream().anyMatch(lane -> isDropped(lane.relation())),
-            0);
+            binding.history().seqBase());
     audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
     return new Decision(table.placement(), start, restMillis(table));
   }

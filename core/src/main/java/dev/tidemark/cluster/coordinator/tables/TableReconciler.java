@@ -313,11 +313,9 @@ public final class TableReconciler implements AutoCloseable {
                   table.listing().relation(),
                   descriptions.getOrDefault(table.name(), new Description.Dropped()));
           Decision decision =
-              markChooser.choose(
-                  table, families.review(table, description), binding.epoch(), () -> names);
+              markChooser.choose(table, families.review(table, description), binding, () -> names);
           return barrier.review(table, decision);
         })
-        .map(decision -> decision.above(binding.history().seqBase()))
         .toList();
   }
 
