@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Numbers above any that were used before a loss. They go by the clock, as that holds even if every
@@ -33,10 +34,23 @@ public final class Bases {
   private Bases() {}
 
   /**
-   * A base for seq. The last one may have gone by a faster clock. Then the time is added to what is
-   * stored, which clears any uncommitted records and still gives each try its own base.
+   * Chooses a base for seq, and has the source keep it. So the next one clears it even if Kafka has
+   * been restored meanwhile, and the next clock is behind this one.
+   *
+   * @param note as {@code Session#noteSeqBase}
    */
-  public static long seq(Collection<LaneProgress> lanes, long lastBase, long wallMillis) {
+  public static long choose(
+      LongUnaryOperator note, Collection<LaneProgress> lanes, long lastBase, long wallMillis) {
+    long base = seq(lanes, Math.max(lastBase, note.applyAsLong(0)), wallMillis);
+    var _ = note.applyAsLong(base);
+    return base;
+  }
+
+  /**
+   * The last base may have gone by a faster clock. Then the time is added to what is stored, which
+   * clears any uncommitted records and still gives each try its own base.
+   */
+  static long seq(Collection<LaneProgress> lanes, long lastBase, long wallMillis) {
     long stored =
         lanes.stream()
             .mapToLong(lane -> Math.max(lane.seq(), lane.earlySeq()))

@@ -75,7 +75,7 @@ public final class NewEpoch {
         catalog.tombstones().values().stream()
             .flatMap(dead -> Stream.concat(dead.seqs().stream(), dead.earlySeqs().stream()))
             .reduce(Math.max(history.seqBase(), remains.describedSeq()), Math::max);
-    long seqBase = Bases.seq(lanes, stored, wallMillis.getAsLong());
+    long seqBase = Bases.choose(session::noteSeqBase, lanes, stored, wallMillis.getAsLong());
     Binding based = bind(halted.with(new History(seqBase, whole, history.halt())));
 
     Set<TableName> present = survey.included().keySet();

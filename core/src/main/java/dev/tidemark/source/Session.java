@@ -83,6 +83,11 @@ public interface Session extends AutoCloseable {
     return 0;
   }
 
+  /** As {@link #noteCatalogReach}, for the highest base for seq that any command has chosen. */
+  default long noteSeqBase(long base) {
+    return 0;
+  }
+
   /** What a read that began now would see. */
   Token token();
 

@@ -9,6 +9,8 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Samples;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +31,15 @@ class BasesTest {
   void withNothingStoredItClearsWhatAnyLaneCanHaveEmittedSince() {
     assertThat(Bases.seq(List.of(), 0, NOW + 1000) - Bases.seq(List.of(), 0, NOW))
         .isEqualTo(4_000_000);
+  }
+
+  @Test
+  void itClearsABaseThatOnlyTheSourceKnowsThoughTheClockIsBehind() {
+    AtomicLong kept = new AtomicLong();
+    LongUnaryOperator source = base -> kept.accumulateAndGet(base, Math::max);
+    long forgotten = Bases.choose(source, List.of(), 0, NOW + 7_200_000);
+
+    assertThat(Bases.choose(source, List.of(), 0, NOW)).isGreaterThan(forgotten + 1_000_000);
   }
 
   @Test

@@ -59,7 +59,8 @@ final class ArrivalOracle {
     for (Owed write : database.owed) {
       world.count("event of a new table");
       Oracle.require(
-          events.hasAll(write.table(), write.pos(), laneCounts.get(write.table())),
+          excuses.givenUp.contains(write.table())
+              || events.hasAll(write.table(), write.pos(), laneCounts.get(write.table())),
           "a change to a new table has no event: %s",
           write);
     }

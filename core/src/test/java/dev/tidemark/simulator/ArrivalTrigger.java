@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /** The source's trigger for a table that takes a name. No writer may hold that table. */
 final class ArrivalTrigger {
   /** The name has had a table since the first commit above {@code afterPos}. */
-  record Announced(TableName table, long afterPos) {}
+  record Announced(TableName table, int history, long afterPos) {}
 
   private ArrivalTrigger() {}
 
@@ -17,7 +17,8 @@ final class ArrivalTrigger {
     relation.published = relation.usable;
     relation.announced = relation.published && database.anyStarted;
     if (database.anyStarted) {
-      database.arrivals.add(new Announced(relation.name, database.pos));
+      database.arrivals.add(
+          new Announced(relation.name, database.histories.size() - 1, database.pos));
     }
     database.world.count("arrival " + (relation.published ? past : "refused"));
     database.world.trace(

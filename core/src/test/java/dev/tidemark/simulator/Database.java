@@ -62,6 +62,7 @@ final class Database {
       long confirmed,
       long confirmedByTail,
       long catalogReach,
+      long seqBase,
       Timeline timeline,
       NavigableMap<Long, Integer> ancestry) {}
 
@@ -125,8 +126,10 @@ final class Database {
   /** As {@code Session#noteCatalogReach}. */
   long catalogReach;
 
-  /** How many restores were no promotion of a standby of the present primary. */
-  int partings;
+  long seqBase;
+
+  /** The run that began with the last restore that was no promotion of the primary's standby. */
+  long partedBoot;
 
   Timeline timeline = new Timeline(1, Map.of());
 
@@ -240,8 +243,9 @@ final class Database {
   }
 
   /** The position before the first announcement of this name, if that is below {@code at}. */
-  OptionalLong firstArrival(TableName name, long at) {
+  OptionalLong firstArrival(int history, TableName name, long at) {
     return arrivals.stream()
+        .filter(arrival -> makerOf(history, arrival.afterPos() + 1) == arrival.history())
         .filter(arrival -> arrival.table().equals(name) && arrival.afterPos() < at)
         .mapToLong(ArrivalTrigger.Announced::afterPos)
         .findFirst();
@@ -294,6 +298,7 @@ final class Database {
         confirmed,
         confirmedByTail,
         catalogReach,
+        seqBase,
         timeline,
         ancestries.getLast());
   }
@@ -306,7 +311,7 @@ final class Database {
   void restore(Backup backup, boolean promoted) {
     crash();
     restoredMicros = micros();
-    partings += promoted && backup.timeline().equals(timeline) ? 0 : 1;
+    partedBoot = promoted && backup.timeline().equals(timeline) ? partedBoot : 1L + crashes;
     relations.clear();
     backup.relations().forEach(relation -> relations.add(relation.copy()));
     log.clear();
@@ -316,6 +321,7 @@ final class Database {
     confirmed = backup.confirmed();
     confirmedByTail = backup.confirmedByTail();
     catalogReach = backup.catalogReach();
+    seqBase = backup.seqBase();
     doubt();
     timeline = backup.timeline();
     if (promoted) {

@@ -122,13 +122,14 @@ final class EventOracle {
         // They stand for the tables that had no lane then.
         account.gaps.addAll(ownGaps);
       }
-      OptionalLong arrivedAfter = database.firstArrival(id.table(), report.pos());
+      OptionalLong arrivedAfter = database.firstArrival(history, id.table(), report.pos());
       if (account.settledPos < 0 && arrivedAfter.isPresent()) {
         // An earlier table of that name has come and gone unseen, if there was any.
         account.settledPos = arrivedAfter.getAsLong();
         account.firstPos = account.settledPos;
       } else if (account.settledPos < 0
           && lane.state() == TableState.FAILED
+          && lane.parked() == null
           && lane.settings() == null) {
         world.count("refused before its start");
         // Nothing is owed of a first table that has left the name before it was started.

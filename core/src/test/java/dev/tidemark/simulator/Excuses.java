@@ -2,7 +2,6 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -25,8 +24,10 @@ import java.util.stream.LongStream;
  * lanes are live in one generation, at a commit that is later than the fault.
  */
 final class Excuses {
-  /** Whether the source has gone back to before an epoch began, which no timeline excuses. */
-  boolean predatesAnEpoch;
+  final Stops stops;
+
+  /** The tables whose parked records an operator has given up. */
+  final Set<TableName> givenUp = new HashSet<>();
 
   /** What Kafka has lost of one shard. */
   enum Lost {
@@ -84,7 +85,7 @@ final class Excuses {
   private final Set<Long> bases = new HashSet<>();
 
   private final Map<TableName, Set<Long>> freshBases = new HashMap<>();
-  private boolean hasLostCatalog;
+
   private boolean hasRefusedWrites;
 
   private record Live(long generation, long micros) {}
@@ -97,9 +98,11 @@ final class Excuses {
   Excuses(Database database, boolean canTruncate) {
     this.canTruncate = canTruncate;
     this.database = database;
+    stops = new Stops(database);
   }
 
   void lose(int shard, Lost what) {
+    stops.lose(shard, what);
     long savedPos = saves.getOrDefault(shard, Save.NONE).before;
     losses.add(new Loss(shard, what, database.micros(), savedPos));
   }
@@ -119,32 +122,13 @@ final class Excuses {
         && losses.stream().anyMatch(loss -> loss.shard == shard && loss.what == Lost.OUTPUT);
   }
 
-  void loseCatalog() {
-    hasLostCatalog = true;
-  }
-
-  /** Only a lost history may halt anything, and a shard's own loss no other shard. */
   void bound(Catalog.Binding binding) {
     bases.add(binding.history().seqBase());
-    Halt halt = binding.history().halt();
-    if (halt == null) {
-      return;
-    }
-    boolean unproved =
-        database.crashes > 0
-            && (database.expiredMicros != NEVER
-                || losses.stream().anyMatch(loss -> loss.what == Lost.JOURNAL));
-    boolean explained =
-        halt.isOfAll()
-            ? hasLostCatalog
-                || unproved
-                || predatesAnEpoch
-                || (binding.history().isNew() && anyLoss())
-            : halt.shards().stream().allMatch(this::hasEverLost);
-    Oracle.require(explained || database.partings > 0, "a halt that no fault explains: %s", halt);
+    stops.bound(binding);
   }
 
   void blanked(int shard) {
+    stops.blanked(shard);
     blankMicros.put(shard, database.micros());
   }
 
@@ -153,6 +137,7 @@ final class Excuses {
   }
 
   void copyAfresh(TableName table, long base) {
+    stops.chose(base);
     freshMicros.put(table, database.micros());
     freshBases.computeIfAbsent(table, _ -> new HashSet<>()).add(base);
   }
@@ -163,11 +148,12 @@ final class Excuses {
         && (bases.contains(seq) || freshBases.getOrDefault(table, Set.of()).contains(seq));
   }
 
-  /** Only lost output or a lost chunk may fail a table for good. */
-  boolean allowsDamage(int shard) {
-    return losses.stream()
-        .anyMatch(
-            loss -> loss.shard == shard && (loss.what == Lost.OUTPUT || loss.what == Lost.STAGING));
+  /** Only its own lost output or a lost chunk may fail a table for good, and it must say which. */
+  boolean allowsDamage(LaneProgress lane, int shard) {
+    return lane.error().startsWith("Kafka has lost a part of its copy")
+        ? suffers(lane.placement(), loss -> loss.shard == shard && loss.what == Lost.STAGING)
+        : lane.error().startsWith("Kafka has lost records of its topic")
+            && stops.isDamaged(lane.placement().table(), shard);
   }
 
   private boolean isCopiedAfresh(Placement table) {
@@ -212,6 +198,7 @@ final class Excuses {
         List.of(
             Backups.of(settledMicros, micros -> micros),
             Backups.of(live, one -> one),
+            stops.backUp(),
             Backups.of(saves, save -> save));
     return () -> {
       steps.forEach(Runnable::run);

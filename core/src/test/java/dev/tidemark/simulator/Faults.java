@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -42,6 +43,9 @@ final class Faults {
 
   private static final double SHARE_OF_KINDS = 0.25;
 
+  /** The kinds that every seed has, for a sweep that is to dwell on them. */
+  private static final List<String> ALWAYS = List.of(System.getProperty("faults", "").split(","));
+
   private static final Set<Kind> NEED_TRUNCATE =
       Set.of(
           Kind.RESTORE,
@@ -79,14 +83,16 @@ final class Faults {
     excuses = broker.oracle.excuses;
     meanGapMillis = world.pick(List.of(150, 500, 1500));
     for (Kind kind : Kind.values()) {
-      if (world.chance(SHARE_OF_KINDS)
+      if ((world.chance(SHARE_OF_KINDS) || ALWAYS.contains(kind.name()))
           && (simulation.setup.canTruncate() || !NEED_TRUNCATE.contains(kind))) {
         kinds.add(kind);
       }
     }
-    simulation.mayRestoreKafka = kinds.contains(Kind.RESTORE_KAFKA);
+
     // Once Kafka has lost the gates, only the config's names are left.
-    if (database.hasSecrets && !kinds.contains(Kind.LOSE_BINDING) && !simulation.mayRestoreKafka) {
+    if (database.hasSecrets
+        && !kinds.contains(Kind.LOSE_BINDING)
+        && !kinds.contains(Kind.RESTORE_KAFKA)) {
       simulation.secrets.disguises = !kinds.contains(Kind.RESTORE);
       moveSecrets();
     }
@@ -163,10 +169,10 @@ final class Faults {
       }
       case OUTPUT_GOES_BACK -> {
         lose(shard, Lost.OUTPUT);
-        shard.output.values().forEach(one -> one.goBack(world.random.nextInt(6)));
+        shard.output.forEach(this::goBack);
       }
       case DELETE_TAIL -> {
-        shard.output.values().forEach(this::deleteTail);
+        shard.output.forEach(this::deleteTail);
         inject(world.pick(List.of(Kind.KILL, Kind.PAUSE)));
       }
       case REFUSE_WRITES -> {
@@ -206,15 +212,25 @@ final class Faults {
   private void loseBinding() {
     if (broker.binding != null) {
       broker.catalogLost = true;
-      excuses.loseCatalog();
+      excuses.stops.loseCatalog();
     }
   }
 
-  private void deleteTail(OutputPartition partition) {
-    broker.shards.stream()
-        .filter(shard -> shard.output.containsValue(partition))
-        .forEach(shard -> lose(shard, Lost.OUTPUT));
-    if (world.chance(0.3)) {
+  private void goBack(Destination place, OutputPartition partition) {
+    long end = partition.log.end();
+    partition.goBack(world.random.nextInt(6));
+    if (partition.log.end() < end) {
+      excuses.stops.damage(place);
+    }
+  }
+
+  private void deleteTail(Destination place, OutputPartition partition) {
+    excuses.lose(place.partition(), Lost.OUTPUT);
+    boolean whole = world.chance(0.3);
+    if (whole || place.topic().equals(Broker.PARKED)) {
+      excuses.stops.damage(place);
+    }
+    if (whole) {
       partition.recreate();
     } else {
       partition.log.trim(partition.log.end() - world.random.nextInt(3));
@@ -226,13 +242,11 @@ final class Faults {
       backup = database.backUp();
       return;
     }
-    excuses.predatesAnEpoch |=
-        backup.catalogReach() >> Integer.SIZE < database.catalogReach >> Integer.SIZE;
     database.restore(backup);
     simulation.secrets.dropForgotten();
     if (world.chance(0.3)) {
       database.identity += " replaced";
-      database.partings++;
+      database.partedBoot = 1L + database.crashes;
     }
     if (world.chance(0.3)) {
       database.expireLog();

@@ -111,18 +111,20 @@ final class Operator {
             table, table.table().equals(database.droppedAs.get(lane.relation())));
       }
     }
-    long base = Bases.seq(lanes, 0, wallMillis());
+    long base;
+    try (Session session = new SimulatedSource(database, host).connect(host.name)) {
+      base = Bases.choose(session::noteSeqBase, lanes, 0, wallMillis());
+    }
     broker.oracle.excuses.copyAfresh(table.table(), base);
     world.count("fresh copy of a damaged table");
     if (lanes.stream().anyMatch(lane -> lane.parked() != null)) {
       world.count("parked records given up");
-      table.shards().forEach(shard -> broker.oracle.excuses.lose(shard, Excuses.Lost.OUTPUT));
+      broker.oracle.excuses.givenUp.add(table.table());
     }
     return Bases.freshCopy(table, reportedPos, lanes, base, false);
   }
 
-  /** Only a clock can tell how far a restored Kafka had come, so it must then be right. */
   private long wallMillis() {
-    return world.wallMillis() + (simulation.mayRestoreKafka ? 0 : clockErrorMillis);
+    return world.wallMillis() + clockErrorMillis;
   }
 }

@@ -55,10 +55,17 @@ final class Oracle implements Judge {
     /** That of its shard's last report at which it had nothing parked. */
     int deliveredHistory;
 
+    /** Its shard's epoch at its last record, and how often pos has fallen. */
+    int epoch;
+
+    int falls;
+
     Mirror copy() {
       Mirror copy = new Mirror();
       records.forEach(copy::apply);
       copy.progress = progress;
+      copy.epoch = epoch;
+      copy.falls = falls;
 
       copy.report = report;
       copy.steadyPos = steadyPos;
@@ -107,6 +114,9 @@ final class Oracle implements Judge {
 
   /** For each shard, the history of its last report. */
   private final Map<Integer, Integer> histories = new HashMap<>();
+
+  /** For each shard, the epoch in which it last started blank. */
+  private final Map<Integer, Integer> blankEpochs = new HashMap<>();
 
   final Excuses excuses;
 
@@ -176,10 +186,16 @@ final class Oracle implements Judge {
         sent);
     int history = histories.getOrDefault(shard, 0);
     int present = database.histories.size() - 1;
+    int epoch = blankEpochs.getOrDefault(shard, 1);
+    boolean falls = !inOrder && row.pos() <= mirror.pos;
+    // Each restore excuses one fall, at the lane's first record of a new epoch.
+    boolean mayFall = epoch > mirror.epoch && mirror.falls < present;
+    mirror.epoch = epoch;
+    mirror.falls += falls ? 1 : 0;
     require(
         inOrder
             // The rest of a transaction that was committed in part has been given up after a loss.
-            || (lost && (row.pos() > mirror.pos || present > 0)),
+            || (lost && (!falls || mayFall)),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
@@ -197,6 +213,9 @@ final class Oracle implements Judge {
 
     if (jump) {
       world.count("seq jump");
+    }
+    if (lost) {
+      excuses.stops.mended(sent.id().table(), shard, row.seq() - 1);
     }
     mirror.apply(sent);
     if (sent.ending() == RecordFlags.EXACT) {
@@ -240,6 +259,7 @@ final class Oracle implements Judge {
   void blanked(ShardProgress report) {
     world.trace("blank " + report);
     excuses.blanked(report.shard());
+    blankEpochs.put(report.shard(), report.epoch());
     events.blanked(report.shard());
     counted.values().stream()
         .filter(one -> one.report != null && one.report.shard() == report.shard())
@@ -291,6 +311,7 @@ final class Oracle implements Judge {
       count(id, lane.firstSeq() - 1);
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
           && !excuses.hasEverLost(report.shard())
+          && !excuses.givenUp.contains(id.table())
           && !excuses.hasBeenBlank(report.shard())
           && !mirror.counts.isEmpty()) {
         world.count("rows left to a namesake");
@@ -326,6 +347,7 @@ final class Oracle implements Judge {
           lane);
       if (lane.parked() != null) {
         world.count("lane shown as parked");
+        excuses.stops.parked(id.table());
         if (lane.parked().bytes() > 1L << 30) {
           world.count("over a gibibyte parked");
         }
@@ -344,7 +366,10 @@ final class Oracle implements Judge {
           lane.state() != TableState.FAILED
               || lane.retry()
               || lane.parked() != null
-              || excuses.allowsDamage(report.shard())
+              || (earlier != null
+                  && lane.error().equals(earlier.error())
+                  && lane.generation() == earlier.generation())
+              || excuses.allowsDamage(lane, report.shard())
               || (KeptRowsOracle.asksWhetherRowsStay(lane)
                   && (lane.eventsTo() != null || lane.gap() != null)
                   && database.droppedAt.containsKey(lane.relation())),

@@ -7,6 +7,8 @@ import dev.tidemark.follow.journal.JournalWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Appends land in order within a shard. One may be lost while later ones land, leaving a hole. */
 final class SimulatedJournalWriter implements JournalWriter {
@@ -29,9 +31,17 @@ final class SimulatedJournalWriter implements JournalWriter {
   }
 
   @Override
-  public Optional<Slice> last(int shard) {
+  public Stream<Slice> newestFirst(int shard) {
     Partition<byte[]> journal = broker.shards.get(shard).journal;
-    return broker.call(host, () -> journal.get(journal.end() - 1).map(Slice::of));
+    long[] offset = {Long.MAX_VALUE};
+    Supplier<Optional<byte[]>> earlier =
+        () -> {
+          offset[0] = Math.min(offset[0], journal.end()) - 1;
+          return journal.get(offset[0]);
+        };
+    return Stream.generate(() -> broker.call(host, earlier))
+        .takeWhile(Optional::isPresent)
+        .map(batch -> Slice.of(batch.orElseThrow()));
   }
 
   @Override

@@ -46,7 +46,7 @@ record SimulatedPipeline(Broker broker, Host host)
           if (broker.reach() < reach) {
             broker.world.count("catalog gone back");
             broker.catalogLost = true;
-            broker.oracle.excuses.loseCatalog();
+            broker.oracle.excuses.stops.loseCatalog();
           }
           return broker.bound();
         });

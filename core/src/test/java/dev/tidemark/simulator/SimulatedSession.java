@@ -59,6 +59,11 @@ final class SimulatedSession implements Session, Protection {
   }
 
   @Override
+  public long noteSeqBase(long base) {
+    return connection.call(() -> database.seqBase = Math.max(database.seqBase, base));
+  }
+
+  @Override
   public void setUp() {
     connection.check();
   }

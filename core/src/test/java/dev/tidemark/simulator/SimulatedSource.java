@@ -10,6 +10,7 @@ import dev.tidemark.source.gate.Gates;
 import dev.tidemark.source.gate.LogGates;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The simulated source, as one host reaches it. */
 record SimulatedSource(Database database, Host host, Gates gates) implements Source {
@@ -49,6 +50,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     private final Timeline timeline;
     private final LogGates gates;
     private long delivered;
+    private boolean hasKeptReach;
 
     Tail(Database database, Gates all, Connection connection) {
       this.database = database;
@@ -104,6 +106,17 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     @Override
     public long catalogReach() {
       return catalogReach;
+    }
+
+    @Override
+    public boolean keepCatalogReach(LongSupplier reach) {
+      if (!hasKeptReach) {
+        long present = reach.getAsLong();
+        connection.check();
+        database.catalogReach = Math.max(database.catalogReach, present);
+      }
+      hasKeptReach = true;
+      return true;
     }
 
     @Override

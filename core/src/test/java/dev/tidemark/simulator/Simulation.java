@@ -35,7 +35,6 @@ public final class Simulation {
 
   private final Network network;
   private int started;
-  boolean mayRestoreKafka;
 
   private Simulation(long seed, Path spills) {
     this.spills = spills;

@@ -14,6 +14,7 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.recovery.Bases;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.status.StatusReader;
@@ -81,11 +82,20 @@ public final class Control implements AutoCloseable {
   /** Throws, with nothing written, if one of the tables needs another remedy. */
   public void resnapshot(List<Placement> tables, Remedy remedy, Duration timeout) {
     ProgressView progress = pipeline().progress();
-    List<Mark> marks = tables.stream().map(table -> remedy.mark(table, progress)).toList();
+    long base = remedy.isFresh() ? chooseBase(tables, progress) : 0;
+    List<Mark> marks = tables.stream().map(table -> remedy.mark(table, progress, base)).toList();
     if (remedy.isFresh()) {
       pipeline().readoptTopics(tables);
     }
     requireEffect(request(marks, timeout));
+  }
+
+  private long chooseBase(List<Placement> tables, ProgressView progress) {
+    List<LaneProgress> lanes =
+        tables.stream().flatMap(table -> progress.lanes(table).stream()).toList();
+    try (Session session = connect()) {
+      return Bases.choose(session::noteSeqBase, lanes, 0, System.currentTimeMillis());
+    }
   }
 
   private boolean anyLane(Placement table, Predicate<LaneProgress> test) {

@@ -26,7 +26,7 @@ public enum Remedy {
   }
 
   /** Throws if a lane would only ignore it. */
-  Mark mark(Placement table, ProgressView progress) {
+  Mark mark(Placement table, ProgressView progress, long seqBase) {
     long reportedPos = progress.pos(table);
     List<LaneProgress> lanes = progress.lanes(table);
     if (asksFor(lanes, "--keep-rows")) {
@@ -44,8 +44,7 @@ public enum Remedy {
     if (isFresh()) {
       // A table that has failed may have used any seq.
       boolean failed = lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED);
-      long base = failed ? Bases.seq(lanes, 0, System.currentTimeMillis()) : 0;
-      return Bases.freshCopy(table, reportedPos, lanes, base, this == EMPTIED);
+      return Bases.freshCopy(table, reportedPos, lanes, failed ? seqBase : 0, this == EMPTIED);
     }
     if (lanes.stream().anyMatch(lane -> lane.parked() != null)) {
       throw new IllegalStateException(

@@ -68,6 +68,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
+  public long noteSeqBase(long base) {
+    return session.noteSeqBase(base);
+  }
+
+  @Override
   public long server() {
     return session.server();
   }

@@ -2,13 +2,18 @@ package dev.tidemark.follow.journal;
 
 import dev.tidemark.bytes.Slice;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A relay's side of the journal, for one thread. Once a call has thrown, open another. */
 public interface JournalWriter extends AutoCloseable {
   int shards();
 
-  /** The shard's last batch, whoever wrote it. */
-  Optional<Slice> last(int shard);
+  /** The shard's batches, whoever wrote them. Each is fetched when it is asked for. */
+  Stream<Slice> newestFirst(int shard);
+
+  default Optional<Slice> last(int shard) {
+    return newestFirst(shard).findFirst();
+  }
 
   /** The largest batch that it takes. */
   default long maxBatchBytes() {

@@ -1,7 +1,6 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.follow.journal.Batch;
-import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.model.table.GateHistory;
@@ -89,9 +88,19 @@ public final class Relay implements AutoCloseable {
       Catalog.Binding accepted = history.accept(binding, tail);
       epoch = accepted.epoch();
       List<Batch.Lineage> lineages = history.lineages(binding, tail);
-      tail.gates().open(gates, stretch(journal, lineages, start), this::isOfPresentEpoch);
+      tail.gates().open(gates, stretch(lineages, start), this::isOfPresentEpoch);
       batcher =
-          new Batcher(outbox, lineages, start, splitBytes, () -> history.introduced(accepted));
+          new Batcher(
+              outbox,
+              lineages,
+              start,
+              splitBytes,
+              () -> {
+                // After a crash, a source that knew only of an earlier epoch would pass for a
+                // backup.
+                var _ = tail.keepCatalogReach(catalog::reach);
+                history.introduced(accepted);
+              });
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
       // A batch may be nearly full when a change is added.
@@ -113,15 +122,8 @@ public final class Relay implements AutoCloseable {
     durablePos = start;
   }
 
-  /** A predecessor may have gone on, and confirmed, between the look at the heads and the tail. */
-  private LogStretch stretch(JournalWriter journal, List<Batch.Lineage> lineages, long start) {
+  private static LogStretch stretch(List<Batch.Lineage> lineages, long start) {
     long shared = lineages.stream().mapToLong(Relay::sharedPos).max().orElseThrow();
-    for (int shard = 0; shard < journal.shards() && shared < start; shard++) {
-      Batch last = journal.last(shard).flatMap(BatchParser::parseIfIntact).orElse(null);
-      if (last != null && last.lineage().epoch() == epoch && last.lineage().boot() == tail.boot()) {
-        shared = Math.max(shared, last.to().pos());
-      }
-    }
     return new LogStretch(
         start, shared, lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow());
   }

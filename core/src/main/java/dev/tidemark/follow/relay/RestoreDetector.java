@@ -1,5 +1,7 @@
 package dev.tidemark.follow.relay;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
@@ -15,7 +17,6 @@ import dev.tidemark.source.Primary;
 import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,32 +41,42 @@ import java.util.function.IntFunction;
  *
  * <p>A failover that lost commits is told apart by its timeline, which says where the two logs
  * part. Positions may not fall within an epoch, so the new log is passed over up to the journal's
- * furthest head, and all from the fork to there becomes a gap, which a repair then closes.
+ * furthest head, and all from the fork to there becomes a gap, which a repair then closes. If the
+ * standby was from before the epoch, that is all of the epoch.
  */
 final class RestoreDetector {
   private static final int WAIT_MILLIS = 100;
+
+  /** Zero would say that all is proved. */
+  private static final long NOTHING_PROVED = 1;
+
+  /** A Kafka that has gone back has no head to be found, and its journal may be long. */
+  private static final int MAX_LATE_BATCHES = 1000;
+
   private static final Halt RESTORED =
       Halt.ofAll("the source was restored, and lacks transactions that were captured");
 
   private final List<Head> heads = new ArrayList<>();
 
-  private final Set<Long> boots = new HashSet<>();
   private final Catalog catalog;
+  private final JournalWriter journal;
   private final Optional<Catalog.Binding> bound;
   private final NavigableMap<Long, Long> expectedStamps = new TreeMap<>();
   private List<Head> undone = List.of();
   private int journalEpoch;
   private long provedPos;
+  private boolean predatesEpoch;
 
   RestoreDetector(Catalog catalog, JournalWriter journal) {
     this.catalog = catalog;
+    this.journal = journal;
     this.bound = catalog.binding();
     bound.ifPresent(binding -> Halts.heed(binding, Halt::isOfAll));
     for (int shard = 0; shard < journal.shards(); shard++) {
       Optional<Batch> any = journal.last(shard).flatMap(BatchParser::parseIfIntact);
       journalEpoch = Math.max(journalEpoch, any.map(batch -> batch.lineage().epoch()).orElse(0));
       Optional<Batch> last = any.filter(batch -> batch.lineage().epoch() == epoch());
-      last.ifPresent(batch -> boots.add(batch.lineage().boot()));
+
       heads.add(last.map(Head::of).orElse(Head.NONE));
     }
   }
@@ -80,11 +91,11 @@ final class RestoreDetector {
   /** What each shard's batches are to say about their history. */
   List<Batch.Lineage> lineages(Catalog.Binding binding, LogTail tail) {
     boolean isNew = binding.history().isNew();
+    boolean forked = predatesEpoch || !undone.isEmpty();
     // What was confirmed in an earlier epoch does not say how far a shard must have come in this.
     long journaledPos = isNew ? 0 : tail.confirmedAtLeast();
     return heads.stream()
-        .map(head ->
-            head.lineage(binding.epoch(), tail, !undone.isEmpty(), provedPos, isNew, journaledPos))
+        .map(head -> head.lineage(binding.epoch(), tail, forked, provedPos, isNew, journaledPos))
         .toList();
   }
 
@@ -103,6 +114,14 @@ final class RestoreDetector {
     if (binding == null || (binding.history().isNew() && !isUnspoilt(binding, tail))) {
       return beginEpoch(address, tail);
     }
+    if (!binding.history().isNew()) {
+      uncoverHeads(tail);
+    }
+    predatesEpoch =
+        binding.boot() != tail.boot()
+            && !heads.stream().allMatch(head -> isProved(head, tail))
+            // The source is told of an epoch before any table starts in it.
+            && Catalog.isOfEarlierEpoch(tail.catalogReach(), binding.epoch());
     Optional<Halt> loss = loss(binding, tail);
     if (loss.isPresent()) {
       // A command may reach the database by another address, and then knows it by its identity.
@@ -118,7 +137,8 @@ final class RestoreDetector {
       // An earlier run's batch may still land above these, and the log may be gone by then.
       provedPos = heads.stream().mapToLong(Head::pos).max().orElseThrow();
     } else {
-      provedPos = confirmedPos(tail);
+      // What was confirmed in an earlier epoch says nothing of this one's positions.
+      provedPos = predatesEpoch ? NOTHING_PROVED : confirmedPos(tail);
     }
     return revise(binding, address, tail, binding.boot(), binding.provedPos());
   }
@@ -133,6 +153,38 @@ final class RestoreDetector {
     if (accepted.history().isNew()) {
       bind(accepted.with(new History(accepted.history().seqBase(), false, null)));
     }
+  }
+
+  /**
+   * A relay that was held up can append old batches after its successor's. Every shard has had all
+   * that the source was told, so a head below that is such a batch, and the true one lies under it.
+   */
+  private void uncoverHeads(LogTail tail) {
+    long confirmed = tail.confirmedAtLeast();
+    for (int shard = 0; shard < heads.size(); shard++) {
+      Head last = heads.get(shard);
+      if (last.pos() < confirmed || last.equals(Head.NONE)) {
+        heads.set(
+            shard,
+            journal
+                .newestFirst(shard)
+                .limit(MAX_LATE_BATCHES)
+                .flatMap(batch -> BatchParser.parseIfIntact(batch).stream())
+                .filter(batch -> batch.lineage().epoch() == epoch())
+                .map(Head::of)
+                // One that is further than the tail is a successor's.
+                .filter(head ->
+                    head.pos() >= confirmed
+                        && (head.pos() <= tail.end() || head.boot() != tail.boot()))
+                .findFirst()
+                .orElse(last));
+      }
+    }
+  }
+
+  /** The runs of the source that the heads are of. */
+  private Set<Long> boots() {
+    return heads.stream().filter(head -> !head.equals(Head.NONE)).map(Head::boot).collect(toSet());
   }
 
   /** Whether no other run of the source can have written batches of this epoch. */
@@ -157,9 +209,8 @@ final class RestoreDetector {
         heads.stream()
             .filter(head -> binding.boot() != tail.boot() && !isProved(head, tail))
             .toList();
-    // Such a backup has a slot and a timeline too. The source is told of an epoch before any table
-    // starts in it.
-    if (!unproved.isEmpty() && Catalog.isOfEarlierEpoch(tail.catalogReach(), binding.epoch())) {
+    // A backup has a slot too, and that of another history may have a timeline of the same number.
+    if (predatesEpoch && heads.stream().noneMatch(head -> head.wasRelayedAfterForkOf(tail))) {
       return Optional.of(RESTORED);
     }
     return unproved.stream().allMatch(head -> head.isVouchedForBy(tail))
@@ -171,9 +222,8 @@ final class RestoreDetector {
                 new Halt.Unproved(tail.boot(), confirmedPos(tail))));
   }
 
-  /** Zero would say that all is proved. */
   private static long confirmedPos(LogTail tail) {
-    return Math.max(1, tail.confirmedAtLeast());
+    return Math.max(NOTHING_PROVED, tail.confirmedAtLeast());
   }
 
   /**
@@ -182,7 +232,7 @@ final class RestoreDetector {
    */
   private boolean isProved(Head head, LogTail tail) {
     if (head.equals(Head.NONE)) {
-      return boots.contains(tail.boot());
+      return boots().contains(tail.boot());
     }
     return heads.stream()
         .filter(other -> other.pos() >= head.pos() && other.forkPos(tail) == 0)
@@ -234,7 +284,7 @@ final class RestoreDetector {
    * heads and compares. Returns whether it did, and so used the tail up.
    */
   boolean compare(Catalog.Binding binding, LogTail tail) {
-    if (expectedStamps.isEmpty() || boots.equals(Set.of(tail.boot()))) {
+    if (expectedStamps.isEmpty() || boots().equals(Set.of(tail.boot()))) {
       return false;
     }
     tail.gates().skim();

@@ -7,8 +7,14 @@ import dev.tidemark.output.RecordFlags;
 final class Damage {
   private Damage() {}
 
-  /** Its changes above {@code soundPos} may have no events. No replay leads here. */
+  /** As {@link #abandon}, for a loss that is not in the journal, so that no replay leads here. */
   static void inflict(LaneState lane, String cause, long soundPos) {
+    abandon(lane, cause, soundPos);
+    lane.shard.replayable = false;
+  }
+
+  /** Its changes above {@code soundPos} may have no events. */
+  static void abandon(LaneState lane, String cause, long soundPos) {
     lane.output.emitter.release(RecordFlags.LAST);
     if (lane.work() instanceof Work.Retired
         && lane.output.isStarted()
@@ -22,7 +28,6 @@ final class Damage {
       lane.stop(reason);
     }
     lane.shard.mustSave = true;
-    lane.shard.replayable = false;
   }
 
   /** For a lane that ended with no rows: the lost records may be those that took them back. */

@@ -184,7 +184,7 @@ final class LaneLifecycle {
       return;
     }
     if (fresh.parkedPos() != null && fresh.seqBase() > output.emitter.save().seq()) {
-      Damage.inflict(lane, "its parked records were given up", fresh.parkedPos());
+      Damage.abandon(lane, "its parked records were given up", fresh.parkedPos());
       lane.shard.output.discard(lane.placement, lane.index);
     }
     if (output.count() instanceof Count.Lost

@@ -54,6 +54,10 @@ final class JournalReplayer implements AutoCloseable {
   private Phase phase = Phase.REFILL;
 
   private long offset;
+
+  /** Of the last batch that was no late repeat; zero until this run has met one. */
+  private long headOffset;
+
   private long commitMillis;
   private boolean isProved;
 
@@ -136,6 +140,11 @@ final class JournalReplayer implements AutoCloseable {
     return new Checkpoint(from, here, merger.save(), seqBase);
   }
 
+  /** The furthest batch stays, for the next relay to compare with the source. */
+  long neededOffset(Checkpoint saved) {
+    return Math.clamp(saved.windowsFrom().offset() - 1, 0, headOffset);
+  }
+
   /** A state from inside a transaction, from which no successor can go on. */
   Checkpoint deadEnd() {
     return new Checkpoint(here(), here(), merger.save(), seqBase);
@@ -166,6 +175,10 @@ final class JournalReplayer implements AutoCloseable {
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
       merger.setNovelty(novelty(next.offset()));
       sequencer.accept(next.batch(), phase == Phase.REFILL ? this::refill : merge);
+      if (next.batch().lineage().epoch() == sequencer.epoch()
+          && next.batch().to().equals(sequencer.cursor())) {
+        headOffset = next.offset();
+      }
       if (!sequencer.cursor().betweenTransactions()) {
         merger.parkHeldChanges();
       }

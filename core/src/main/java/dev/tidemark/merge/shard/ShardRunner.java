@@ -268,8 +268,7 @@ public final class ShardRunner implements AutoCloseable {
     }
     if (checkpoint != null && full) {
       fullMillis = nowMillis;
-      // The last batch stays, for the next relay to compare with the source.
-      log.trim(Math.max(0, checkpoint.windowsFrom().offset() - 1), merger.stagingFloor());
+      log.trim(replayer.neededOffset(checkpoint), merger.stagingFloor());
     }
   }
 }

@@ -13,7 +13,7 @@ import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,8 +35,8 @@ class OutboxTest {
     }
 
     @Override
-    public Optional<Slice> last(int shard) {
-      return Optional.empty();
+    public Stream<Slice> newestFirst(int shard) {
+      return Stream.empty();
     }
 
     @Override

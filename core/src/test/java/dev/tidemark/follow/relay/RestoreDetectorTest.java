@@ -30,6 +30,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,9 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   private Binding binding = new Binding("address", "identity", 1);
   private Batch.Lineage last = new Batch.Lineage(1, 1, 0, 0, 0);
+
+  /** What a relay that was held up has appended after the head. */
+  private List<Slice> late = List.of();
 
   /** The second run of a source, whose log has one transaction, at the journal's head. */
   private record Tail(
@@ -257,6 +261,33 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @ParameterizedTest
+  @CsvSource({"150", "220"})
+  void aStandbyFromBeforeTheEpochCostsAGapOverAllOfIt(long forkPos) {
+    binding = new Binding("address", "identity", 2);
+    last = new Batch.Lineage(2, 1, 0, 0, 0, 1, 0, 230, 0);
+    Timeline promoted = new Timeline(2, Map.of(1, forkPos));
+
+    assertThat(
+            relay(new Tail(210, HEAD_TXID, "identity", 300, 2, 210, promoted, 1L << Integer.SIZE)))
+        .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos, Batch.Lineage::comparedPos)
+        .containsExactly(2, 1L, 0L);
+  }
+
+  /** With no head the pipeline would halt, and with a low one the gates would shut. */
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void theHeadIsFoundUnderLateBatchesOfAnyEpoch(int lateEpoch) {
+    binding = new Binding("address", "identity", 2);
+    last = new Batch.Lineage(2, 1, 0, 0, 0);
+    Batch.Lineage heldUp = new Batch.Lineage(lateEpoch, 1, 0, 0, 0);
+    late = List.of(batch(heldUp, 90), batch(heldUp, 80));
+
+    assertThat(relay(new Tail(180, HEAD_TXID, "identity", 300, 2, 180, Timeline.NONE)))
+        .extracting(Batch.Lineage::headPos, Batch.Lineage::comparedPos, Batch.Lineage::forkPos)
+        .containsExactly(HEAD_POS, HEAD_POS, 0L);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true,0", "false,250"})
   void theSlotTellsOfALostJournalOnlyOnceTheEpochHasBegun(boolean isNew, long journaledPos) {
     binding = binding.with(new History(0, isNew, null), 2, 0);
@@ -420,20 +451,15 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Override
-  public Optional<Slice> last(int shard) {
-    if (last == null) {
-      return Optional.empty();
-    }
-    Cursor head = Cursor.after(HEAD_POS);
-    return Optional.of(
-        Slice.of(
-            new BatchBuilder()
-                .finish(
-                    last,
-                    0,
-                    Cursor.after(0),
-                    head,
-                    new Entry.Begin(HEAD_POS, HEAD_TXID, 0).stamp())));
+  public Stream<Slice> newestFirst(int shard) {
+    return Stream.concat(
+        late.stream(), Stream.ofNullable(last).map(lineage -> batch(lineage, HEAD_POS)));
+  }
+
+  private static Slice batch(Batch.Lineage lineage, long pos) {
+    long stamp = new Entry.Begin(pos, HEAD_TXID, 0).stamp();
+    return Slice.of(
+        new BatchBuilder().finish(lineage, 0, Cursor.after(0), Cursor.after(pos), stamp));
   }
 
   @Override

@@ -16,7 +16,7 @@ import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,8 +75,8 @@ class RouterTest implements JournalWriter {
   }
 
   @Override
-  public Optional<Slice> last(int shard) {
-    return Optional.empty();
+  public Stream<Slice> newestFirst(int shard) {
+    return Stream.empty();
   }
 
   @Override

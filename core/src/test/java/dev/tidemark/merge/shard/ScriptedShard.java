@@ -50,6 +50,7 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   final MemoryWindowStore windowStore = new MemoryWindowStore();
   final List<Lane> described = new ArrayList<>();
   long polledBytes;
+  long trimmedOffset;
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
@@ -393,6 +394,7 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
 
   @Override
   public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
+    trimmedOffset = journalOffset;
     long floor = trimsStaging ? stagingOffsets.getOrDefault(Staged.REPLICATED, 0L) : 0;
     chunks.keySet().removeIf(staged -> staged.offset() < floor);
   }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
@@ -92,9 +93,16 @@ public final class KafkaJournalWriter implements JournalWriter {
   }
 
   @Override
-  public Optional<Slice> last(int shard) {
+  public Stream<Slice> newestFirst(int shard) {
     TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
-    return brokerClients.fetch(fetches -> fetches.last(partition), topics::createFixed);
+    return Stream.iterate(
+            brokerClients.fetch(fetches -> fetches.last(partition), topics::createFixed),
+            Optional::isPresent,
+            later ->
+                brokerClients.fetch(
+                    fetches -> fetches.before(partition, later.orElseThrow().offset()),
+                    topics::createFixed))
+        .map(batch -> batch.orElseThrow().value());
   }
 
   @Override

@@ -224,6 +224,11 @@ final class PostgresSession implements Session {
   }
 
   @Override
+  public long noteSeqBase(long base) {
+    return database.number(names.sql("SELECT @name@.seq_base(?)"), base);
+  }
+
+  @Override
   public Snapshot snapshot(Shape shape) {
 
     return standbyReads.snapshot(shape).orElseGet(() -> snapshots().begin(shape, ""));

@@ -211,15 +211,19 @@ public final class Fetches {
     return new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, maxBytes, Optional.empty());
   }
 
-  public Optional<Slice> last(TopicPartition partition) {
+  public Optional<Fetched> last(TopicPartition partition) {
     while (true) {
       long end = end(partition);
-      Optional<Slice> found = end == 0 ? Optional.empty() : at(partition, end - 1);
+      Optional<Fetched> found = before(partition, end);
       // Others may have appended meanwhile, and trimmed what was the last.
       if (found.isPresent() || end(partition) == end) {
         return found;
       }
     }
+  }
+
+  public Optional<Fetched> before(TopicPartition partition, long offset) {
+    return offset == 0 ? Optional.empty() : from(partition, offset - 1, 1).stream().findFirst();
   }
 
   private Retries retries(TopicPartition partition) {

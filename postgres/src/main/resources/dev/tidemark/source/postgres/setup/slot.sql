@@ -185,6 +185,14 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT CASE WHEN last_value < reached THEN setval('@name@.catalog_seen', reached) ELSE last_value END
   FROM @name@.catalog_seen $$;
 
+-- The same for the highest base for seq, which a restored Kafka may not know of.
+CREATE SEQUENCE IF NOT EXISTS @name@.base_seen MINVALUE 0;
+
+CREATE OR REPLACE FUNCTION @name@.seq_base(chosen bigint) RETURNS bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT CASE WHEN last_value < chosen THEN setval('@name@.base_seen', chosen) ELSE last_value END
+  FROM @name@.base_seen $$;
+
 -- An operator's encrypted marks. The table is unlogged, so that no publication carries it away. A
 -- comment would outlast a crash, but to write one fires the event triggers of others.
 CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_requests (scope bytea, pos bigint, marks bytea[])

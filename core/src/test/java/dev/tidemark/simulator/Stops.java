@@ -1,0 +1,124 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.model.table.TableName;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The faults that may stop the pipeline, a shard or a table. Each excuses a stop only of what it
+ * has touched, and only until that has been started afresh.
+ */
+final class Stops {
+  private record OnShard(TableName table, int shard) {}
+
+  private final Database database;
+
+  private final Set<TableName> everParked = new HashSet<>();
+
+  /** The numbers say in which order these happened. */
+  private final Map<Destination, Long> damaged = new HashMap<>();
+
+  private final Map<OnShard, Long> mended = new HashMap<>();
+  private final Map<Integer, Long> lostShards = new HashMap<>();
+  private final Map<Long, Long> chosenBases = new HashMap<>();
+  private long happenings;
+
+  private long boundBase;
+  private Halt standing;
+  private boolean hasLostCatalog;
+  private boolean hasLostJournal;
+
+  /** The run of the source in which the present epoch began. */
+  private long epochBoot;
+
+  Stops(Database database) {
+    this.database = database;
+  }
+
+  void loseCatalog() {
+    hasLostCatalog = true;
+  }
+
+  void lose(int shard, Excuses.Lost what) {
+    lostShards.put(shard, ++happenings);
+    hasLostJournal |= what == Excuses.Lost.JOURNAL;
+  }
+
+  /** What is lost while a command is under way may be lost after it. */
+  void chose(long base) {
+    chosenBases.putIfAbsent(base, ++happenings);
+  }
+
+  void blanked(int shard) {
+    lostShards.computeIfPresent(shard, (_, at) -> at < chosenBases.get(boundBase) ? null : at);
+  }
+
+  /** Judges whatever this binding halts that was not halted before. */
+  void bound(Catalog.Binding binding) {
+    Halt halt = binding.history().halt();
+    if (halt != null && (standing == null || !standing.isOfAll())) {
+      boolean explained =
+          halt.isOfAll()
+              ? explainsAll(binding, halt)
+              : halt.shards().stream()
+                  .allMatch(shard ->
+                      lostShards.containsKey(shard)
+                          || (standing != null && standing.covers(shard)));
+      Oracle.require(explained, "a halt that no fault explains: %s", halt);
+    }
+    standing = halt;
+    boundBase = binding.history().seqBase();
+    chose(boundBase);
+    hasLostCatalog = false;
+    epochBoot = binding.history().isNew() ? binding.boot() : epochBoot;
+  }
+
+  private boolean explainsAll(Catalog.Binding binding, Halt halt) {
+    boolean unproved =
+        halt.reason().startsWith("the source has restarted")
+            && (database.expiredMicros >= 0 || hasLostJournal);
+    // A shard that is lost before its epoch has begun takes the epoch with it.
+    boolean unbegun = binding.history().isNew() && standing != null;
+    return hasLostCatalog || unproved || unbegun || database.partedBoot > epochBoot;
+  }
+
+  void damage(Destination partition) {
+    damaged.put(partition, ++happenings);
+  }
+
+  void parked(TableName table) {
+    everParked.add(table);
+  }
+
+  void mended(TableName table, int shard, long base) {
+    mended.put(new OnShard(table, shard), chosenBases.get(base));
+  }
+
+  /**
+   * Whether a partition that may hold the table's records has lost any since its last fresh copy.
+   */
+  boolean isDamaged(TableName table, int shard) {
+    long since = mended.getOrDefault(new OnShard(table, shard), 0L);
+    return List.of(table.toString(), "tables", Broker.PARKED).stream()
+        .filter(topic -> !topic.equals(Broker.PARKED) || everParked.contains(table))
+        .anyMatch(topic -> damaged.getOrDefault(new Destination(topic, shard), 0L) > since);
+  }
+
+  /** A restored Kafka has the damage and the halt of its time. */
+  Runnable backUp() {
+    Runnable mendings = Backups.of(mended, number -> number);
+    Halt then = standing;
+    boolean lostThen = hasLostCatalog;
+    return () -> {
+      mendings.run();
+      standing = then;
+      hasLostCatalog |= lostThen;
+    };
+  }
+}
