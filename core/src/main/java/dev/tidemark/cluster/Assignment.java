@@ -2,8 +2,12 @@ package dev.tidemark.cluster;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * The coordinator's word on who does what. Its size does not depend on the number of nodes.
@@ -19,4 +23,39 @@ public record Assignment(
     List<String> mergers,
     Map<String, Integer> readers,
     long readBytesPerSecond,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> serverBytesPerSecond) {}
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> serverBytesPerSecond) {
+
+  /** The names of the node's roles, as users see them. */
+  public List<String> rolesOf(String node) {
+    List<String> roles = new ArrayList<>();
+    if (coordinator.equals(node)) {
+      roles.add("coordinator");
+    }
+    if (relay.equals(node)) {
+      roles.add("relay");
+    }
+    if (mergers.contains(node)) {
+      roles.add("merger");
+    }
+    if (readers.containsKey(node)) {
+      roles.add("reader");
+    }
+    return roles;
+  }
+
+  public List<Integer> shardsOf(String node) {
+    return IntStream.range(0, mergers.size())
+        .filter(shard -> mergers.get(shard).equals(node))
+        .boxed()
+        .toList();
+  }
+
+  /** Every node that has a role. */
+  Set<String> holders() {
+    Set<String> holders = new TreeSet<>(mergers);
+    holders.add(coordinator);
+    holders.add(relay);
+    holders.addAll(readers.keySet());
+    return holders;
+  }
+}

@@ -45,7 +45,7 @@ public record ClusterView(
     List<Member> nodes = new ArrayList<>();
     for (Beat beat : beats) {
       NodeIdentity who = beat.who();
-      List<String> roles = assignment.map(roster -> Roles.of(who.id(), roster)).orElse(List.of());
+      List<String> roles = assignment.map(roster -> roster.rolesOf(who.id())).orElse(List.of());
       nodes.add(
           new Member(
               who.id(),

@@ -76,9 +76,9 @@ final class Leader {
       livenessTracker.presume(old.coordinator(), Election.SILENCE_MILLIS);
       pendingDisconnects.mayConnect(old.coordinator());
     }
-    Roles.holders(old).forEach(node -> livenessTracker.presume(node, 0));
+    old.holders().forEach(node -> livenessTracker.presume(node, 0));
     clusterState.draining().keySet().forEach(node -> livenessTracker.presume(node, 0));
-    livenessTracker.setBusy(Roles.holders(old));
+    livenessTracker.setBusy(old.holders());
     pendingDisconnects.mayConnect(old.relay());
     clusterState.dismissed().forEach(node -> pendingDisconnects.add(node, nowMillis));
     coordinatorState.setHeadroomBytes(clusterState.headroomBytes());
@@ -199,7 +199,7 @@ final class Leader {
         ReadShares.perReader(rate, nodes, readers, node -> node.readRate(server)));
     Assignment assignment =
         new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach, serverCaps);
-    livenessTracker.setBusy(Roles.holders(assignment));
+    livenessTracker.setBusy(assignment.holders());
     return assignment;
   }
 

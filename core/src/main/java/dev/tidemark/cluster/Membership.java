@@ -86,7 +86,7 @@ public final class Membership {
 
   private void obey(ClusterState clusterState, long previousNumber, long nowMillis) {
     boolean wasBusy = busy;
-    busy = !Roles.of(self.id(), clusterState.assignment()).isEmpty();
+    busy = !clusterState.assignment().rolesOf(self.id()).isEmpty();
     beatNow |= busy != wasBusy || previousNumber == 0;
     if (nowMillis - lastClusterStateMillis > LEASE_MILLIS + BACKLOG_MILLIS) {
       wokeMillis = nowMillis;

@@ -31,7 +31,7 @@ class MembershipTest {
   }
 
   private static Predicate<Assignment> without(Peer peer) {
-    return assignment -> Roles.of(peer.id, assignment).isEmpty();
+    return assignment -> assignment.rolesOf(peer.id).isEmpty();
   }
 
   private static List<Integer> moved(Assignment before, Assignment after) {
@@ -52,7 +52,7 @@ class MembershipTest {
     assertThat(cluster.clusterState().term()).isEqualTo(1);
     assertThat(readerCount(assignment)).isEqualTo(QUOTAS.readerConnections());
     for (Peer peer : cluster.peers) {
-      assertThat(Roles.shards(peer.id, assignment)).hasSizeBetween(2, 5);
+      assertThat(assignment.shardsOf(peer.id)).hasSizeBetween(2, 5);
       assertThat(assignment.readers().get(peer.id)).isBetween(2, 3);
     }
     cluster.run(100_000);
@@ -68,7 +68,7 @@ class MembershipTest {
     victim.running = false;
     assertThat(cluster.millisUntil(without(victim))).isLessThanOrEqualTo(1200);
     cluster.run(5000);
-    assertThat(moved(before, cluster.assignment())).isEqualTo(Roles.shards(victim.id, before));
+    assertThat(moved(before, cluster.assignment())).isEqualTo(before.shardsOf(victim.id));
     assertThat(cluster.disconnected).containsOnly(victim.id);
     assertThat(readerCount(cluster.assignment())).isEqualTo(QUOTAS.readerConnections());
   }
@@ -81,7 +81,7 @@ class MembershipTest {
     leaver.membership.leave();
     assertThat(cluster.millisUntil(without(leaver))).isLessThanOrEqualTo(200);
     cluster.run(5000);
-    assertThat(moved(before, cluster.assignment())).isEqualTo(Roles.shards(leaver.id, before));
+    assertThat(moved(before, cluster.assignment())).isEqualTo(before.shardsOf(leaver.id));
     assertThat(cluster.disconnected).isEmpty();
   }
 
@@ -92,7 +92,7 @@ class MembershipTest {
     Peer joiner = cluster.add();
     cluster.run(5000);
     Assignment after = cluster.assignment();
-    assertThat(moved(before, after)).isEqualTo(Roles.shards(joiner.id, after)).hasSizeBetween(3, 5);
+    assertThat(moved(before, after)).isEqualTo(after.shardsOf(joiner.id)).hasSizeBetween(3, 5);
     assertThat(after.relay()).isEqualTo(before.relay());
     assertThat(after.coordinator()).isEqualTo(before.coordinator());
   }
@@ -149,7 +149,7 @@ class MembershipTest {
     victim.reachesSource = false;
     cluster.run(3000);
     for (int second = 0; second < 20; second++) {
-      assertThat(Roles.of(victim.id, cluster.assignment())).containsExactly("merger");
+      assertThat(cluster.assignment().rolesOf(victim.id)).containsExactly("merger");
       cluster.run(1000);
     }
     assertThat(cluster.disconnected).containsOnly(victim.id);
@@ -207,7 +207,7 @@ class MembershipTest {
     cluster.add().fitness = Fitness.CRAMPED;
     cluster.add().fitness = Fitness.CRAMPED;
     cluster.run(5000);
-    assertThat(Roles.holders(cluster.assignment())).containsExactly(roomy.id);
+    assertThat(cluster.assignment().holders()).containsExactly(roomy.id);
     roomy.running = false;
     assertThat(cluster.millisUntil(without(roomy))).isLessThan(1500);
     cluster.run(5000);
@@ -221,7 +221,7 @@ class MembershipTest {
     String owner = cluster.assignment().mergers().getFirst();
     cluster.run(200_000);
     Assignment after = cluster.assignment();
-    assertThat(Roles.shards(owner, after)).containsExactly(0);
+    assertThat(after.shardsOf(owner)).containsExactly(0);
     cluster.run(200_000);
     assertThat(cluster.assignment()).isEqualTo(after);
   }
@@ -318,14 +318,14 @@ class MembershipTest {
     cluster.peers.stream().limit(100).forEach(peer -> dead.add(peer.id));
     dead.forEach(id -> cluster.peer(id).running = false);
     int messages = cluster.leadLog.size();
-    assertThat(cluster.millisUntil(now -> Collections.disjoint(Roles.holders(now), dead)))
+    assertThat(cluster.millisUntil(now -> Collections.disjoint(now.holders(), dead)))
         .isLessThan(4000);
     assertThat(cluster.leadLog.size() - messages).as("the election's messages").isLessThan(150);
   }
 
   /** The messages that a node with no role writes and reads in ten seconds, to the nearest ten. */
   private static long idleTraffic(SimulatedCluster cluster) {
-    Set<String> busy = Roles.holders(cluster.assignment());
+    Set<String> busy = cluster.assignment().holders();
     Peer idle =
         cluster.peers.stream().filter(peer -> !busy.contains(peer.id)).findAny().orElseThrow();
     long before = idle.read + idle.written;

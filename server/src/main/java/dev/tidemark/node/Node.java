@@ -10,7 +10,6 @@ import dev.tidemark.cluster.Membership;
 import dev.tidemark.cluster.NodeIdentity;
 import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.Quotas;
-import dev.tidemark.cluster.Roles;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.CopyService;
 import dev.tidemark.failure.Polling;
@@ -158,7 +157,7 @@ public final class Node implements AutoCloseable {
   }
 
   private List<String> roles() {
-    return assignment.map(roster -> Roles.of(identity.id(), roster)).orElse(List.of());
+    return assignment.map(roster -> roster.rolesOf(identity.id())).orElse(List.of());
   }
 
   private boolean alone() {

@@ -5,7 +5,6 @@ import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.NodeReport;
-import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.CopyService;
@@ -126,7 +125,7 @@ final class RoleSupervisor {
   }
 
   private void announce(Assignment next) {
-    if (assignment == null || !Roles.of(self, assignment).equals(Roles.of(self, next))) {
+    if (assignment == null || !assignment.rolesOf(self).equals(next.rolesOf(self))) {
       LOG.info("node {} has {}", self, describe(next));
     } else if (!describe(assignment).equals(describe(next))) {
       // Shards move whenever any node comes or goes.
@@ -135,8 +134,8 @@ final class RoleSupervisor {
   }
 
   private String describe(Assignment roster) {
-    List<String> roles = Roles.of(self, roster);
-    List<Integer> shards = Roles.shards(self, roster);
+    List<String> roles = roster.rolesOf(self);
+    List<Integer> shards = roster.shardsOf(self);
     return roles.isEmpty()
         ? "no role"
         : "roles " + roles + (shards.isEmpty() ? "" : " and shards " + shards);
@@ -153,7 +152,7 @@ final class RoleSupervisor {
     if (coordinatorRoles != null) {
       roles.addAll(coordinatorRoles.duties());
     }
-    for (int shard : Roles.shards(self, roster)) {
+    for (int shard : roster.shardsOf(self)) {
       roles.add(
           new Role(
               shardRole(shard),
@@ -217,7 +216,7 @@ final class RoleSupervisor {
       roleHealth.reportError(coordinatorRoles);
     }
     return roleHealth.vitals(
-        assignment == null ? List.of() : Roles.shards(self, assignment),
+        assignment == null ? List.of() : assignment.shardsOf(self),
         takeoverWarmUp.isCold(nowMillis) || !leased(),
         nowMillis);
   }
