@@ -8,7 +8,17 @@ import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.ExclusionCheck;
+import dev.tidemark.source.MarkKey;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.gate.ColumnLists;
+import dev.tidemark.source.gate.GateHistories;
+import dev.tidemark.source.gate.Gates;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Values for tests, with defaults for the fields that few tests care about. */
@@ -134,5 +144,34 @@ public final class Fixtures {
         start.late(),
         start.replacesDropped(),
         base);
+  }
+
+  /** For a pipeline that has captured nothing. */
+  public static SourceOptions sourceOptions(
+      String url,
+      String pipeline,
+      Predicate<TableName> included,
+      ColumnLists lists,
+      Set<String> acceptedRisks,
+      Path spillDirectory,
+      int maxConnections) {
+    return new SourceOptions(
+        url,
+        List.of(),
+        pipeline,
+        included,
+        acceptedRisks,
+        spillDirectory,
+        maxConnections,
+        new Gates(lists, included, new GateHistories()),
+        ExclusionCheck.NONE,
+        new SourceOptions.Patterns(List.of("*"), List.of()),
+        () -> MarkKey.OF_THIS_PROCESS,
+        _ -> {});
+  }
+
+  /** For a source that excludes nothing, and has no pipeline. */
+  public static Gates noGates() {
+    return new Gates(ColumnLists.NONE, _ -> true, new GateHistories());
   }
 }

@@ -8,7 +8,6 @@ import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.relay.WrongSourceException;
 import dev.tidemark.merge.shard.BlankShard;
 import dev.tidemark.merge.shard.ShardLog;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.TableName;
@@ -94,7 +93,7 @@ public final class NewEpoch {
         // This writes, so no replica that is behind can answer.
         bind(based);
         BlankShard.commit(
-            report, log, based, () -> whole ? 0 : present(), endings.lastReports(report));
+            report, log, based, () -> whole ? 0 : session.heartbeat(), endings.lastReports(report));
       }
     }
     bind(based.with(based.history().with(null)));
@@ -167,10 +166,6 @@ public final class NewEpoch {
     try (ShardLog log = remains.openShard(shard, OWNER)) {
       return log.lastReport().orElse(ShardProgress.none(shard));
     }
-  }
-
-  private long present() {
-    return session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
   }
 
   private Binding bind(Binding next) {

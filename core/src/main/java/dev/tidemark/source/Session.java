@@ -2,6 +2,7 @@ package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Fingerprint;
@@ -97,6 +98,11 @@ public interface Session extends AutoCloseable {
    * marks' own position. The transaction's id is handed out during this call.
    */
   long mark(List<byte[]> marks);
+
+  /** Logs a heartbeat, for the position that {@link #mark} returns. */
+  default long heartbeat() {
+    return mark(List.of(new Mark.Heartbeat(token(), 0).encode()));
+  }
 
   /**
    * As {@link #mark}, for marks that nobody may be left to write again. A source that can logs them

@@ -2,8 +2,6 @@ package dev.tidemark.source;
 
 import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.gate.ColumnLists;
-import dev.tidemark.source.gate.GateHistories;
 import dev.tidemark.source.gate.Gates;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,34 +40,6 @@ public record SourceOptions(
    * for any run of characters in {@code schema.table}.
    */
   public record Patterns(List<String> include, List<String> exclude) {}
-
-  /** For a pipeline that has captured nothing. */
-  public SourceOptions(
-      String url,
-      String pipeline,
-      Predicate<TableName> included,
-      ColumnLists lists,
-      Set<String> acceptedRisks,
-      Path spillDirectory,
-      int maxConnections) {
-    this(
-        url,
-        List.of(),
-        pipeline,
-        included,
-        acceptedRisks,
-        spillDirectory,
-        maxConnections,
-        new Gates(lists, included, new GateHistories()),
-        ExclusionCheck.NONE,
-        new Patterns(List.of("*"), List.of()),
-        () -> MarkKey.OF_THIS_PROCESS,
-        _ -> {});
-  }
-
-  public SourceOptions with(Gates others) {
-    return with(others, markKey, blobs);
-  }
 
   public SourceOptions with(Gates others, Supplier<MarkKey> key, Consumer<Blob.Piece> pieces) {
     return new SourceOptions(

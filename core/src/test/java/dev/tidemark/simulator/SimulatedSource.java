@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
@@ -15,7 +16,7 @@ import java.util.function.LongSupplier;
 /** The simulated source, as one host reaches it. */
 record SimulatedSource(Database database, Host host, Gates gates) implements Source {
   SimulatedSource(Database database, Host host) {
-    this(database, host, Gates.none());
+    this(database, host, Fixtures.noGates());
   }
 
   @Override

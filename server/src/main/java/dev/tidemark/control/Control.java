@@ -183,7 +183,7 @@ public final class Control implements AutoCloseable {
 
   /** A position above every commit so far. */
   public static long present(Session session) {
-    return session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    return session.heartbeat();
   }
 
   /**

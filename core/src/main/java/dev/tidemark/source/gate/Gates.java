@@ -12,10 +12,6 @@ import java.util.function.Predicate;
  * @param included whether a table is captured
  */
 public record Gates(ColumnLists lists, Predicate<TableName> included, GateStore store) {
-  /** For a source that excludes nothing, and has no pipeline. */
-  public static Gates none() {
-    return new Gates(ColumnLists.NONE, _ -> true, new GateHistories());
-  }
 
   public Gates in(GateStore other) {
     return new Gates(lists, included, other);

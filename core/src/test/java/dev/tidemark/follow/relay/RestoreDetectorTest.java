@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
@@ -22,7 +23,6 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
-import dev.tidemark.source.gate.Gates;
 import dev.tidemark.source.gate.LogGates;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -59,7 +59,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
       implements LogTail {
     @Override
     public LogGates gates() {
-      return Gates.none().inLog(boot());
+      return Fixtures.noGates().inLog(boot());
     }
 
     Tail(
@@ -103,7 +103,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
       implements LogTail {
     @Override
     public LogGates gates() {
-      return Gates.none().inLog(boot());
+      return Fixtures.noGates().inLog(boot());
     }
 
     Promoted(long start, Long... commits) {

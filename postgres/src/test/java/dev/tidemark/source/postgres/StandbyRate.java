@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.MarkKey;
@@ -7,7 +8,6 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.gate.Gates;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ final class StandbyRate {
                 Set.of(),
                 Path.of("."),
                 100,
-                Gates.none(),
+                Fixtures.noGates(),
                 ExclusionCheck.NONE,
                 new SourceOptions.Patterns(List.of("*"), List.of()),
                 () -> MarkKey.OF_THIS_PROCESS,

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Shape;
@@ -10,7 +11,6 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
-import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.testing.PostgresServer;
 import java.lang.management.ManagementFactory;
@@ -39,7 +39,7 @@ public final class PostgresCosts implements LogListener {
     Path spills = Path.of(System.getProperty("java.io.tmpdir"));
     source =
         new PostgresSource(
-            new SourceOptions(
+            Fixtures.sourceOptions(
                 server.url(), "costs", _ -> true, ColumnLists.NONE, Set.of(), spills, 16));
   }
 

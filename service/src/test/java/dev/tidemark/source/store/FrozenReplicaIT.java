@@ -2,11 +2,11 @@ package dev.tidemark.source.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.store.client.StoreUrl;
 import dev.tidemark.testing.TcpProxy;
@@ -28,7 +28,8 @@ class FrozenReplicaIT {
       String replica = "127.0.0.1:" + proxy.port();
       String url = fixture.store().url() + "?replicas=" + replica;
       var options =
-          new SourceOptions(url, "orders", _ -> true, ColumnLists.NONE, Set.of(), directory, 16);
+          Fixtures.sourceOptions(
+              url, "orders", _ -> true, ColumnLists.NONE, Set.of(), directory, 16);
       try (Session session = new StoreSource(options).connect("reader")) {
         Shape shape = session.capture(List.of(table)).getFirst().usableShape().orElseThrow();
         assertThat(serverOfARead(session, shape)).isEqualTo(replica);

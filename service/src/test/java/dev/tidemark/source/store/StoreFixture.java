@@ -3,10 +3,10 @@ package dev.tidemark.source.store;
 import static dev.tidemark.store.EmbeddedStore.row;
 import static dev.tidemark.store.EmbeddedStore.same;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceFixture;
-import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.store.client.OpenTransaction;
@@ -57,7 +57,7 @@ final class StoreFixture implements SourceFixture {
     String url =
         store.url() + (replicas.isEmpty() ? "" : "?replicas=" + String.join(",", addresses));
     return new StoreSource(
-        new SourceOptions(
+        Fixtures.sourceOptions(
             url,
             pipeline,
             _ -> true,

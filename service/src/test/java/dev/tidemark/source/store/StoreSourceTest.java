@@ -3,6 +3,7 @@ package dev.tidemark.source.store;
 import static dev.tidemark.store.EmbeddedStore.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
@@ -14,7 +15,6 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
-import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.store.EmbeddedStore;
@@ -136,7 +136,7 @@ class StoreSourceTest {
       String url = database.store().url() + "?replicas=" + stranger.url().address();
       Source source =
           new StoreSource(
-              new SourceOptions(
+              Fixtures.sourceOptions(
                   url, "orders", _ -> true, ColumnLists.NONE, Set.of(), directory, 16));
       try (Session session = source.connect("node");
           Snapshot snapshot = session.snapshot(shape(session))) {

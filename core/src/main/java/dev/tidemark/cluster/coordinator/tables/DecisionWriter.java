@@ -145,7 +145,7 @@ final class DecisionWriter {
       session.mark(marks);
     }
     // A mark's own position is unknown, but the result of the next one lies above it.
-    long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    long pos = session.heartbeat();
     decisions.forEach(
         decision -> cooldowns.hold(decision.placement(), pos, nowMillis + decision.restMillis()));
   }

@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Shape;
@@ -63,7 +62,7 @@ final class GateKeeper {
     this.relayedPos = relayedPos;
     gates = config.gates().in(catalog);
     firstGates = new FirstGates(config);
-    endedGates = new EndedGates(catalog, this::heartbeat, relayedPos);
+    endedGates = new EndedGates(catalog, session::heartbeat, relayedPos);
     rules = gates.latest();
   }
 
@@ -211,13 +210,9 @@ final class GateKeeper {
     }
     if (!edits.isEmpty()) {
       session.editGates(edits);
-      long pos = heartbeat();
+      long pos = session.heartbeat();
       edits.forEach(edit -> awaited.put(edit.relation(), pos));
       edits.stream().map(Edit::relation).filter(edited::contains).forEach(repeated::add);
     }
-  }
-
-  private long heartbeat() {
-    return session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
   }
 }

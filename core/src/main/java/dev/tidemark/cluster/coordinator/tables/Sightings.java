@@ -1,13 +1,11 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -62,7 +60,7 @@ final class Sightings {
   /** The position of a mark that has followed the latest list. */
   long mark() {
     if (markPos == 0) {
-      markPos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+      markPos = session.heartbeat();
     }
     return markPos;
   }

@@ -73,7 +73,7 @@ final class StartMarkGuard {
         start -> marks.add(new Mark.Watch(start.placement(), start.relation()).encode()));
     session.mark(marks);
     // A mark's own position is unknown, but the result of the next one lies above it.
-    long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    long pos = session.heartbeat();
     Logged logged = new Logged(pos, session.token().end());
     Map<TableName, Description> now =
         describe(session, starts.stream().map(start -> start.placement().table()).toList());

@@ -56,7 +56,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final List<Tombstone> buried = new ArrayList<>();
   final List<List<Mark>> transactions = new ArrayList<>();
   final List<Long> openTransactions = new ArrayList<>();
-  Gates lists = Gates.none();
+  Gates lists = Fixtures.noGates();
   final GateHistories gates = new GateHistories();
   int layout = 1;
   boolean locked;

@@ -3,10 +3,10 @@ package dev.tidemark.source.postgres.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogRecorder;
-import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
@@ -59,7 +59,7 @@ class SilentReadIT {
         new Copier(
             database,
             watchdog,
-            new SourceOptions("", "p", _ -> true, ColumnLists.NONE, Set.of(), Path.of(""), 1));
+            Fixtures.sourceOptions("", "p", _ -> true, ColumnLists.NONE, Set.of(), Path.of(""), 1));
     watchdog.ensure();
     database.setSilenceMillis(1_000);
     return LogRecorder.count(images -> copier.copy(query, new TableName("public", "t"), 1, images));
