@@ -91,11 +91,13 @@ public final class ClusterWatch implements AutoCloseable {
     }
     lastViewMillis = nowMillis();
     beats.values().removeIf(heard -> listenedMillis - heard.millis() > 2 * LISTEN_MILLIS);
-    boolean current =
-        clusterState != null && listenedMillis - clusterState.millis() <= LISTEN_MILLIS;
+    return heard(clusterState != null && listenedMillis - clusterState.millis() <= LISTEN_MILLIS);
+  }
+
+  private ClusterView heard(boolean withState) {
     return ClusterView.of(
         beats.values().stream().map(Heard::message).toList(),
-        Optional.ofNullable(current ? clusterState : null).map(Heard::message));
+        Optional.ofNullable(withState ? clusterState : null).map(Heard::message));
   }
 
   private void listenAfresh() {
@@ -173,10 +175,7 @@ public final class ClusterWatch implements AutoCloseable {
           }
         });
     listening = false;
-    ClusterView view =
-        ClusterView.of(
-            beats.values().stream().map(Heard::message).toList(),
-            Optional.ofNullable(clusterState).map(Heard::message));
+    ClusterView view = heard(true);
     String warning =
         "a quota in Kafka holds back this user's writes, so output lags and nodes are heard late; raise it";
     return new ClusterView(

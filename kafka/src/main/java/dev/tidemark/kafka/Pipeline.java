@@ -37,7 +37,6 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.kafka.topics.WrittenTopics;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -244,33 +243,8 @@ public final class Pipeline implements Remains, AutoCloseable {
     return progress.soFar();
   }
 
-  /** Creates those of the tables' topics that are missing. See {@link #topicRefusal} afterwards. */
-  public void createTopics(List<Placement> placements) {
-    awaitLeaders(beginTopics(placements, Map.of()));
-  }
-
-  /**
-   * The first half of {@link #createTopics}, which returns the new topics. The tables' sizes let it
-   * spread their bytes over the brokers.
-   */
-  public Set<String> beginTopics(List<Placement> placements, Map<TableName, Long> bytes) {
-    return tables.create(placements, bytes);
-  }
-
-  /** Returns once these new topics can be written to. */
-  public void awaitLeaders(Set<String> created) {
-    tables.awaitLeaders(created);
-  }
-
-  /** Call before the topics of these tables are created, so that the right ones are compacted. */
-  public void expectStarts(List<Capture> captures) {
-    topics.compaction().expect(captures);
-  }
-
-  /** Mends the topics that have been replaced or lack replicas, or notes why it cannot. */
-  public void reviewTopics() {
-    topics.review();
-    tables.review();
+  TableTopicSet tables() {
+    return tables;
   }
 
   @Override
@@ -278,12 +252,6 @@ public final class Pipeline implements Remains, AutoCloseable {
     tables.readopt(placements);
   }
 
-  /** Why the table's topic must not be written to, as of this process's last look at it. */
-  public Optional<String> topicRefusal(Placement table) {
-    return tables.refusal(table.topic());
-  }
-
-  /** For the control topics. */
   Topics topics() {
     return topics;
   }
@@ -384,12 +352,10 @@ public final class Pipeline implements Remains, AutoCloseable {
     return new BrokerConfigs(clients, topics).capacity();
   }
 
-  /** Changes nothing. Throws if Kafka cannot be reached. */
-  public List<Problem> check() {
-    return check(List.of(), _ -> false);
-  }
-
-  /** As above, and also whether the topics that these tables have or would get are free. */
+  /**
+   * Checks the settings, and whether the topics that these tables have or would get are free.
+   * Changes nothing. Throws if Kafka cannot be reached.
+   */
   public List<Problem> check(List<Placement> included, Predicate<TableName> compact) {
     Set<String> kept = named();
     kept.removeAll(names.expiring());

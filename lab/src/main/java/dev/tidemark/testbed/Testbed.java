@@ -66,7 +66,7 @@ public final class Testbed implements AutoCloseable {
 
   /** Starts this many brokers, to be used in place of the embedded one. */
   public void replicate(int brokers, Map<String, String> overrides) {
-    replicated.addAll(Broker.startCluster(directory.resolve("kafka"), brokers, overrides));
+    replicated.addAll(Brokers.startCluster(directory.resolve("kafka"), brokers, overrides));
     bootstrap = replicated.getFirst().bootstrap();
   }
 

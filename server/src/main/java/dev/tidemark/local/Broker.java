@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,43 +25,7 @@ public final class Broker implements AutoCloseable {
     this.settings = settings;
   }
 
-  /** Starts a lone broker on a free loopback port, and returns once it serves. */
-  public static Broker start(Path directory) {
-    return start(directory, Ports.freeAddress(), Map.of());
-  }
-
-  public static Broker start(Path directory, String bootstrap, Map<String, String> overrides) {
-    Broker broker = single(directory, bootstrap, overrides);
-    broker.restart();
-    return broker;
-  }
-
-  /** Starts a cluster on free loopback ports, and returns once every broker serves. */
-  public static List<Broker> startCluster(Path directory, int size) {
-    return startCluster(directory, size, Map.of());
-  }
-
-  public static List<Broker> startCluster(Path directory, int size, Map<String, String> overrides) {
-    List<InetSocketAddress> clients = freeAddresses(size);
-    List<InetSocketAddress> controllers = freeAddresses(size);
-    List<Broker> brokers =
-        IntStream.range(0, size)
-            .mapToObj(index ->
-                new BrokerSettings(
-                    directory.resolve("broker-" + index), clients, controllers, index, overrides))
-            .map(Broker::new)
-            .toList();
-    try {
-      brokers.forEach(Broker::launch);
-      brokers.forEach(Broker::awaitReady);
-      return brokers;
-    } catch (RuntimeException e) {
-      brokers.forEach(Broker::close);
-      throw e;
-    }
-  }
-
-  static Broker single(Path directory, String bootstrap, Map<String, String> overrides) {
+  public static Broker single(Path directory, String bootstrap, Map<String, String> overrides) {
     List<InetSocketAddress> address = List.of(Addresses.parse("kafka.bootstrap", bootstrap));
     return new Broker(new BrokerSettings(directory, address, freeAddresses(1), 0, overrides));
   }
@@ -119,7 +82,7 @@ public final class Broker implements AutoCloseable {
     }
   }
 
-  private static List<InetSocketAddress> freeAddresses(int count) {
+  public static List<InetSocketAddress> freeAddresses(int count) {
     return Stream.generate(() -> Addresses.parse("a port", Ports.freeAddress()))
         .limit(count)
         .toList();

@@ -102,10 +102,6 @@ public final class LocalCluster {
   }
 
   /** Stops the nodes, then the broker, and returns how many processes ran. Keeps the data. */
-  public int down() {
-    return down(false);
-  }
-
   public int down(boolean keepBroker) {
     if (!Files.isDirectory(directory)) {
       return 0;

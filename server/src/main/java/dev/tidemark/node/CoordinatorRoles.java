@@ -14,6 +14,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.failure.Polling;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.relay.WrongSourceException;
+import dev.tidemark.kafka.KafkaTableTopics;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;

@@ -33,7 +33,7 @@ class JavaProcessTest {
 
       LocalCluster cluster = new LocalCluster(directory);
       assertThat(cluster.nodes()).extracting(JavaProcess::pid).containsExactly(own.pid());
-      assertThat(cluster.down()).isEqualTo(1);
+      assertThat(cluster.down(false)).isEqualTo(1);
 
       assertThat(own.awaitExit(Duration.ofMinutes(1))).isEqualTo(128 + 15);
       assertThat(stranger.isAlive()).isTrue();

@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.local.Broker;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,7 +63,7 @@ final class GuardedKafka implements AutoCloseable {
     settings.put("default.replication.factor", "1");
     settings.put("group.initial.rebalance.delay.ms", "0");
     settings.putAll(more);
-    brokers = Broker.startCluster(directory, size, settings);
+    brokers = Brokers.startCluster(directory, size, settings);
     admin = Admin.create(client(ADMIN));
   }
 

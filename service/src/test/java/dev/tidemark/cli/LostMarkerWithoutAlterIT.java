@@ -6,6 +6,7 @@ import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.ByHand;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -37,7 +38,7 @@ class LostMarkerWithoutAlterIT {
         Pipeline pipeline = asNode(kafka)) {
       pipeline.create();
       pipeline.catalog().add(List.of(new Catalog.Route(1, TABLE)));
-      pipeline.createTopics(List.of(TABLE));
+      ByHand.createTopics(pipeline, List.of(TABLE));
       try (ShardLog committing = begin(pipeline, 0);
           ShardLog aborting = begin(pipeline, 1)) {
         // Only now, as an owner would give it its replicas back before its first write.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.kafka.ByHand;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
@@ -98,7 +99,7 @@ class ReplicasIT extends OnGuardedKafka {
 
     try (Pipeline limited = open(NODE)) {
       assertThatThrownBy(limited::create).hasMessageContainingAll(table, "one replica");
-      assertThat(limited.check().toString()).contains("fewer than 3 replicas");
+      assertThat(ByHand.check(limited).toString()).contains("fewer than 3 replicas");
     }
     try (Pipeline allowed = open(ADMIN)) {
       allowed.create();

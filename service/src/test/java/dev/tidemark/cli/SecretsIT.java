@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.PostgresServer;
 import java.nio.file.Path;
 import java.util.Map;
@@ -130,7 +131,7 @@ class SecretsIT {
   private Broker startBroker(String address, Path keys) {
     String account =
         " username=\"tidemark\" password=\"s3cr3t-kafka\" user_tidemark=\"s3cr3t-kafka\";";
-    return Broker.start(
+    return Brokers.start(
         directory.resolve("broker"),
         address,
         Map.of(

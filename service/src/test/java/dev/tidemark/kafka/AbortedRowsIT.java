@@ -18,6 +18,7 @@ import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +40,7 @@ class AbortedRowsIT {
 
   @BeforeAll
   static void startKafka(@TempDir Path directory) {
-    broker = Broker.start(directory);
+    broker = Brokers.start(directory);
   }
 
   @AfterAll
@@ -56,7 +57,7 @@ class AbortedRowsIT {
         ShardLog first = pipeline.openShard(0, "first")) {
       Placement table = Samples.placement(name, "t", 0);
       pipeline.catalog().add(List.of(new Catalog.Route(7, table)));
-      pipeline.createTopics(List.of(table));
+      ByHand.createTopics(pipeline, List.of(table));
       Lane lane = new Lane(Samples.capture(table, format), 0);
       List<Slice> rows = Samples.images(3);
       first.output().change(lane, insert(1, 10, image("1")), RecordFlags.LAST);

@@ -12,6 +12,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +34,7 @@ class BrokerFaultsIT {
 
   @Test
   void aLoneBrokerThatIsKilledLosesAndRepeatsNothing(@TempDir Path directory) {
-    try (Broker broker = Broker.start(directory)) {
+    try (Broker broker = Brokers.start(directory)) {
       survive(List.of(broker));
     }
   }
@@ -41,7 +42,7 @@ class BrokerFaultsIT {
   @Test
   @Tag("long")
   void eachOfThreeBrokersMayBeKilled(@TempDir Path directory) {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     try {
       survive(brokers);
     } finally {
@@ -51,7 +52,7 @@ class BrokerFaultsIT {
 
   @Test
   void aBrokerThatIsGoneIsNamedAndDoesNotHoldUpClosing(@TempDir Path directory) {
-    try (Broker broker = Broker.start(directory)) {
+    try (Broker broker = Brokers.start(directory)) {
       Observe.create(broker.bootstrap(), "gone", Map.of()).close();
       Map<String, String> impatient =
           Map.of("request.timeout.ms", "1000", "default.api.timeout.ms", "1000");
@@ -69,7 +70,9 @@ class BrokerFaultsIT {
         assertThat(CompletableFuture.runAsync(log::close)).succeedsWithin(Duration.ofSeconds(30));
         for (Runnable call :
             List.<Runnable>of(
-                hasty::check, hasty.catalog()::routes, () -> hasty.openShard(0, "b"))) {
+                () -> ByHand.check(hasty),
+                hasty.catalog()::routes,
+                () -> hasty.openShard(0, "b"))) {
           assertThatThrownBy(call::run)
               .isInstanceOf(PipelineException.class)
               .hasMessageContainingAll(broker.bootstrap(), "does not answer");
@@ -91,8 +94,9 @@ class BrokerFaultsIT {
               lanes.stream()
                   .map(lane -> new Catalog.Route(1, lane.capture().placement()))
                   .toList());
-      pipeline.createTopics(lanes.stream().map(lane -> lane.capture().placement()).toList());
-      assertThat(pipeline.check()).isEmpty();
+      ByHand.createTopics(
+          pipeline, lanes.stream().map(lane -> lane.capture().placement()).toList());
+      assertThat(ByHand.check(pipeline)).isEmpty();
       CompletableFuture<Void> writer =
           CompletableFuture.runAsync(() -> write(pipeline, lanes), Thread.ofPlatform()::start);
       try {

@@ -15,6 +15,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -34,7 +35,7 @@ class CatalogGoesBackIT {
   void aCatalogThatHasLostItsEndPlacesNoTableUntilItIsRebuilt(@TempDir Path directory) {
     Path partition = directory.resolve("broker/data/p._catalog-0");
     Path copy = directory.resolve("copy");
-    try (Broker broker = Broker.start(directory.resolve("broker"));
+    try (Broker broker = Brokers.start(directory.resolve("broker"));
         Pipeline running = Observe.create(broker.bootstrap(), "p", Map.of())) {
       running.catalog().bind(new Catalog.Binding("a", "x", 1));
       broker.close();
@@ -66,7 +67,7 @@ class CatalogGoesBackIT {
   void soItDoesIfItsReceiptsGoBackWithIt(boolean restarted, @TempDir Path directory) {
     Path data = directory.resolve("broker/data");
     List<String> both = List.of("p._catalog-0", "p._receipts-0");
-    try (Broker broker = Broker.start(directory.resolve("broker"));
+    try (Broker broker = Brokers.start(directory.resolve("broker"));
         Pipeline running = Observe.create(broker.bootstrap(), "p", Map.of())) {
       running.catalog().bind(new Catalog.Binding("a", "x", 1));
       broker.close();
@@ -95,7 +96,7 @@ class CatalogGoesBackIT {
   @Test
   void theSearchPassesOverADamagedBatchAndMissesNothingAroundIt(@TempDir Path directory)
       throws IOException {
-    try (Broker broker = Broker.start(directory);
+    try (Broker broker = Brokers.start(directory);
         Pipeline pipeline = Observe.create(broker.bootstrap(), "p", Map.of())) {
       Placement table = pipeline.catalog().add(route(0)).getFirst().placement();
       try (ShardLog log = pipeline.openShard(0, "node")) {

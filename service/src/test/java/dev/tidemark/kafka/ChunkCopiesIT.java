@@ -14,6 +14,7 @@ import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -48,7 +49,7 @@ class ChunkCopiesIT {
 
   @BeforeAll
   static void startBrokers(@TempDir Path directory) {
-    brokers = Broker.startCluster(directory, 3);
+    brokers = Brokers.startCluster(directory, 3);
   }
 
   @AfterAll
@@ -73,7 +74,7 @@ class ChunkCopiesIT {
     assertThat(fetch(new Staged(-1, staged.hash(), List.of(others, staged.copies().getFirst()))))
         .as("an offset that has gone to another chunk")
         .contains(ROWS);
-    assertThat(reader.check()).isEmpty();
+    assertThat(ByHand.check(reader)).isEmpty();
     assertThat(reader.destroy(false)).contains(topic);
 
     Staged trimmed = stage();

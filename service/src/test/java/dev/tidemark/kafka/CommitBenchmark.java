@@ -91,7 +91,7 @@ final class CommitBenchmark {
     }
     pipeline.create();
     pipeline.catalog().add(placements.stream().map(one -> new Catalog.Route(1, one)).toList());
-    pipeline.createTopics(placements);
+    ByHand.createTopics(pipeline, placements);
     return placements.stream()
         .map(one -> new Lane(OrderRows.capture(one, Format.JSON), 0))
         .toList();

@@ -53,7 +53,7 @@ final class CopyBenchmark {
     this.pipeline = pipeline;
     Placement placement = Samples.placement(pipeline.name(), "orders", 0);
     pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
-    pipeline.createTopics(List.of(placement));
+    ByHand.createTopics(pipeline, List.of(placement));
     lane = new Lane(OrderRows.capture(placement, format), 0);
   }
 

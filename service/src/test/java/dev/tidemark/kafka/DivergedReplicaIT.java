@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,7 +37,7 @@ class DivergedReplicaIT {
 
   @Test
   void theFormerLeaderGetsBackInSync(@TempDir Path directory) throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     Map<String, String> impatient = Map.of("request.timeout.ms", "2000");
     var options = new KafkaOptions("p", brokers.getFirst().bootstrap(), impatient, 1, false);
     try (Pipeline pipeline = Pipeline.open(options);

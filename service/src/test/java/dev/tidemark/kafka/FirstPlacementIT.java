@@ -6,6 +6,7 @@ import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +27,7 @@ class FirstPlacementIT {
   @Test
   @KnownIssue("a process reads the whole journal before it first places a table")
   void itDoesNotWaitForAShardsBacklog(@TempDir Path directory) throws Exception {
-    try (Broker broker = Broker.start(directory);
+    try (Broker broker = Brokers.start(directory);
         Pipeline pipeline = Observe.create(broker.bootstrap(), "p", Map.of())) {
       Map<String, Object> address = Map.of("bootstrap.servers", broker.bootstrap());
       try (Admin admin = Admin.create(address);

@@ -10,6 +10,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ abstract class OnOneBroker {
   @BeforeAll
   static void startBroker(@TempDir Path directory) {
     broker =
-        Broker.start(directory, Ports.freeAddress(), Map.of("auto.create.topics.enable", "true"));
+        Brokers.start(directory, Ports.freeAddress(), Map.of("auto.create.topics.enable", "true"));
   }
 
   @AfterAll
@@ -54,7 +55,7 @@ abstract class OnOneBroker {
   Lane lane(String table, Format format) {
     Placement placement = placement(name, table, 0);
     pipeline.catalog().add(List.of(new Catalog.Route(7, placement)));
-    pipeline.createTopics(List.of(placement));
+    ByHand.createTopics(pipeline, List.of(placement));
     return new Lane(Samples.capture(placement, format), 0);
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ public abstract class OnOpenBroker {
   @BeforeAll
   static void startBroker(@TempDir Path directory) {
     broker =
-        Broker.start(
+        Brokers.start(
             directory,
             Ports.freeAddress(),
             Map.of(

@@ -43,7 +43,7 @@ class ParkingIT extends OnOneBroker {
   void limitTheTopic() throws Exception {
     large = shared("large");
     other = shared("other");
-    pipeline.createTopics(placements());
+    ByHand.createTopics(pipeline, placements());
     limit(200_000);
   }
 

@@ -20,6 +20,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ class PartitionGoesBackIT {
 
   @BeforeEach
   void startBroker() {
-    broker = Broker.start(directory.resolve("broker"));
+    broker = Brokers.start(directory.resolve("broker"));
     opened.push(broker);
   }
 
@@ -205,7 +206,7 @@ class PartitionGoesBackIT {
       pipeline.create();
       table = Samples.placement(name, "t", 0);
       pipeline.catalog().add(List.of(new Catalog.Route(7, table)));
-      pipeline.createTopics(List.of(table));
+      ByHand.createTopics(pipeline, List.of(table));
       folder = name + "." + goesBack + "-0";
     }
 

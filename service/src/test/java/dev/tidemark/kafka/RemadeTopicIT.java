@@ -16,6 +16,7 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ class RemadeTopicIT {
 
   @BeforeAll
   static void startKafka(@TempDir Path directory) {
-    brokers = Broker.startCluster(directory, 3);
+    brokers = Brokers.startCluster(directory, 3);
   }
 
   @AfterAll
@@ -178,7 +179,7 @@ class RemadeTopicIT {
 
   private static void create(Pipeline pipeline, Placement table) {
     pipeline.catalog().add(List.of(new Catalog.Route(7, table)));
-    pipeline.createTopics(List.of(table));
+    ByHand.createTopics(pipeline, List.of(table));
   }
 
   private static void remake(Admin admin, Placement table, int replicas) {

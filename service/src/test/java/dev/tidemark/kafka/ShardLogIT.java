@@ -155,7 +155,7 @@ class ShardLogIT extends OnOneBroker {
       log.seek(-1);
       await(() -> !log.poll(50).isEmpty());
     }
-    assertThat(pipeline.check()).isEmpty();
+    assertThat(ByHand.check(pipeline)).isEmpty();
   }
 
   @Test

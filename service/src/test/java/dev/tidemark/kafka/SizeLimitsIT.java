@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ class SizeLimitsIT {
   @BeforeAll
   static void startBroker(@TempDir Path directory) {
     broker =
-        Broker.start(
+        Brokers.start(
             directory,
             Ports.freeAddress(),
             Map.of("socket.request.max.bytes", String.valueOf(REQUEST_BYTES)));
@@ -95,10 +96,10 @@ class SizeLimitsIT {
       for (Placement table : tables) {
         pipeline.catalog().add(List.of(new Catalog.Route(1 + tables.indexOf(table), table)));
       }
-      pipeline.createTopics(tables);
+      ByHand.createTopics(pipeline, tables);
       set(tables.get(1).topic(), INDEX_BYTES, 256 << 10);
 
-      pipeline.reviewTopics();
+      ByHand.reviewTopics(pipeline);
 
       assertThat(indexedBytes(tables.get(0).topic())).isGreaterThanOrEqualTo(1 << 30);
       assertThat(get(tables.get(1).topic(), INDEX_BYTES)).isEqualTo(256 << 10);

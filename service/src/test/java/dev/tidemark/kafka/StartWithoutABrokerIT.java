@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.JavaProcess;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Files;
@@ -22,7 +23,7 @@ class StartWithoutABrokerIT {
 
   @Test
   void aNodeWaitsWhileOneOfThreeIsSilent(@TempDir Path directory) throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3, SLOW_FAILOVER);
+    List<Broker> brokers = Brokers.startCluster(directory, 3, SLOW_FAILOVER);
     String bootstrap = brokers.getFirst().bootstrap();
     try (PostgresServer source = PostgresServer.start();
         Pipeline pipeline = Observe.create(bootstrap, "p", Map.of());

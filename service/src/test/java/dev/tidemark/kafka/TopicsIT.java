@@ -70,7 +70,7 @@ class TopicsIT extends OnOneBroker {
         .all()
         .get();
 
-    pipeline.createTopics(tables);
+    ByHand.createTopics(pipeline, tables);
 
     var last = new ConfigResource(ConfigResource.Type.TOPIC, tables.getLast().topic());
     await(() ->
@@ -175,7 +175,7 @@ class TopicsIT extends OnOneBroker {
       routes.add(new Catalog.Route(1, naming.place(table, List.of(), List.of(0))));
     }
     List<Placement> placed = catalog.add(routes).stream().map(Catalog.Route::placement).toList();
-    pipeline.createTopics(placed);
+    ByHand.createTopics(pipeline, placed);
     assertThat(placed.getFirst().topic()).isEqualTo(name + ".a_b.c");
     assertThat(placed).extracting(Placement::topic).doesNotHaveDuplicates();
     try (Pipeline other =
@@ -213,17 +213,17 @@ class TopicsIT extends OnOneBroker {
     Placement wanted =
         new Placement(new TableName("public", "t"), topic.formatted(name), false, List.of(0));
     pipeline.catalog().add(List.of(new Catalog.Route(1, wanted)));
-    pipeline.createTopics(List.of(wanted));
+    ByHand.createTopics(pipeline, List.of(wanted));
 
     try (Pipeline second =
         Pipeline.open(new KafkaOptions(name + "b", broker.bootstrap(), Map.of(), 2, false))) {
       second.create();
       await(() -> second.check(List.of(wanted), _ -> false).toString().contains("another program"));
       second.catalog().add(List.of(new Catalog.Route(1, wanted)));
-      second.createTopics(List.of(wanted));
-      assertThat(second.topicRefusal(wanted).orElseThrow()).contains("another pipeline");
-      pipeline.reviewTopics();
-      assertThat(pipeline.topicRefusal(wanted)).isEmpty();
+      ByHand.createTopics(second, List.of(wanted));
+      assertThat(ByHand.topicRefusal(second, wanted).orElseThrow()).contains("another pipeline");
+      ByHand.reviewTopics(pipeline);
+      assertThat(ByHand.topicRefusal(pipeline, wanted)).isEmpty();
 
       second.catalog().bury(List.of(Tombstone.of(wanted, List.of(1L))));
       assertThat(second.destroy(true)).doesNotContain(wanted.topic());
@@ -236,18 +236,18 @@ class TopicsIT extends OnOneBroker {
     Placement placement = placement(name, "orders", 0, 1);
     admin.createTopics(List.of(new NewTopic(placement.topic(), 1, (short) 1))).all().get();
     pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
-    await(() -> pipeline.check().toString().contains("retention.ms=-1"));
-    pipeline.createTopics(List.of(placement));
-    await(() -> pipeline.check().isEmpty());
+    await(() -> ByHand.check(pipeline).toString().contains("retention.ms=-1"));
+    ByHand.createTopics(pipeline, List.of(placement));
+    await(() -> ByHand.check(pipeline).isEmpty());
     assertThat(committed(pipeline, placement.topic(), 1)).isEmpty();
 
     var compact =
         new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, placement.topic());
     admin.incrementalAlterConfigs(Map.of(topic, List.of(compact))).all().get();
-    await(() -> !pipeline.check().isEmpty());
-    pipeline.createTopics(List.of(placement));
-    assertThat(pipeline.check())
+    await(() -> !ByHand.check(pipeline).isEmpty());
+    ByHand.createTopics(pipeline, List.of(placement));
+    assertThat(ByHand.check(pipeline))
         .singleElement()
         .asString()
         .contains(placement.topic(), "cleanup.policy=delete");
@@ -266,9 +266,9 @@ class TopicsIT extends OnOneBroker {
     Placement table = lane("orders", Format.JSON).capture().placement();
     makeAgainAsAHiddenPipeline(table.topic());
 
-    pipeline.reviewTopics();
+    ByHand.reviewTopics(pipeline);
 
-    assertThat(pipeline.topicRefusal(table)).isPresent();
+    assertThat(ByHand.topicRefusal(pipeline, table)).isPresent();
   }
 
   private void makeAgainAsAHiddenPipeline(String topic) throws Exception {
@@ -374,7 +374,7 @@ class TopicsIT extends OnOneBroker {
 
   private void assertTheRemedyIsNamed() {
     String remedy = "tidemark new-epoch";
-    assertThat(pipeline.check())
+    assertThat(ByHand.check(pipeline))
         .singleElement()
         .extracting(Problem::remedy)
         .asString()

@@ -21,6 +21,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.upgrade.OldStore;
 import dev.tidemark.upgrade.Upgrade;
 import java.io.PrintWriter;
@@ -57,7 +58,7 @@ class UpgradeIT {
 
   @BeforeEach
   void start() throws Exception {
-    broker = Broker.start(directory.resolve("broker"), Ports.freeAddress(), Map.of());
+    broker = Brokers.start(directory.resolve("broker"), Ports.freeAddress(), Map.of());
     configFile = directory.resolve("config.toml");
     Files.writeString(
         configFile,

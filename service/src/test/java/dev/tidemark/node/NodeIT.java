@@ -10,6 +10,7 @@ import dev.tidemark.local.Broker;
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.merge.shard.ShardRunner;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
@@ -55,7 +56,7 @@ class NodeIT {
 
   @Test
   void aMistakeAtStartUpGetsOneLineThatNamesIt() throws IOException {
-    try (Broker broker = Broker.start(directory.resolve("broker"));
+    try (Broker broker = Brokers.start(directory.resolve("broker"));
         PostgresServer server = PostgresServer.start()) {
       String kafka = broker.bootstrap();
       String nowhere = Ports.freeAddress();

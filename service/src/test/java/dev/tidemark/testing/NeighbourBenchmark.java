@@ -17,6 +17,7 @@ import dev.tidemark.local.Ports;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.node.Node;
+import dev.tidemark.testbed.Brokers;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ final class NeighbourBenchmark {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Table giant = new Table("giant", RowShape.ORDER, Layout.KEYED, Long.parseLong(arguments[0]), 1);
     Path directory = Files.createTempDirectory("tidemark-neighbours-");
-    try (Broker broker = Broker.start(directory.resolve("broker"), Ports.freeAddress(), Map.of());
+    try (Broker broker = Brokers.start(directory.resolve("broker"), Ports.freeAddress(), Map.of());
         TestStore store = new TestStore(directory, List.of())) {
       Load small = new Load(Database.at(store.url()), SMALL, 1);
       Load hot = new Load(Database.at(store.url()), List.of(giant), 1);

@@ -2,6 +2,7 @@ package dev.tidemark.testing;
 
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ final class RigKafka implements AutoCloseable {
   /** The caller closes the brokers. */
   List<Broker> start(Path directory) {
     if (brokers > 1) {
-      return Broker.startCluster(directory, brokers);
+      return Brokers.startCluster(directory, brokers);
     }
     String bootstrap = Ports.freeAddress();
     String controller = Ports.freeAddress();
@@ -52,7 +53,7 @@ final class RigKafka implements AutoCloseable {
             "listeners", bound.toString(),
             "advertised.listeners", advertised.toString(),
             "listener.security.protocol.map", protocols.toString());
-    return List.of(Broker.start(directory.resolve("broker"), bootstrap, overrides));
+    return List.of(Brokers.start(directory.resolve("broker"), bootstrap, overrides));
   }
 
   @Override

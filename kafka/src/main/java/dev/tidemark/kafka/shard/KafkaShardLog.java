@@ -47,7 +47,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -239,14 +238,12 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   private void readOwn(Topic topic, Consumer<byte[]> values) {
-    reads.committed(
+    reads.all(
         partition(topic),
-        0,
         record -> {
           if (ForeignRecords.isOwn(record)) {
             values.accept(record.value());
           }
-          return true;
         });
   }
 
@@ -259,15 +256,9 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   private boolean hasRun() {
-    AtomicBoolean any =
-        new AtomicBoolean(
-            Stream.of(Topic.CHECKPOINTS, Topic.JOURNAL)
-                .anyMatch(trimmed -> topics.extent(partition(trimmed)).start() > 0));
-    reads.committed(
-        partition(Topic.SCHEMAS),
-        0,
-        record -> !ForeignRecords.isOwn(record) || any.compareAndSet(false, true));
-    return any.get();
+    return Stream.of(Topic.CHECKPOINTS, Topic.JOURNAL)
+            .anyMatch(trimmed -> topics.extent(partition(trimmed)).start() > 0)
+        || reads.first(partition(Topic.SCHEMAS), 0, ForeignRecords::isOwn).isPresent();
   }
 
   @Override

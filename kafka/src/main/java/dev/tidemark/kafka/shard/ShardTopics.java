@@ -30,7 +30,6 @@ record ShardTopics(Topics topics, TableTopicSet tables, Supplier<List<Capture>> 
   public void mend(Set<String> names) {
     if (topics.areUnvetted(names, tables::ownedTopics)) {
       topics.compaction().expect(written.get());
-      topics.review();
       tables.review();
     }
   }

@@ -74,9 +74,7 @@ final class Replicas {
     }
     Set<String> refused = new HashSet<>();
     TopicMaker.inRequests(moves, some -> admin.alterPartitionReassignments(some).values())
-        .forEach((partition, result) ->
-            Futures.refusal("add replicas to " + partition, result)
-                .ifPresent(_ -> refused.add(partition.topic())));
+        .forEach((partition, _) -> refused.add(partition.topic()));
     if (refused.size() < topics.size()) {
       LOG.info("Raising {} topics to {} replicas", topics.size() - refused.size(), replicas);
     }

@@ -142,8 +142,12 @@ public final class TableTopicSet {
             .collect(Collectors.toMap(TopicDescription::name, _ -> Uuid.ZERO_UUID)));
   }
 
-  /** Looks for topics that were replaced, or lack replicas, and mends them if they are its own. */
+  /**
+   * Looks for topics that were replaced, or lack replicas, the fixed ones included, and mends them
+   * if they are its own.
+   */
   public void review() {
+    topics.review();
     review(placements());
   }
 

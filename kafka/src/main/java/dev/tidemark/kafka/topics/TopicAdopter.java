@@ -3,7 +3,6 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.Clients;
-import dev.tidemark.kafka.protocol.connection.Futures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -112,12 +111,11 @@ final class TopicAdopter {
         growth.put(topic.name(), NewPartitions.increaseTo(topic.numPartitions()));
       }
     }
-    TopicMaker.inRequests(growth, some -> clients.admin().createPartitions(some).values())
-        .forEach((name, result) ->
-            Futures.refusal("set up " + name, result)
-                .filter(refusal -> !(refusal instanceof InvalidPartitionsException))
-                .ifPresent(refusal ->
-                    refusals.put(name, TopicMaker.words("add partitions to", name, refusal))));
+    var refused =
+        TopicMaker.inRequests(growth, some -> clients.admin().createPartitions(some).values());
+    refused.values().removeIf(InvalidPartitionsException.class::isInstance);
+    refused.forEach(
+        (name, why) -> refusals.put(name, TopicMaker.words("add partitions to", name, why)));
   }
 
   private void configure(List<NewTopic> wanted, Map<String, String> refusals) {
@@ -125,10 +123,8 @@ final class TopicAdopter {
     changes(wanted, name -> refusals.put(name, TopicMaker.denial(name)))
         .forEach((name, some) -> changes.put(TopicMaker.resource(name), some));
     TopicMaker.inRequests(changes, some -> clients.admin().incrementalAlterConfigs(some).values())
-        .forEach((topic, result) ->
-            Futures.refusal("set up " + topic.name(), result)
-                .ifPresent(refusal ->
-                    refusals.put(topic.name(), TopicMaker.words("set up", topic.name(), refusal))));
+        .forEach((topic, why) ->
+            refusals.put(topic.name(), TopicMaker.words("set up", topic.name(), why)));
   }
 
   /** What must be altered, for each topic whose settings are not right. */

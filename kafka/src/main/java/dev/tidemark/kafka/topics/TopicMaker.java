@@ -92,21 +92,19 @@ public final class TopicMaker {
     };
   }
 
-  /** Sends these changes in as many requests as it takes, and returns the result for each. */
-  static <K, V> Map<K, KafkaFuture<Void>> inRequests(
+  /** Sends these changes in as many requests as it takes, and returns the refusals. */
+  static <K, V> Map<K, ApiException> inRequests(
       Map<K, V> changes, Function<Map<K, V>, Map<K, KafkaFuture<Void>>> request) {
-    Map<K, KafkaFuture<Void>> results = new HashMap<>();
+    Map<K, ApiException> refusals = new HashMap<>();
     for (List<Map.Entry<K, V>> some : inRequests(changes.entrySet())) {
       var sent =
           request.apply(
               some.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
       // The next request's time limit would otherwise run while the controller works on this one.
-      sent.forEach((topic, result) -> {
-        var _ = Futures.refusal("set up " + topic, result);
-      });
-      results.putAll(sent);
+      sent.forEach((one, result) ->
+          Futures.refusal("set up " + one, result).ifPresent(why -> refusals.put(one, why)));
     }
-    return results;
+    return refusals;
   }
 
   /** Returns once Kafka describes the new ones. */

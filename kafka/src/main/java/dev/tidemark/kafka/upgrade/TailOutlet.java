@@ -2,13 +2,13 @@ package dev.tidemark.kafka.upgrade;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.protocol.send.BatchRecords;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import java.util.Collection;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +36,17 @@ final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
       return;
     }
     for (PendingBatch batch : pendingBatches) {
-      BatchRecords.forEach(
-          batch,
-          record -> {
-            TopicPartition partition = new TopicPartition(record.topic(), record.partition());
-            Header[] headers = record.headers().toArray();
-            if (tails.lacks(partition, headers) && writer != null) {
-              writer.write(record);
-            }
-          });
+      TopicPartition to = batch.partition();
+      for (LooseRecord one : batch.records()) {
+        var record =
+            new ProducerRecord<>(to.topic(), to.partition(), bytes(one.key()), bytes(one.value()));
+        one.headers()
+            .forEach(
+                header -> record.headers().add(header.getKey().text(), bytes(header.getValue())));
+        if (tails.lacks(to, record.headers().toArray()) && writer != null) {
+          writer.write(record);
+        }
+      }
     }
   }
 
@@ -65,5 +67,9 @@ final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
     if (writer != null) {
       writer.close();
     }
+  }
+
+  private static byte @Nullable [] bytes(@Nullable Slice slice) {
+    return slice == null ? null : slice.toArray();
   }
 }

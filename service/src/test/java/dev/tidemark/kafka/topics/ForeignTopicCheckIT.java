@@ -6,6 +6,7 @@ import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ForeignTopicCheckIT {
   @Test
   void waitsForABrokerToHearOfANewTopic(@TempDir Path directory) throws Exception {
-    try (Broker broker = Broker.start(directory, Ports.freeAddress(), Map.of());
+    try (Broker broker = Brokers.start(directory, Ports.freeAddress(), Map.of());
         Clients clients =
             new Clients(new KafkaOptions("p", broker.bootstrap(), Map.of(), 1, false))) {
       clients.admin().createTopics(List.of(new NewTopic("warm", 1, (short) 1))).all().get();

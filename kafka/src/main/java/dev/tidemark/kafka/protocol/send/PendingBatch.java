@@ -2,6 +2,7 @@ package dev.tidemark.kafka.protocol.send;
 
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +45,7 @@ public final class PendingBatch {
     return new PendingBatch(partition, Compression.NONE, encoders);
   }
 
-  TopicPartition partition() {
+  public TopicPartition partition() {
     return partition;
   }
 
@@ -106,6 +107,11 @@ public final class PendingBatch {
 
   EncodedBatch batch() {
     return encoding == null ? encode() : encoding.join();
+  }
+
+  /** Encodes it, for a writer that must choose among its records. */
+  public List<LooseRecord> records() {
+    return LooseRecord.allOf(batch().seal());
   }
 
   private EncodedBatch encode() {

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.setup;
 
+import dev.tidemark.failure.Polling;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
@@ -9,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,15 +91,12 @@ public final class OtherHostsSlots {
       ask(
           server,
           database -> {
-            while (slot(database).isPresent()) {
-              if (System.nanoTime() - deadlineNanos > 0) {
-                failures.add(
-                    ("the %s is a standby's copy, which goes only once that standby follows the"
-                            + " primary with sync_replication_slots on")
-                        .formatted(name(server)));
-                return;
-              }
-              LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            if (!Polling.until(left, POLL_INTERVAL, () -> slot(database).isEmpty())) {
+              failures.add(
+                  ("the %s is a standby's copy, which goes only once that standby follows the"
+                          + " primary with sync_replication_slots on")
+                      .formatted(name(server)));
             }
           });
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,7 +34,7 @@ class BrokerMonitorIT {
   @Test
   void aLinkWhoseConnectionsAreAllTakenLearnsOfAFrozenBroker(@TempDir Path directory)
       throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     String bootstrap = brokers.getFirst().bootstrap();
     try (Clients clients = new Clients(new KafkaOptions("p", bootstrap, Map.of(), 1, false));
         BrokerClient brokerClient = clients.brokerClient("test")) {

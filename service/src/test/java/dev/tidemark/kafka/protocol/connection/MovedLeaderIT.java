@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.ByHand;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -21,6 +22,7 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -51,7 +53,7 @@ class MovedLeaderIT {
   @Test
   void aFormerLeaderThatIsBehindDoesNotMakeARecordSeemLost(@TempDir Path directory)
       throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     KafkaOptions options =
         new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
     try (Clients clients = new Clients(options);
@@ -93,7 +95,7 @@ class MovedLeaderIT {
   @Test
   void aDeposedLeaderThatWakesHidesNeitherTheCatalogsEndNorAChunk(@TempDir Path directory)
       throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     String bootstrap = brokers.getFirst().bootstrap();
     Catalog.Binding first = new Catalog.Binding("a", "x", 1);
     Catalog.Binding second = new Catalog.Binding("a", "x", 2);
@@ -138,7 +140,7 @@ class MovedLeaderIT {
   @Test
   void aDeposedLeaderThatWakesDoesNotPassOffAnOldCheckpoint(@TempDir Path directory)
       throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     String bootstrap = brokers.getFirst().bootstrap();
     try (Pipeline late = open(bootstrap, 60_000);
         Pipeline busy = open(bootstrap, 2_000);
@@ -175,7 +177,7 @@ class MovedLeaderIT {
 
   @Test
   void aDeposedLeaderThatWakesDoesNotMakeOutputSeemLost(@TempDir Path directory) throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     String bootstrap = brokers.getFirst().bootstrap();
     try (Pipeline late = open(bootstrap, 60_000);
         Pipeline busy = open(bootstrap, 2_000);
@@ -183,7 +185,7 @@ class MovedLeaderIT {
       late.create();
       Placement table = Samples.placement("p", "t", 0);
       Lane lane = new Lane(Samples.capture(table, Format.DEBEZIUM), 0);
-      late.createTopics(List.of(table));
+      ByHand.createTopics(late, List.of(table));
       long pid = brokers.get(leaders(admin, table.topic()).getFirst()).process().pid();
       OutputReader emitted = late.emitted(directory);
       emit(late, lane, 1);
@@ -208,7 +210,7 @@ class MovedLeaderIT {
 
   @Test
   void trimsFollowTheLeaderAndDrawNoErrorFromADeposedOne(@TempDir Path directory) throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     var options = new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
     PrintStream console = System.err;
     ByteArrayOutputStream log = new ByteArrayOutputStream();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.ByHand;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.OnOpenBroker;
 import dev.tidemark.kafka.Pipeline;
@@ -69,7 +70,7 @@ class DeniedMarkerIT extends OnOpenBroker {
       pipeline.create();
       Placement table = Samples.placement(name, "t", 0);
       pipeline.catalog().add(List.of(new Catalog.Route(1, table)));
-      pipeline.createTopics(List.of(table));
+      ByHand.createTopics(pipeline, List.of(table));
       try (ShardLog log = pipeline.openShard(0, "first")) {
         log.recover();
         log.takeOver(List.of(table));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.ByHand;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -22,6 +23,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,7 @@ class LostMarkersIT {
 
   @Test
   void lostMarkersAreWrittenAndNeverGuessed(@TempDir Path directory) throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
     KafkaOptions options =
         new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), LANES, false);
     try (Pipeline pipeline = Pipeline.open(options);
@@ -51,7 +53,7 @@ class LostMarkersIT {
       pipeline.create();
       Placement placement = Samples.placement("p", "t", 0, 1, 2, 3, 4, 5);
       pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
-      pipeline.createTopics(List.of(placement));
+      ByHand.createTopics(pipeline, List.of(placement));
       Observe.moveTo(clients.admin(), placement.topic(), LANES, 2);
       // Each shard has a checkpoint that a successor could wrongly give up.
       for (int shard : placement.shards()) {

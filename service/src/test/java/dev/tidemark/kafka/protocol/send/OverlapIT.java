@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.local.Broker;
+import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,7 +40,7 @@ class OverlapIT {
   /** Every sixth request is held up on its way, so that the next batch overtakes it. */
   @Test
   void storesABacklogOnceAndInOrder(@TempDir Path directory) {
-    try (Broker broker = Broker.start(directory);
+    try (Broker broker = Brokers.start(directory);
         Pipeline pipeline = Observe.create(broker.bootstrap(), "overlap", Map.of());
         Clients clients =
             new Clients(new KafkaOptions("overlap", broker.bootstrap(), Map.of(), 2, false))) {

@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
+import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,7 +40,7 @@ class UnreplicatedMarkerIT {
 
   @Test
   void neitherTheOwnerNorASuccessorTakesItForSettled(@TempDir Path directory) throws Exception {
-    List<Broker> brokers = Broker.startCluster(directory, 3, LONE_COORDINATOR);
+    List<Broker> brokers = Brokers.startCluster(directory, 3, LONE_COORDINATOR);
     var options = new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
     try (Clients clients = new Clients(options);
         BrokerClient own = clients.brokerClient("owner");

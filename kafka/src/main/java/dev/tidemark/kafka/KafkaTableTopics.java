@@ -1,8 +1,9 @@
-package dev.tidemark.node;
+package dev.tidemark.kafka;
 
 import dev.tidemark.cluster.coordinator.tables.TableTopics;
-import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.topics.TableTopicSet;
+import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -21,12 +22,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes tables' topics, and reviews them now and then, on a thread of its own. */
-final class KafkaTableTopics implements TableTopics, AutoCloseable {
+public final class KafkaTableTopics implements TableTopics, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaTableTopics.class);
   private static final long REVIEW_SECONDS = 5;
   private static final int MOST_SKIPPED_REVIEWS = 4;
 
-  private final Pipeline pipeline;
+  private final Topics topics;
+  private final TableTopicSet tables;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("topics").daemon().factory());
@@ -36,12 +38,13 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
   private int skippedReviews;
   private Map<TableName, Long> expectedBytes = Map.of();
 
-  KafkaTableTopics(Pipeline pipeline) {
-    this.pipeline = pipeline;
+  public KafkaTableTopics(Pipeline pipeline) {
+    topics = pipeline.topics();
+    tables = pipeline.tables();
   }
 
   /** The thread starts only now, so until then there is nothing to close. */
-  void beginReviews() {
+  public void beginReviews() {
     var _ =
         thread.scheduleWithFixedDelay(
             this::review, REVIEW_SECONDS, REVIEW_SECONDS, TimeUnit.SECONDS);
@@ -56,20 +59,20 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
     }
     skippedReviews = 0;
     try {
-      pipeline.reviewTopics();
+      tables.review();
     } catch (PipelineException e) {
       LOG.debug("The topics were not reviewed", e);
     }
   }
 
   @Override
-  public void expect(List<Listing> tables) {
-    expectedBytes = tables.stream().collect(Collectors.toMap(Listing::name, Listing::bytes));
+  public void expect(List<Listing> listed) {
+    expectedBytes = listed.stream().collect(Collectors.toMap(Listing::name, Listing::bytes));
   }
 
   @Override
   public void expectStarts(List<Capture> captures) {
-    pipeline.expectStarts(captures);
+    topics.compaction().expect(captures);
   }
 
   @Override
@@ -77,13 +80,13 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
     Map<TableName, Long> bytes = expectedBytes;
     createdSinceReview.set(true);
     // The next topics are asked for during the wait, or the brokers would idle between batches.
-    return CompletableFuture.supplyAsync(() -> pipeline.beginTopics(placements, bytes), thread)
-        .thenAcceptAsync(pipeline::awaitLeaders, waits);
+    return CompletableFuture.supplyAsync(() -> tables.create(placements, bytes), thread)
+        .thenAcceptAsync(tables::awaitLeaders, waits);
   }
 
   @Override
   public Optional<String> refusal(Placement table) {
-    return pipeline.topicRefusal(table);
+    return tables.refusal(table.topic());
   }
 
   @Override
