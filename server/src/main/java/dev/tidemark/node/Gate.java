@@ -34,12 +34,6 @@ final class Gate implements Source {
   final class Pass {
     private volatile @Nullable Runnable closer;
 
-    /** Returns the result of a call that has been to the source and back. */
-    <T> T answered(T result) {
-      answered();
-      return result;
-    }
-
     void answered() {
       sourceHealth.answered();
     }
@@ -116,7 +110,7 @@ final class Gate implements Source {
   @Override
   public Session connect(String owner) {
     Pass pass = admit();
-    return new GatedSession(
+    return Gated.session(
         open(pass, () -> source.connect(owner), Session::close, sourceHealth::refused), pass);
   }
 
@@ -124,7 +118,7 @@ final class Gate implements Source {
   @Override
   public LogTail tail(String owner) {
     Pass pass = admit();
-    return new GatedTail(
+    return Gated.tail(
         open(pass, () -> source.tail(owner), LogTail::close, sourceHealth::doubt), pass);
   }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class GatesTest {
@@ -58,13 +59,35 @@ class GatesTest {
     LogTail waiting = fake(LogTail.class, (_, method, _) -> method.getName().equals("isHeard"));
     Source source = fake(Source.class, (_, _, _) -> null);
     SourceHealth health = new SourceHealth(source, "a");
-    LogTail tail = new GatedTail(waiting, health.newGate(1_000).new Pass());
+    LogTail tail = Gated.tail(waiting, health.newGate(1_000).new Pass());
     long nowMillis = Clock.nowMillis();
     health.refused();
 
     assertThat(tail.keepCatalogReach(() -> 1)).isFalse();
 
     assertThat(health.reach(nowMillis)).hasToString("REACHED");
+  }
+
+  @Test
+  void onlyACallThatHasBeenToTheSourceReachesIt() {
+    assertThat(
+            List.<Consumer<Session>>of(
+                Session::list,
+                Session::token,
+                one -> one.mark(List.of()),
+                one -> one.snapshot(null)))
+        .allMatch(GatesTest::reaches);
+    assertThat(reaches(Session::identity)).isFalse();
+  }
+
+  private static boolean reaches(Consumer<Session> call) {
+    SourceHealth health = new SourceHealth(fake(Source.class, (_, _, _) -> null), "a");
+    long nowMillis = Clock.nowMillis();
+    call.accept(
+        Gated.session(
+            fake(Session.class, (_, method, _) -> method.getName().equals("mark") ? 1L : null),
+            health.newGate(1_000).new Pass()));
+    return health.reach(nowMillis).name().equals("REACHED");
   }
 
   private static <T> T fake(Class<T> type, InvocationHandler answer) {
