@@ -8,8 +8,11 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.simulator.Excuses.Lost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Injects the kinds of trouble that the seed has switched on. */
 final class Faults {
@@ -218,9 +221,10 @@ final class Faults {
 
   private void goBack(Destination place, OutputPartition partition) {
     long end = partition.log.end();
+    Set<TableName> tables = tablesIn(partition);
     partition.goBack(world.random.nextInt(6));
     if (partition.log.end() < end) {
-      excuses.stops.damage(place);
+      excuses.stops.damage(place, tables);
     }
   }
 
@@ -228,13 +232,21 @@ final class Faults {
     excuses.lose(place.partition(), Lost.OUTPUT);
     boolean whole = world.chance(0.3);
     if (whole || place.topic().equals(Broker.PARKED)) {
-      excuses.stops.damage(place);
+      excuses.stops.damage(place, tablesIn(partition));
     }
     if (whole) {
       partition.recreate();
     } else {
       partition.log.trim(partition.log.end() - world.random.nextInt(3));
     }
+  }
+
+  private static Set<TableName> tablesIn(OutputPartition partition) {
+    return LongStream.range(partition.log.start(), partition.log.end())
+        .mapToObj(offset -> partition.log.get(offset).orElseThrow().record())
+        .filter(Objects::nonNull)
+        .map(record -> record.id().table())
+        .collect(Collectors.toSet());
   }
 
   private void restore() {

@@ -288,6 +288,7 @@ final class Oracle implements Judge {
         require(
             lane.gap() == null
                 || lane.gap().equals(earlier.gap())
+                || isJoining(earlier, lane)
                 || (lane.gap().from() == 0
                     && earlier.state() != TableState.LIVE
                     && (earlier.gap() == null
@@ -347,7 +348,7 @@ final class Oracle implements Judge {
           lane);
       if (lane.parked() != null) {
         world.count("lane shown as parked");
-        excuses.stops.parked(id.table());
+
         if (lane.parked().bytes() > 1L << 30) {
           world.count("over a gibibyte parked");
         }
@@ -411,6 +412,13 @@ final class Oracle implements Judge {
             lane);
       }
     });
+  }
+
+  /** Whether it is the gap that was announced at this very start, and was still open. */
+  private static boolean isJoining(LaneProgress earlier, LaneProgress lane) {
+    return earlier.generation() == lane.generation()
+        && earlier.eventsTo() != null
+        && new LaneProgress.Gap(lane.gap().from(), lane.generation()).equals(earlier.gap());
   }
 
   private static TableState mergedState(LaneProgress lane) {

@@ -82,7 +82,9 @@ record SimulatedPipeline(Broker broker, Host host)
     return broker.call(
         host,
         () -> {
-          boolean stand = broker.gates.reviseGates(records);
+          boolean stand =
+              broker.gates.reviseGates(
+                  records, broker.binding == null ? 0 : broker.binding.epoch());
           broker.world.trace(List.of("gates", stand, records));
           records.stream()
               .filter(record -> record.latest() != null && record.latest().shut())

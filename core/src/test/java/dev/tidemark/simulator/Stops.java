@@ -5,10 +5,9 @@ import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The faults that may stop the pipeline, a shard or a table. Each excuses a stop only of what it
@@ -18,8 +17,6 @@ final class Stops {
   private record OnShard(TableName table, int shard) {}
 
   private final Database database;
-
-  private final Set<TableName> everParked = new HashSet<>();
 
   /** The numbers say in which order these happened. */
   private final Map<Destination, Long> damaged = new HashMap<>();
@@ -88,12 +85,13 @@ final class Stops {
     return hasLostCatalog || unproved || unbegun || database.partedBoot > epochBoot;
   }
 
-  void damage(Destination partition) {
-    damaged.put(partition, ++happenings);
-  }
-
-  void parked(TableName table) {
-    everParked.add(table);
+  /** The partition has held records of these tables. */
+  void damage(Destination place, Set<TableName> tables) {
+    damaged.put(place, ++happenings);
+    if (place.topic().equals(Broker.PARKED)) {
+      tables.forEach(
+          table -> damaged.put(new Destination(table.toString(), place.partition()), happenings));
+    }
   }
 
   void mended(TableName table, int shard, long base) {
@@ -105,8 +103,7 @@ final class Stops {
    */
   boolean isDamaged(TableName table, int shard) {
     long since = mended.getOrDefault(new OnShard(table, shard), 0L);
-    return List.of(table.toString(), "tables", Broker.PARKED).stream()
-        .filter(topic -> !topic.equals(Broker.PARKED) || everParked.contains(table))
+    return Stream.of(table.toString(), "tables")
         .anyMatch(topic -> damaged.getOrDefault(new Destination(topic, shard), 0L) > since);
   }
 

@@ -88,7 +88,7 @@ public final class Relay implements AutoCloseable {
       Catalog.Binding accepted = history.accept(binding, tail);
       epoch = accepted.epoch();
       List<Batch.Lineage> lineages = history.lineages(binding, tail);
-      tail.gates().open(gates, stretch(lineages, start), this::isOfPresentEpoch);
+      tail.gates().open(gates, stretch(lineages, start), epoch, this::isOfPresentEpoch);
       batcher =
           new Batcher(
               outbox,

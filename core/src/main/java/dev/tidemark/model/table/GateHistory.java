@@ -1,5 +1,6 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param boot the run of the source whose log has these positions
  * @param steps in rising order; empty once the relation is gone
  * @param purgeBelow records from before this position may hold a denied column; zero if none does
+ * @param epoch the only one in which this write may stand; zero for any
  */
 public record GateHistory(
-    long relation, int version, TableName name, long boot, List<Step> steps, long purgeBelow) {
+    long relation,
+    int version,
+    TableName name,
+    long boot,
+    List<Step> steps,
+    long purgeBelow,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch) {
 
   /**
    * What the transaction at {@code pos} has left.
@@ -30,7 +38,7 @@ public record GateHistory(
   }
 
   public static GateHistory blank(long relation, TableName name) {
-    return new GateHistory(relation, 0, name, 0, List.of(), 0);
+    return new GateHistory(relation, 0, name, 0, List.of(), 0, 0);
   }
 
   public @Nullable Gate latest() {
@@ -68,7 +76,12 @@ public record GateHistory(
         last == null ? name : last.name(),
         otherBoot,
         others,
-        otherPurgeBelow);
+        otherPurgeBelow,
+        epoch);
+  }
+
+  public GateHistory in(int otherEpoch) {
+    return new GateHistory(relation, version, name, boot, steps, purgeBelow, otherEpoch);
   }
 
   /**
@@ -82,6 +95,7 @@ public record GateHistory(
         name,
         0,
         last == null ? List.of() : List.of(new Step(0, last.shutUntil(1))),
-        purgeBelow == 0 ? 0 : Long.MAX_VALUE);
+        purgeBelow == 0 ? 0 : Long.MAX_VALUE,
+        0);
   }
 }

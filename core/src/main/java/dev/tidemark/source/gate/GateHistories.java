@@ -27,7 +27,13 @@ public final class GateHistories implements GateStore {
     return records.stream().allMatch(this::has);
   }
 
-  public synchronized void revise(GateHistory record) {
+  /** Versions begin anew in each epoch, so they alone do not refuse a writer that was held up. */
+  public synchronized boolean reviseGates(List<GateHistory> records, int epoch) {
+    records.stream().filter(one -> one.epoch() == 0 || one.epoch() == epoch).forEach(this::revise);
+    return records.stream().allMatch(this::has);
+  }
+
+  private void revise(GateHistory record) {
     GateHistory last = stored(record);
     if (record.version() == (last == null ? 0 : last.version()) + 1) {
       if (last == null) {

@@ -39,6 +39,7 @@ public final class LogGates {
   private @Nullable Set<Long> openAtFirst;
 
   private BooleanSupplier inEpoch = () -> true;
+  private int epoch;
   private long pos;
   private long pastPos;
   private long journaledPos;
@@ -56,9 +57,11 @@ public final class LogGates {
    * Shuts the gates that the log may have passed unseen, before anything is journaled.
    *
    * @param stored as read before the tail opened, so that a relay which was held up changes nothing
-   * @param inEpoch whether the catalog still has the epoch of this tail
+   * @param inEpoch whether the catalog still has {@code epoch}, which is that of this tail
    */
-  public void open(List<GateHistory> stored, LogStretch stretch, BooleanSupplier inEpoch) {
+  public void open(
+      List<GateHistory> stored, LogStretch stretch, int epoch, BooleanSupplier inEpoch) {
+    this.epoch = epoch;
     this.inEpoch = inEpoch;
     skims = false;
     changes = null;
@@ -129,12 +132,19 @@ public final class LogGates {
   }
 
   private void shut(List<Long> relations, long untilPos) {
-    GateView view = gates.latest().view();
+    GateRules stored = gates.latest();
+    GateView view = stored.view();
     List<GateHistory> revised = new ArrayList<>();
     for (long relation : relations) {
       TableName name = Collections.min(routed().getOrDefault(relation, Set.of()));
       GateHistory history = view.history(relation, name);
       Gate latest = history.latest();
+      if (latest == null
+          && stored.excludesAny()
+          && view.former(name).map(GateHistory::latest).isPresent()) {
+        // Its rows are refused until it takes that gate over, which a blank one would replace.
+        continue;
+      }
       Gate shut = (latest == null ? Gate.blank(name) : latest).shutUntil(untilPos);
       revised.add(history.next(boot, List.of(new Step(0, shut)), history.purgeBelow()));
     }
@@ -232,7 +242,8 @@ public final class LogGates {
     pastPos = pos;
     Map<Long, Refusal> refusals = open.refusals();
     List<GateHistory> records = skims ? List.of() : open.records(confirmedPos);
-    while (!records.isEmpty() && !gates.store().reviseGates(records)) {
+    while (!stand(records)) {
+      requireEpoch();
       records = open.recordsAfter(gates.store().gates(), confirmedPos);
     }
     reload();
@@ -290,8 +301,8 @@ public final class LogGates {
           new GateRules(
               gates.lists(),
               new GateView(gates.store().gates(), pastPos, gates.lists(), gates.included()));
-      if (read.excludesAny() && !inEpoch.getAsBoolean()) {
-        throw new GatesChangedException();
+      if (read.excludesAny()) {
+        requireEpoch();
       }
       rules = read;
     }
@@ -316,10 +327,21 @@ public final class LogGates {
   }
 
   private void store(List<GateHistory> records) {
-    if (!records.isEmpty() && !gates.store().reviseGates(records)) {
+    if (!stand(records)) {
       throw new GatesChangedException();
     }
     reload();
+  }
+
+  private boolean stand(List<GateHistory> records) {
+    return records.isEmpty()
+        || gates.store().reviseGates(records.stream().map(one -> one.in(epoch)).toList());
+  }
+
+  private void requireEpoch() {
+    if (!inEpoch.getAsBoolean()) {
+      throw new GatesChangedException();
+    }
   }
 
   private void reload() {

@@ -4,6 +4,7 @@ import static dev.tidemark.source.gate.ScriptedLog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.model.table.GateHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -253,6 +254,31 @@ class LogGatesTest {
     TableColumns swapped = table(30, "cards 1:id 2:pan 3:note");
     assertThat(log.edit(swapped).refusal()).contains("an excluded column may now be called");
     assertThat(log.write(swapped)).startsWith("refused");
+  }
+
+  @Test
+  void aWriteThatWasHeldUpOverANewEpochDoesNotReplaceThatGate() {
+    log.create(table(8, "cards 1:id 2:pan"));
+    GateHistory heldUp = log.gates().getLast();
+    log.stored.forgetRelations();
+    log.epoch++;
+    List<GateHistory> former = log.gates();
+
+    assertThat(log.reviseGates(List.of(heldUp))).isFalse();
+    assertThat(log.gates()).isEqualTo(former);
+  }
+
+  @Test
+  void norDoesAGapBeforeItIsTakenOver() {
+    TableColumns renamed = table(7, "cards 1:id 2:note 3:old 4:pan");
+    log.alter(renamed);
+    log.define(renamed, Occasion.Edit.of(7, List.of(3), List.of()));
+    log.stored.forgetRelations();
+    log.epoch++;
+    log.open(new LogStretch(200, 0, 0));
+    log.edit(renamed);
+
+    assertThat(log.write(renamed)).isEqualTo("id note");
   }
 
   @Test

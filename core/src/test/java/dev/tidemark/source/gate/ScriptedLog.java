@@ -17,6 +17,7 @@ final class ScriptedLog implements GateStore {
   final Map<Long, Set<TableName>> routes = new HashMap<>();
   LogGates gates;
   long pos = 100;
+  int epoch = 1;
   private Map<String, Set<String>> sections = Map.of();
   private long boot = 1;
 
@@ -42,8 +43,9 @@ final class ScriptedLog implements GateStore {
   }
 
   void open(LogStretch stretch) {
+    int opened = epoch;
     gates = all().inLog(boot);
-    gates.open(gates(), stretch, () -> true);
+    gates.open(gates(), stretch, opened, () -> opened == epoch);
     pos = stretch.startPos();
   }
 
@@ -114,7 +116,7 @@ final class ScriptedLog implements GateStore {
 
   @Override
   public boolean reviseGates(List<GateHistory> records) {
-    return stored.reviseGates(records);
+    return stored.reviseGates(records, epoch);
   }
 
   @Override

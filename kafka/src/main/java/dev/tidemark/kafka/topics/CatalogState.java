@@ -96,11 +96,12 @@ final class CatalogState {
       }
       binding = offered;
     }
-    record.gates().forEach(record.snapshot() == null ? gates::revise : gates::restore);
     if (record.snapshot() != null) {
+      record.gates().forEach(gates::restore);
       formerNames.addAll(record.snapshot().formerNames());
       tables.restore(record.tables());
     } else {
+      var _ = gates.reviseGates(record.gates(), binding == null ? 0 : binding.epoch());
       record.tables().forEach(table -> write(table, record.ownedTopics() == null));
     }
     if (record.ownedTopics() != null) {

@@ -119,7 +119,9 @@ public final class TableReconciler implements AutoCloseable {
       return;
     }
     nextListMillis = nowMillis + LIST_MILLIS;
-    long seqBase = requireBoundSource().map(bound -> bound.history().seqBase()).orElse(0L);
+    // It is read first, so that the source is told of all that it says.
+    Optional<Catalog.Binding> binding = requireBoundSource();
+    long seqBase = binding.map(bound -> bound.history().seqBase()).orElse(0L);
     witness.compare();
     included.clear();
     // A table is placed only once it exists. So if the placements are read before the source's
@@ -145,7 +147,7 @@ public final class TableReconciler implements AutoCloseable {
     releaseRenamed(listed);
     List<PendingTable> pending = pendingTables();
     pending.removeIf(table -> sight.isBehind(table.lanes()));
-    hear(inOrder(pending), sight, betweenBatches, nowMillis);
+    hear(inOrder(pending), binding, sight, betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
     droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
   }
@@ -277,14 +279,13 @@ public final class TableReconciler implements AutoCloseable {
   /** Describes one batch while Kafka creates the topics of the batches before it. */
   private void hear(
       List<PendingTable> pendingTables,
+      Optional<Catalog.Binding> binding,
       CatalogSight sight,
       Runnable betweenBatches,
       long nowMillis) {
     // Until the journal has begun its epoch, mergers pass over the log. The source is told of that
     // beginning before any start, so a Kafka that goes back to before it cannot pass for new.
-    Optional<Catalog.Binding> binding =
-        pendingTables.isEmpty() ? Optional.empty() : catalog.binding();
-    if (binding.isEmpty() || binding.get().history().isNew()) {
+    if (pendingTables.isEmpty() || binding.isEmpty() || binding.get().history().isNew()) {
       return;
     }
     for (int from = 0; from < pendingTables.size(); from += BATCH_TABLES) {

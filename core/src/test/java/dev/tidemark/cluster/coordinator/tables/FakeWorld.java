@@ -8,6 +8,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.catalog.TableRecords;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.journal.History;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
@@ -63,6 +64,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   long boot;
   long reach;
   long notedReach;
+  boolean isNew;
   String boundIdentity = "identity";
 
   /** Runs once. */
@@ -336,7 +338,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public Optional<Binding> binding() {
-    return Optional.of(new Binding("source", boundIdentity, epoch));
+    return Optional.of(
+        new Binding("source", boundIdentity, epoch).with(new History(0, isNew, null)));
   }
 
   @Override

@@ -56,12 +56,30 @@ class TableReconcilerTest {
     return type.cast(marks.getFirst());
   }
 
+  /** A Kafka that went back to before that would pass for new, and use the seqs again. */
+  @Test
+  void noTableStartsBeforeTheSourceKnowsThatTheEpochHasBegun() {
+    world.create("cards", 100);
+    world.isNew = true;
+    world.afterListing =
+        () -> {
+          world.isNew = false;
+          world.reach++;
+        };
+    while (world.merge().stream().noneMatch(Mark.Start.class::isInstance)) {
+      assertThat(nowMillis).isLessThan(10_000);
+      step();
+    }
+
+    assertThat(world.notedReach).isEqualTo(1);
+  }
+
   @Test
   void aTableThatWasReplacedInAGapHoldsNoNewOneBack() {
     keeper = keeper("[tables.'public.cards']\nexclude_columns = ['id']");
     world.create("cards", 100);
     settle();
-    world.lists.in(world).inLog(0).open(world.gates(), new LogStretch(1, 0, 0), () -> true);
+    world.lists.in(world).inLog(0).open(world.gates(), new LogStretch(1, 0, 0), 1, () -> true);
     world.create("cards", 100);
     settle();
 
