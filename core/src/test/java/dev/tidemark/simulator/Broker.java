@@ -8,12 +8,14 @@ import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.gate.GateHistories;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -74,6 +76,11 @@ final class Broker {
   /** How many of each lane's first records have expired. */
   final Map<Oracle.LaneId, Integer> expiredRecords = new HashMap<>();
 
+  /** All output in the order of its commits, and what each record was encoded by. */
+  final List<Oracle.Sent> committed = new ArrayList<>();
+
+  final Map<Oracle.Sent, Capture> captures = new IdentityHashMap<>();
+
   Broker(World world, Oracle oracle, int shardCount) {
     this(world, oracle, oracle, shardCount);
   }
@@ -105,6 +112,7 @@ final class Broker {
   }
 
   private void store(Topics topics, Oracle.Sent sent) {
+    committed.add(sent);
     judge.committed(shards.indexOf(topics), sent);
   }
 

@@ -33,7 +33,9 @@ final class SimulatedReading {
     world = pipeline.broker().world;
     host = pipeline.host();
     SimulatedRuns runs = new SimulatedRuns(pipeline.broker(), host);
-    ports = new ReadingPorts(source, mailbox, pipeline, runs, pipeline, pipeline, world.random);
+    ports =
+        new ReadingPorts(
+            source, mailbox, pipeline, runs, pipeline, new SimulatedTopics(pipeline), world.random);
     limits = new Limits(setup.chunkBytes(), 1 << 20, spills);
     taskQueue = new TaskQueue(mailbox);
     ordered = world.new Bell();

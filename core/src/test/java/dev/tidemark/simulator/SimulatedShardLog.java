@@ -251,6 +251,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
 
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
     Oracle.Sent sent = new Oracle.Sent(id, capture.placement(), early, row, ending);
+    broker.captures.put(sent, capture);
     sender.write(sent);
   }
 

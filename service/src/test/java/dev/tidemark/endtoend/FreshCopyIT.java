@@ -2,7 +2,6 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
@@ -21,7 +20,6 @@ import tools.jackson.databind.JsonNode;
 class FreshCopyIT {
   private Rig rig;
   private PostgresServer server;
-  private List<JsonNode> emptiedOf = List.of();
 
   @BeforeEach
   void copyATable() {
@@ -74,17 +72,10 @@ class FreshCopyIT {
   }
 
   @Test
-  void ifAColumnHasChangedTooItStopsUntilTheSinkIsEmptied() {
-    List<JsonNode> before = records();
+  void alsoIfAColumnHasChangedToo() {
 
     copyAfreshAfterALoss("DELETE FROM cards WHERE id > 2; ALTER TABLE cards ALTER id TYPE text");
 
-    CommandResult status = rig.run("status", "--wait-live=120");
-    assertThat(status.code()).isOne();
-    assertThat(status.err()).contains("resnapshot --fresh --emptied");
-    assertThat(records()).isEqualTo(before);
-    rig.run("resnapshot", "--fresh", "--emptied", "public.cards").succeeded();
-    emptiedOf = before;
     assertSinkHas(1, 2);
   }
 
@@ -123,7 +114,7 @@ class FreshCopyIT {
   private void assertSinkHas(Integer... ids) {
     awaitLive();
     Set<Integer> sink = new HashSet<>();
-    for (JsonNode record : records().stream().filter(each -> !emptiedOf.contains(each)).toList()) {
+    for (JsonNode record : records()) {
       if (record.get("after").isNull()) {
         assertThat(sink.remove(record.at("/before/id").asInt())).isTrue();
       } else {

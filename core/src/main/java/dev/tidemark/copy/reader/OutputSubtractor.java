@@ -4,11 +4,10 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowMultiset;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.OutputRow;
-import dev.tidemark.output.debezium.DebeziumCodec;
-import dev.tidemark.output.encoding.CompactedReplay;
-import dev.tidemark.output.encoding.LatestByKey;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,13 +19,11 @@ final class OutputSubtractor {
   /** A commit shows in the progress topic a moment before it shows in every other. */
   private static final long PATIENCE_MILLIS = 1_000;
 
-  /** Stands for a row that has other columns than the table has now. No image is like it. */
-  private static final Slice UNREADABLE = Slice.utf8("\u007fa row of former columns");
-
   private final JobContext context;
   private final RowMultiset multiset;
   private final Deque<Repair.Records> left;
   private final Repair.@Nullable Abandoned abandoned;
+  private final boolean byKey;
   private Digest digest = Digest.EMPTY;
   private long records;
   private OptionalLong retryMillis = OptionalLong.empty();
@@ -37,7 +34,16 @@ final class OutputSubtractor {
       JobContext context,
       RowMultiset multiset,
       List<Repair.Records> records,
+      boolean retracting,
       Repair.@Nullable Abandoned abandoned) {
+    Capture capture = context.capture();
+    byKey =
+        abandoned != null
+            || capture.isCompacted()
+            || (retracting
+                && capture.placement().family()
+                && !capture.shape().key().isEmpty()
+                && !capture.settings().plainKeys());
     this.abandoned = abandoned;
     this.context = context;
     this.multiset = multiset;
@@ -54,7 +60,7 @@ final class OutputSubtractor {
     }
     Repair.Records next = left.removeFirst();
     Lane lane = new Lane(context.capture(), next.lane());
-    if (abandoned != null || lane.capture().isCompacted()) {
+    if (byKey) {
       subtractLatest(lane, next);
       return TaskRunner.Step.BUSY;
     }
@@ -87,60 +93,26 @@ final class OutputSubtractor {
 
   /** Holes are usual here, so only the digest can show that a row is missing. */
   private void subtractLatest(Lane lane, Repair.Records wanted) {
-    Limits limits = context.limits();
-    Slice table = Slice.utf8(lane.capture().name().toString());
-    long[] oldestSeq = {Long.MAX_VALUE};
-    try (LatestByKey rows = new LatestByKey(limits.budgetBytes() / 4, limits.spillDirectory())) {
-      CompactedReplay replay =
-          new CompactedReplay(
-              lane.capture(),
-              wanted.firstSeq(),
-              (record, key, row) ->
-                  rows.put(
-                      abandoned != null ? DebeziumCodec.bareKey(key) : key,
-                      record.offset(),
-                      row == null ? unreadable(record.value()) : row.after()));
-      context
-          .ports()
-          .emitted()
-          .scan(
-              lane,
-              record -> {
-                if (record.lastSeq() <= wanted.lastSeq()) {
-                  replay.accept(record);
-                }
-                if (record.lastSeq() > 0 && table.equals(record.table())) {
-                  oldestSeq[0] = Math.min(oldestSeq[0], record.lastSeq());
-                }
-                beat();
-              });
-      rows.forEach(key -> {
-        if (UNREADABLE.equals(key.row())) {
-          missing = true;
-        } else {
-          subtract(key.row(), 1);
-        }
-        beat();
-      });
+    OutputReader emitted = context.ports().emitted();
+    try (OwnedRows rows =
+        new OwnedRows(lane.capture(), context.limits(), wanted, abandoned, this::subtractOwn)) {
+      emitted.scan(
+          lane,
+          record -> {
+            rows.accept(record);
+            beat();
+          });
+      missing |= !rows.finish(() -> emitted.hasExpired(lane));
     }
-    missing |=
-        abandoned != null
-            && !lane.capture().isCompacted()
-            && lacksKeys(lane, abandoned, oldestSeq[0]);
   }
 
-  /** A lane that starts blank cannot tell whether the columns have changed, except in this way. */
-  private @Nullable Slice unreadable(@Nullable Slice value) {
-    boolean blank = abandoned != null && abandoned.neededSeq() == null;
-    return blank && value != null && DebeziumCodec.leavesRow(value) ? UNREADABLE : null;
-  }
-
-  /** Whether consumers may hold keys whose records have expired. */
-  private boolean lacksKeys(Lane lane, Repair.Abandoned records, long oldestSeq) {
-    Long neededSeq = records.neededSeq();
-    return neededSeq == null
-        ? oldestSeq > records.fromSeq() && context.ports().emitted().hasExpired(lane)
-        : neededSeq != 0 && oldestSeq > neededSeq;
+  private void subtractOwn(Slice image, long count, boolean taken) {
+    if (taken) {
+      digest = digest.plus(image, count);
+    } else {
+      subtract(image, count);
+    }
+    beat();
   }
 
   private void beat() {

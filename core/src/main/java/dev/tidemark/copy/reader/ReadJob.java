@@ -63,6 +63,7 @@ final class ReadJob implements Job {
             context,
             multiset,
             repair == null ? List.of() : repair.lanes(),
+            repair != null && repair.retracting(),
             repair == null ? null : repair.abandoned());
     stage = repair == null ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
   }

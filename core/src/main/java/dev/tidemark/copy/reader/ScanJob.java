@@ -110,6 +110,7 @@ final class ScanJob implements Job {
                 context,
                 multiset,
                 share(requireNonNull(work.repair()).lanes(), reading - parts, parts),
+                false,
                 null);
       }
       TaskRunner.Step step = subtractor.step(nowMillis);

@@ -67,7 +67,8 @@ final class SmallRead {
     context.localTask().checkCancelled();
     Repair earlier = requireNonNull(repair);
     try (RowMultiset emitted = newTally()) {
-      OutputSubtractor subtractor = new OutputSubtractor(context, emitted, earlier.lanes(), null);
+      OutputSubtractor subtractor =
+          new OutputSubtractor(context, emitted, earlier.lanes(), false, null);
       TaskRunner.Step step = TaskRunner.Step.BUSY;
       while (step == TaskRunner.Step.BUSY) {
         step = subtractor.step(0);

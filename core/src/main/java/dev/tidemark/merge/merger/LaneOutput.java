@@ -180,8 +180,12 @@ final class LaneOutput {
     if (count instanceof Count.GivenUp) {
       // Those of abandoned rows do not add up to nothing.
       leave();
-    } else {
+    } else if (emitter.save().digest().equals(Digest.EMPTY)) {
       cleared();
+    } else {
+      // Siblings have taken some of its keys, which a consumer of this table alone must drop.
+      leave();
+      emitter.schema(lane(), null);
     }
   }
 

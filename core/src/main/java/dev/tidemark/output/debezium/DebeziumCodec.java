@@ -70,7 +70,7 @@ public final class DebeziumCodec implements Codec {
     key = new JsonObjects(shape, shape.key(), values);
     ambiguousKeys = new AmbiguousKeys(shape, settings);
     compacted = capture.isCompacted();
-    tombstones = compacted || (settings.tombstones() && !key.isEmpty());
+    tombstones = compacted || settings.tombstones();
     schemas = new ConnectSchemas(capture, encodings);
     keyOpening = settings.debeziumSchemas() ? opening(schemas.key(List.of())) : EMPTY;
     keyQualifier = Slice.utf8(schemas.qualifier());
@@ -104,10 +104,15 @@ public final class DebeziumCodec implements Codec {
     return new DebeziumDecoder(shape, row, sourceOpening, !compacted, sink);
   }
 
+  /** As {@link #decoder}, but each half of a change of key stands by itself. */
+  public Consumer<Slice> recordDecoder(Consumer<OutputRow> sink) {
+    return new DebeziumDecoder(shape, row, sourceOpening, false, sink);
+  }
+
   /** Whether the value can be decoded by itself, if only as one half of a change of key. */
   public boolean isEnvelope(Slice value) {
     try {
-      new DebeziumDecoder(shape, row, sourceOpening, false, _ -> {}).accept(value);
+      recordDecoder(_ -> {}).accept(value);
       return true;
     } catch (DamagedDataException e) {
       return false;
@@ -186,7 +191,7 @@ public final class DebeziumCodec implements Codec {
     }
   }
 
-  private static Slice opening(String schema) {
+  static Slice opening(String schema) {
     return Slice.utf8(EnvelopeFields.SCHEMA.text() + schema + EnvelopeFields.PAYLOAD.text());
   }
 
@@ -230,15 +235,21 @@ public final class DebeziumCodec implements Codec {
         @Nullable Slice after,
         RecordFlags ending,
         @Nullable Slice otherKey) {
+      StoredKey stored =
+          before != null && outputRow.origin() == Change.Origin.REPAIR
+              ? StoredKey.in(before, shape)
+              : null;
       ByteWriter out = sink.value();
-      out.write(otherHalf == null ? valueOpening : laneChangeOpening);
+      out.write(
+          stored != null ? stored.opening() : otherHalf == null ? valueOpening : laneChangeOpening);
       out.write(EnvelopeFields.BEFORE);
-      boolean beforeIsExact = row.write(out, before, cells);
+      out.write(stored == null ? EMPTY : bareKey(stored.key()));
+      boolean beforeIsExact = stored != null || row.write(out, before, cells);
       out.write(EnvelopeFields.AFTER);
       boolean afterIsExact = row.write(out, after, cells);
       boolean truncates = outputRow.op() == Op.TRUNCATE;
       if (!truncates) {
-        writeKey(sink.key(), cells);
+        writeKafkaKey(stored);
       }
       writeSource(out, outputRow);
       if (otherKey != null) {
@@ -257,9 +268,17 @@ public final class DebeziumCodec implements Codec {
       out.writeByte('}');
       close(out, valueOpening);
       finish(outputRow, after == null ? NEW_KEY : OLD_KEY, otherKey);
-      if (tombstones && after == null && !truncates) {
-        writeKey(sink.key(), cells);
+      if (tombstones && after == null && !truncates && (stored != null || !key.isEmpty())) {
+        writeKafkaKey(stored);
         finish(outputRow, NEW_KEY, otherKey);
+      }
+    }
+
+    private void writeKafkaKey(@Nullable StoredKey stored) {
+      if (stored == null) {
+        writeKey(sink.key(), cells);
+      } else {
+        sink.key().write(stored.key());
       }
     }
 

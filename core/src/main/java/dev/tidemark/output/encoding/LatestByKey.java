@@ -25,8 +25,9 @@ public final class LatestByKey implements AutoCloseable {
    *
    * @param rank the highest, or -1 if the key has only {@code expected} rows
    * @param row the one that has that rank; null if it says that the key has no row
+   * @param taken whether a later record of another table has left a row under the key
    */
-  public record Outcome(long rank, @Nullable Slice row, List<Slice> expected) {}
+  public record Outcome(long rank, @Nullable Slice row, List<Slice> expected, boolean taken) {}
 
   private static final long EXPECTED = -1;
 
@@ -40,10 +41,20 @@ public final class LatestByKey implements AutoCloseable {
   }
 
   /** Of a key's rows, the one with the highest rank stands. A rank is not negative. */
-  public synchronized void put(Slice key, long rank, @Nullable Slice row) {
+  public void put(Slice key, long rank, @Nullable Slice row) {
+    add(key, rank, row, true);
+  }
+
+  /** As {@link #put}, for a record of another table. */
+  public void putOthers(Slice key, long rank, boolean leavesRow) {
+    add(key, rank, leavesRow ? Slice.utf8("") : null, false);
+  }
+
+  private synchronized void add(Slice key, long rank, @Nullable Slice row, boolean own) {
     entry.setLength(0);
     entry.writeSized(key);
     entry.writeLong(rank);
+    entry.writeVarLong(own ? 1 : 0);
     entry.writeSized(row);
     entries.add(entry.slice(), 1);
   }
@@ -56,20 +67,29 @@ public final class LatestByKey implements AutoCloseable {
   public synchronized void forEach(Consumer<Outcome> visitor) {
     Slice key = null;
     long highest = EXPECTED;
+    long othersHighest = EXPECTED;
+    long takenAt = EXPECTED;
     Slice standing = null;
     List<Slice> expected = new ArrayList<>();
     for (RowCursor cursor = entries.sorted(); cursor.next(); ) {
       ByteReader in = new ByteReader(Slice.of(cursor.image().toArray()));
       Slice next = in.readSized();
       if (key != null && !key.equals(next)) {
-        visitor.accept(new Outcome(highest, standing, expected));
+        visitor.accept(new Outcome(highest, standing, expected, takenAt > highest));
         highest = EXPECTED;
+        othersHighest = EXPECTED;
+        takenAt = EXPECTED;
         standing = null;
         expected = new ArrayList<>();
       }
       key = next;
       long rank = in.readLong();
-      if (rank == EXPECTED) {
+      if (in.readVarLong() == 0) {
+        if (rank > othersHighest) {
+          othersHighest = rank;
+          takenAt = in.readSized() == null ? EXPECTED : rank;
+        }
+      } else if (rank == EXPECTED) {
         expected.add(requireNonNull(in.readSized()));
       } else if (rank > highest) {
         highest = rank;
@@ -77,7 +97,7 @@ public final class LatestByKey implements AutoCloseable {
       }
     }
     if (key != null) {
-      visitor.accept(new Outcome(highest, standing, expected));
+      visitor.accept(new Outcome(highest, standing, expected, takenAt > highest));
     }
   }
 

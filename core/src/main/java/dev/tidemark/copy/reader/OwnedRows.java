@@ -1,0 +1,156 @@
+package dev.tidemark.copy.reader;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.task.Repair;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.debezium.DebeziumCodec;
+import dev.tidemark.output.debezium.StoredKey;
+import dev.tidemark.output.encoding.LatestByKey;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a lane's rows as a sink that goes by key has them: the latest record of each key stands. In
+ * a family's topic that may be a sibling's, and the key is then no longer this table's to delete.
+ * In any other, consumers keep the tables apart, as unrelated ones have equal keys.
+ */
+final class OwnedRows implements AutoCloseable {
+  /** Takes the rows. One is {@code taken} if its key now holds a sibling's row. */
+  interface Sink {
+    void accept(Slice image, long count, boolean taken);
+  }
+
+  private final Capture capture;
+  private final Repair.Records wanted;
+  private final Repair.@Nullable Abandoned abandoned;
+  private final Sink sink;
+  private final Slice table;
+  private final UnaryOperator<Slice> keys;
+  private final Consumer<Slice> decoder;
+  private final LatestByKey latest;
+
+  /** The hashes of its keys, which keep most of the siblings' records out of the sort. */
+  private final BitSet hashes = new BitSet();
+
+  private final int hashBits;
+  private @Nullable OutputRow decoded;
+  private long oldestSeq = Long.MAX_VALUE;
+  private boolean hasUnknownRows;
+
+  OwnedRows(
+      Capture capture,
+      Limits limits,
+      Repair.Records wanted,
+      Repair.@Nullable Abandoned abandoned,
+      Sink sink) {
+    this.wanted = wanted;
+    this.abandoned = abandoned;
+    this.sink = sink;
+    this.capture = capture;
+    table = Slice.utf8(capture.name().toString());
+    DebeziumCodec codec = new DebeziumCodec(capture);
+    keys = codec.keys();
+    decoder = codec.recordDecoder(row -> decoded = row);
+
+    latest = new LatestByKey(limits.budgetBytes() / 4, limits.spillDirectory());
+    hashBits = Math.clamp(limits.budgetBytes(), 1, 1 << 28);
+  }
+
+  /** Takes each record of the lane's partition, in order. */
+  void accept(TopicReader.Stored record) {
+    if (record.lastSeq() <= 0) {
+      return;
+    }
+    Slice key = record.key();
+    Slice value = record.value();
+    if (table.equals(record.table())) {
+      oldestSeq = Math.min(oldestSeq, record.lastSeq());
+      if (record.lastSeq() < wanted.firstSeq() || record.lastSeq() > wanted.lastSeq()) {
+        return;
+      }
+      if (key != null) {
+        hashes.set(bit(slot(key)));
+        latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value));
+      } else if (value != null && abandoned != null) {
+        count(record.lastSeq(), value, abandoned.neededSeq());
+      }
+    } else if (key != null && capture.placement().family() && hashes.get(bit(slot(key)))) {
+      latest.putOthers(slot(key), record.offset(), value != null && DebeziumCodec.leavesRow(value));
+    }
+  }
+
+  /** Hands on the keyed rows. Returns false if consumers may hold others, which cannot be named. */
+  boolean finish(BooleanSupplier hasExpired) {
+    latest.forEach(key -> {
+      if (key.row() != null) {
+        sink.accept(key.row(), 1, key.taken());
+      }
+    });
+    if (abandoned == null || hasUnknownRows || capture.isCompacted()) {
+      return !hasUnknownRows;
+    }
+    Long neededSeq = abandoned.neededSeq();
+    return neededSeq == null
+        ? oldestSeq <= abandoned.fromSeq() || !hasExpired.getAsBoolean()
+        : neededSeq == 0 || oldestSeq <= neededSeq;
+  }
+
+  @Override
+  public void close() {
+    latest.close();
+  }
+
+  /** A sink does not tell keys apart by their schemas, though compaction does. */
+  private Slice slot(Slice key) {
+    return abandoned == null && capture.isCompacted() ? key : DebeziumCodec.bareKey(key);
+  }
+
+  private int bit(Slice slot) {
+    return Math.floorMod(
+        Hashing.xxh3_64().hashBytesToLong(slot.array(), slot.offset(), slot.length()), hashBits);
+  }
+
+  private @Nullable Slice rowLeft(Slice key, Slice value) {
+    OutputRow row = decode(value);
+    Slice image = row == null ? null : row.after();
+    if (abandoned == null || (image != null && keys.apply(image).equals(key))) {
+      return image;
+    }
+    return DebeziumCodec.leavesRow(value) ? StoredKey.of(key, value).image(capture.shape()) : null;
+  }
+
+  /** Rows with no key can only be added up, and only from a seq at which there were none. */
+  private void count(long seq, Slice value, @Nullable Long neededSeq) {
+    if (neededSeq != null && (neededSeq == 0 || seq < neededSeq)) {
+      return;
+    }
+    OutputRow row = decode(value);
+    if (row != null && row.op() == Op.TRUNCATE) {
+      hasUnknownRows = neededSeq != null;
+    } else if (row == null || neededSeq == null || !capture.shape().key().isEmpty()) {
+      hasUnknownRows = true;
+    } else {
+      Optional.ofNullable(row.before()).ifPresent(image -> sink.accept(image, -1, false));
+      Optional.ofNullable(row.after()).ifPresent(image -> sink.accept(image, 1, false));
+    }
+  }
+
+  /** Null if it has other columns, or another format. */
+  private @Nullable OutputRow decode(Slice value) {
+    try {
+      decoder.accept(value);
+      return decoded;
+    } catch (DamagedDataException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tidemark.copy.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.task.Repair;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Recorder;
+import dev.tidemark.output.TopicReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+class OwnedRowsTest {
+  private static final Repair.Abandoned BLANK = new Repair.Abandoned(1, null);
+
+  @TempDir private Path spills;
+  private final List<TopicReader.Stored> topic = new ArrayList<>();
+  private final List<Slice> owned = new ArrayList<>();
+
+  @Test
+  void aKeyThatASiblingHasTakenIsNotDeleted() {
+    Capture old = table("old", true, 0);
+    Capture heir = table("heir", true, 0);
+    insert(heir, "1", "first");
+    insert(old, "1", "a");
+    insert(old, "2", "b");
+    insert(heir, "2", "later");
+
+    assertThat(scan(old, null)).isTrue();
+    assertThat(deletes(old)).extracting(Recorder.Written::key).containsExactly("{\"id\":\"1\"}");
+  }
+
+  @Test
+  void anUnrelatedTableTakesNoKey() {
+    Capture one = table("one", false, 0);
+    insert(one, "1", "a");
+    insert(table("other", false, 0), "1", "b");
+
+    assertThat(scan(one, BLANK)).isTrue();
+    assertThat(owned).containsExactly(Image.of(List.of("1", "a")));
+  }
+
+  @Test
+  void aRowIsDeletedUnderTheKeyThatItWasWrittenWith() {
+    insert(table("t", false, 0), "1", "a");
+    for (Capture now : List.of(table("t", false, 1), table("t", false))) {
+      assertThat(scan(now, BLANK)).isTrue();
+
+      Recorder.Written delete = deletes(now).getFirst();
+      assertThat(delete.key()).isEqualTo("{\"id\":\"1\"}");
+      assertThat(delete.value().text()).startsWith("{\"before\":{\"id\":\"1\"},\"after\":null,");
+      assertThat(JsonMapper.shared().readTree(delete.value().text()).get("op").asString())
+          .isEqualTo("d");
+    }
+  }
+
+  @Test
+  void keylessRowsAreKnownOnlyFromASeqAtWhichThereWereNone() {
+    Capture keyless = table("t", false);
+    insert(keyless, "1", "a");
+
+    assertThat(scan(keyless, BLANK)).isFalse();
+    assertThat(scan(table("t", false, 0), new Repair.Abandoned(1, 1L))).isFalse();
+    assertThat(scan(keyless, new Repair.Abandoned(1, 1L))).isTrue();
+    assertThat(owned).containsExactly(Image.of(List.of("1", "a")));
+  }
+
+  private boolean scan(Capture capture, Repair.Abandoned abandoned) {
+    owned.clear();
+    Repair.Records all = new Repair.Records(0, 1, Long.MAX_VALUE, true);
+    Limits limits = new Limits(1 << 20, 1 << 20, spills);
+    try (OwnedRows rows =
+        new OwnedRows(
+            capture,
+            limits,
+            all,
+            abandoned,
+            (image, _, taken) -> {
+              if (!taken) {
+                owned.add(image);
+              }
+            })) {
+      topic.forEach(rows::accept);
+      return rows.finish(() -> false);
+    }
+  }
+
+  private List<Recorder.Written> deletes(Capture capture) {
+    Recorder recorder = new Recorder(capture);
+    owned.forEach(image ->
+        recorder.splitter.change(
+            new Change(9, 9, image, null, 0, 0, Change.Origin.REPAIR), RecordFlags.LAST));
+    return recorder.records;
+  }
+
+  private void insert(Capture capture, String id, String note) {
+    Recorder recorder = new Recorder(capture);
+    long seq = topic.size() + 1L;
+    recorder.splitter.change(
+        new Change(seq, seq, null, Image.of(List.of(id, note)), 1, 1, null), RecordFlags.LAST);
+    Recorder.Written record = recorder.records.getFirst();
+    Slice key = record.key().isEmpty() ? null : Slice.utf8(record.key());
+    topic.add(
+        new TopicReader.Stored(
+            seq, Slice.utf8(capture.name().toString()), seq, seq, record.value(), key));
+  }
+
+  private static Capture table(String table, boolean family, Integer... key) {
+    TableName name = new TableName("public", table);
+    List<Column> columns =
+        Stream.of("id", "note")
+            .map(one ->
+                new Column(one, "text", Column.Kind.TEXT, Column.Order.NONE, false, List.of()))
+            .toList();
+    Placement placement = new Placement(name, "topic", true, List.of(0));
+    return new Capture(
+        new Shape(name, 1, 1, columns, List.of(key), List.of()),
+        family ? placement.inFamily(List.of(0), null) : placement,
+        Settings.of(Format.DEBEZIUM),
+        List.of());
+  }
+}

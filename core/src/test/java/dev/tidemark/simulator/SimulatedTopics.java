@@ -1,0 +1,74 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.OutputReader;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Recorder;
+import dev.tidemark.output.TopicReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The tables' topics as one host reads them back. A scan gets the real codec's bytes. */
+record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
+  @Override
+  public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
+    return pipeline.read(lane, firstSeq, lastSeq, lastPos, sink);
+  }
+
+  @Override
+  public void scan(Lane lane, Consumer<TopicReader.Stored> sink) {
+    Broker broker = pipeline.broker();
+    Placement own = lane.capture().placement();
+    Map<Oracle.LaneId, Integer> expired = new HashMap<>(broker.expiredRecords);
+    Map<Capture, Recorder> recorders = new HashMap<>();
+    long offset = 0;
+    for (Oracle.Sent sent : broker.call(pipeline.host(), () -> List.copyOf(broker.committed))) {
+      if (!sent.early()
+          && sent.placement().topic().equals(own.topic())
+          && sent.placement().partition(sent.id().lane()) == own.partition(lane.index())
+          && expired.merge(sent.id(), -1, Integer::sum) < 0) {
+        Recorder.Written record =
+            encode(recorders.computeIfAbsent(broker.captures.get(sent), Recorder::new), sent.row());
+        sink.accept(
+            new TopicReader.Stored(
+                offset++,
+                Slice.utf8(sent.id().table().toString()),
+                sent.row().seq(),
+                sent.row().pos(),
+                record.value(),
+                record.key().isEmpty() ? null : Slice.utf8(record.key())));
+      }
+    }
+  }
+
+  @Override
+  public boolean hasExpired(Lane lane) {
+    return pipeline
+            .broker()
+            .expiredRecords
+            .getOrDefault(new Oracle.LaneId(lane.capture().name(), lane.index()), 0)
+        > 0;
+  }
+
+  private static Recorder.Written encode(Recorder recorder, OutputRow row) {
+    recorder.records.clear();
+    recorder.splitter.change(
+        new Change(
+            row.seq(),
+            row.pos(),
+            row.before(),
+            row.after(),
+            row.txid(),
+            row.commitMicros(),
+            row.origin()),
+        RecordFlags.LAST);
+    return recorder.records.getFirst();
+  }
+}
