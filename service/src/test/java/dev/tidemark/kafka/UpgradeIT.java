@@ -146,7 +146,14 @@ class UpgradeIT {
 
   /** Merges the rest of the journal, and compares with what the old release made of it. */
   private void assertGoesOnLike(String release) throws Exception {
+    List<Placement> tables =
+        pipeline.catalog().routes().stream().map(Catalog.Route::placement).toList();
+    // The saved catalog has the ids that these topics had in another Kafka.
+    pipeline.readoptTopics(tables);
     pipeline.create();
+    ByHand.reviewTopics(pipeline);
+    assertThat(tables)
+        .allSatisfy(table -> assertThat(ByHand.topicRefusal(pipeline, table)).isEmpty());
     for (int shard = 0; shard < 2; shard++) {
       int own = shard;
       long end = journalPos(shard);
