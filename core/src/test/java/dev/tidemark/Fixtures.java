@@ -1,7 +1,10 @@
 package dev.tidemark;
 
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.History;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Fingerprint;
@@ -173,5 +176,21 @@ public final class Fixtures {
   /** For a source that excludes nothing, and has no pipeline. */
   public static Gates noGates() {
     return new Gates(ColumnLists.NONE, _ -> true, new GateHistories());
+  }
+
+  public static Catalog.Binding binding(String address, String identity, int epoch) {
+    return new Catalog.Binding(address, identity, epoch, 0, 0, "", 0, 0, History.UNBROKEN);
+  }
+
+  public static ShardProgress report(
+      int shard,
+      int epoch,
+      long pos,
+      long commitMicros,
+      long changes,
+      boolean full,
+      List<LaneProgress> lanes) {
+    return new ShardProgress(
+        shard, epoch, pos, commitMicros, changes, full, lanes, false, null, null);
   }
 }

@@ -80,14 +80,8 @@ record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shap
             new Capture(shape, lane.placement(), requireNonNull(lane.settings()), List.of()),
             lane.lane(),
             lane.freshSeq(),
-            new ShardProgress(
-                report.shard(),
-                report.epoch(),
-                report.pos(),
-                report.commitMicros(),
-                0,
-                false,
-                List.of(last)))
+            ShardProgress.ending(
+                report.shard(), report.epoch(), report.pos(), report.commitMicros(), last))
         .describingEarly(lane.earlySeq() + 1, null);
   }
 }

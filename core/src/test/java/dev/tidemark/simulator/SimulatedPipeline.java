@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.copy.staging.StagingWriter;
@@ -114,7 +115,7 @@ record SimulatedPipeline(Broker broker, Host host)
     List<LaneProgress> lanes = List.copyOf(topics(shard).lanes.values());
     return Optional.ofNullable(topics(shard).report)
         .map(last ->
-            new ShardProgress(
+            Fixtures.report(
                 shard, last.epoch(), last.pos(), last.commitMicros(), last.changes(), true, lanes));
   }
 

@@ -3,7 +3,7 @@ package dev.tidemark.kafka;
 import static dev.tidemark.kafka.Observe.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.Fixtures;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
@@ -30,7 +30,7 @@ class AbandonedTransactionIT extends OnOneBroker {
     admin.deleteRecords(Map.of(catalog, RecordsToDelete.beforeOffset(-1))).all().get();
     assertThat(pipeline.isCatalogLost()).isTrue();
 
-    whileOpen("progress", 1, () -> pipeline.rebuildCatalog(new Catalog.Binding("a", "x", 1)));
+    whileOpen("progress", 1, () -> pipeline.rebuildCatalog(Fixtures.binding("a", "x", 1)));
 
     assertThat(pipeline.isCatalogLost()).isFalse();
   }

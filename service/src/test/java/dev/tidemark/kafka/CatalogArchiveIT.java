@@ -3,12 +3,12 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
-import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /** The catalog stays small however many tables have been dropped, and loses nothing by that. */
 class CatalogArchiveIT extends OnOneBroker {
-  private static final Catalog.Binding BINDING = new Catalog.Binding("db:5432/d", "id", 3);
+  private static final Catalog.Binding BINDING = Fixtures.binding("db:5432/d", "id", 3);
 
   @Test
   void tenYearsOfDailyPartitionsLeaveItFlatWhileAnotherNodeWrites() throws Exception {
@@ -89,7 +89,7 @@ class CatalogArchiveIT extends OnOneBroker {
     catalog.bury(
         days.stream().map(day -> Tombstone.of(day.placement(), List.of(day.relation()))).toList());
     LaneProgress lane = Samples.live(Samples.capture(first, Format.JSON), 5);
-    byte[] report = ProgressJson.encode(new ShardProgress(0, 3, 9, 1, 0, false, List.of(lane)));
+    byte[] report = ProgressJson.encode(Fixtures.report(0, 3, 9, 1, 0, false, List.of(lane)));
     send("schemas", ("{\"last_report\":" + new String(report, UTF_8) + "}").getBytes(UTF_8));
     catalog.archive(Set.copyOf(catalog.tombstones().values()));
     assertThat(catalog.tombstones()).doesNotContainKey(first.table());

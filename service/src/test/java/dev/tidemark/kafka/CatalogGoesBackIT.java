@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -37,12 +38,12 @@ class CatalogGoesBackIT {
     Path copy = directory.resolve("copy");
     try (Broker broker = Brokers.start(directory.resolve("broker"));
         Pipeline running = Observe.create(broker.bootstrap(), "p", Map.of())) {
-      running.catalog().bind(new Catalog.Binding("a", "x", 1));
+      running.catalog().bind(Fixtures.binding("a", "x", 1));
       broker.close();
       Programs.copy(partition, copy);
       broker.restart();
       running.catalog().add(route(0));
-      running.catalog().bind(new Catalog.Binding("a", "x", 2));
+      running.catalog().bind(Fixtures.binding("a", "x", 2));
       assertThat(running.isCatalogLost()).isFalse();
       broker.close();
       Programs.delete(partition);
@@ -54,7 +55,7 @@ class CatalogGoesBackIT {
           assertThat(one.catalogLoss()).isPresent();
           assertThatThrownBy(() -> one.catalog().add(route(1))).hasMessageContaining("new-epoch");
         }
-        fresh.rebuildCatalog(new Catalog.Binding("a", "x", 1));
+        fresh.rebuildCatalog(Fixtures.binding("a", "x", 1));
       }
 
       assertThat(running.catalogLoss()).isEmpty();
@@ -69,7 +70,7 @@ class CatalogGoesBackIT {
     List<String> both = List.of("p._catalog-0", "p._receipts-0");
     try (Broker broker = Brokers.start(directory.resolve("broker"));
         Pipeline running = Observe.create(broker.bootstrap(), "p", Map.of())) {
-      running.catalog().bind(new Catalog.Binding("a", "x", 1));
+      running.catalog().bind(Fixtures.binding("a", "x", 1));
       broker.close();
       both.forEach(one -> Programs.copy(data.resolve(one), directory.resolve(one)));
       broker.restart();
@@ -87,7 +88,7 @@ class CatalogGoesBackIT {
       try (Pipeline fresh = Observe.create(broker.bootstrap(), "p", Map.of())) {
         Catalog catalog = (restarted ? fresh : running).catalog();
         assertThatThrownBy(() -> catalog.add(route(1))).hasMessageContaining("new-epoch");
-        fresh.rebuildCatalog(new Catalog.Binding("a", "x", 1));
+        fresh.rebuildCatalog(Fixtures.binding("a", "x", 1));
         assertThat(catalog.add(route(1))).isEqualTo(route(0));
       }
     }

@@ -3,11 +3,11 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputRow;
 import java.nio.file.Path;
@@ -75,7 +75,7 @@ public final class Observe {
   /** Commits shard 0 at this position, and waits until that shows. */
   public static void commit(Pipeline pipeline, ShardLog log, long pos, LaneProgress... lanes) {
     byte[] place = String.valueOf(pos).getBytes(UTF_8);
-    log.commit(place, place, new ShardProgress(0, 0, pos, 0, 0, true, List.of(lanes)));
+    log.commit(place, place, Fixtures.report(0, 0, pos, 0, 0, true, List.of(lanes)));
     await(() -> {
       log.poll(0);
       return pipeline.progress().pos(0) == pos;

@@ -7,6 +7,7 @@ import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
@@ -263,7 +264,7 @@ class PartitionGoesBackIT {
     void forget(long lastSeq) {
       Capture capture = Samples.capture(table, Format.JSON);
       ShardProgress last =
-          new ShardProgress(0, 1, 45, 0, 0, false, List.of(Samples.live(capture, lastSeq)));
+          Fixtures.report(0, 1, 45, 0, 0, false, List.of(Samples.live(capture, lastSeq)));
       log.output().schema(new Lane(capture, 0, 0, last), lastSeq + 1, 45);
       commit(pipeline, log, 45);
     }

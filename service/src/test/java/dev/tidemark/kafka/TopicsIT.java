@@ -7,6 +7,7 @@ import static dev.tidemark.output.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
@@ -95,12 +96,12 @@ class TopicsIT extends OnOneBroker {
     assertThat(pipeline.exists()).as("looking changes nothing").isFalse();
     try (Pipeline restarted = Observe.create(broker.bootstrap(), name, Map.of())) {
       assertTheRemedyIsNamed();
-      assertThatThrownBy(() -> restarted.catalog().bind(new Catalog.Binding("a", "x", 1)))
+      assertThatThrownBy(() -> restarted.catalog().bind(Fixtures.binding("a", "x", 1)))
           .hasMessageContaining("tidemark new-epoch");
       assertThatThrownBy(restarted.catalog()::routes).hasMessageContaining("tidemark new-epoch");
       assertThat(restarted.destroy(false)).contains(name + "._journal");
 
-      restarted.rebuildCatalog(new Catalog.Binding("a", "x", 1));
+      restarted.rebuildCatalog(Fixtures.binding("a", "x", 1));
       assertThat(pipeline.isCatalogLost()).isFalse();
       assertThat(pipeline.catalog().routes())
           .map(Catalog.Route::placement)
@@ -112,7 +113,7 @@ class TopicsIT extends OnOneBroker {
   void aStrayRecordInSchemasDoesNotPassForSuchATable() throws Exception {
     send(new ProducerRecord<>(name + ".schemas", new byte[1]));
 
-    pipeline.rebuildCatalog(new Catalog.Binding("a", "x", 1));
+    pipeline.rebuildCatalog(Fixtures.binding("a", "x", 1));
 
     assertThat(pipeline.catalog().routes()).isEmpty();
   }
@@ -134,14 +135,14 @@ class TopicsIT extends OnOneBroker {
     var elsewhere = List.of(new Catalog.Route(7, placement(name, "orders", 1)));
 
     assertThatThrownBy(() -> pipeline.catalog().add(elsewhere)).hasMessageContaining("new-epoch");
-    pipeline.rebuildCatalog(new Catalog.Binding("a", "x", 1));
+    pipeline.rebuildCatalog(Fixtures.binding("a", "x", 1));
     assertThat(pipeline.catalog().add(elsewhere).getFirst().placement()).isEqualTo(started);
   }
 
   @Test
   void aLostCatalogDoesNotKeepUpFromStartingTheNodesThatRestoreIt(@TempDir Path data)
       throws Exception {
-    pipeline.catalog().bind(new Catalog.Binding("elsewhere", "another", 1));
+    pipeline.catalog().bind(Fixtures.binding("elsewhere", "another", 1));
     try (EmbeddedStore store = new EmbeddedStore(data)) {
       Config config =
           Config.parse(
@@ -159,7 +160,7 @@ class TopicsIT extends OnOneBroker {
   @Test
   void theFirstWordInTheCatalogStandsAndTopicsNeverCollide() {
     Catalog catalog = pipeline.catalog();
-    Catalog.Binding first = catalog.bind(new Catalog.Binding("a", "x", 0));
+    Catalog.Binding first = catalog.bind(Fixtures.binding("a", "x", 0));
     List<Catalog.Route> routes = new ArrayList<>();
     var naming =
         Config.parse(
@@ -181,7 +182,7 @@ class TopicsIT extends OnOneBroker {
     try (Pipeline other =
         Pipeline.open(new KafkaOptions(name, broker.bootstrap(), Map.of(), 5, true))) {
       assertThat(other.shards()).isEqualTo(2);
-      assertThat(other.catalog().bind(new Catalog.Binding("b", "y", 0))).isEqualTo(first);
+      assertThat(other.catalog().bind(Fixtures.binding("b", "y", 0))).isEqualTo(first);
       Placement moved = new Placement(placed.get(1).table(), "elsewhere", true, List.of(1));
       assertThat(other.catalog().add(List.of(new Catalog.Route(2, moved))))
           .containsExactly(new Catalog.Route(2, placed.get(1)));
@@ -297,7 +298,7 @@ class TopicsIT extends OnOneBroker {
     admin.deleteTopics(List.of(name + "._catalog")).all().get();
     await(() -> !pipeline.exists());
     try (Pipeline restarted = Observe.create(broker.bootstrap(), name, Map.of())) {
-      restarted.rebuildCatalog(new Catalog.Binding("a", "x", 1));
+      restarted.rebuildCatalog(Fixtures.binding("a", "x", 1));
     }
     String topic = lane.capture().placement().topic();
     makeAgainAsAHiddenPipeline(topic);

@@ -57,7 +57,7 @@ final class Samples {
   static Optional<ShardProgress> shard(
       int shard, long pos, long ageMillis, List<LaneProgress> lanes) {
     return Optional.of(
-        new ShardProgress(shard, 1, pos, (NOW_MILLIS - ageMillis) * 1000, 10, true, lanes));
+        Fixtures.report(shard, 1, pos, (NOW_MILLIS - ageMillis) * 1000, 10, true, lanes));
   }
 
   /** Node {@code a} is alive and merges shard 0. Shard 1 belongs to a node that has died. */

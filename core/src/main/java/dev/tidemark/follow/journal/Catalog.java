@@ -205,10 +205,6 @@ public interface Catalog extends GateStore {
       history = requireNonNullElse(history, History.UNBROKEN);
     }
 
-    public Binding(String address, String identity, int epoch) {
-      this(address, identity, epoch, 0, 0, "", 0, 0, History.UNBROKEN);
-    }
-
     public Optional<Halt> halt() {
       return Optional.ofNullable(history.halt());
     }

@@ -67,14 +67,8 @@ final class Tombstones {
     ShardContext shard = lane.shard;
     long micros = shard.transaction.commitMicros();
     ShardProgress last =
-        new ShardProgress(
-            shard.index,
-            shard.epoch,
-            shard.pos(),
-            micros,
-            0,
-            false,
-            List.of(LaneReporter.report(lane)));
+        ShardProgress.ending(
+            shard.index, shard.epoch, shard.pos(), micros, LaneReporter.report(lane));
     lane.output.emitter.schema(
         new Lane(described.capture(), lane.index, described.freshSeq(), last), null);
   }

@@ -26,17 +26,6 @@ public record ShardProgress(
     @Nullable RollCall rollCall,
     LaneProgress.@Nullable Gap gap) {
 
-  public ShardProgress(
-      int shard,
-      int epoch,
-      long pos,
-      long commitMicros,
-      long changes,
-      boolean full,
-      List<LaneProgress> lanes) {
-    this(shard, epoch, pos, commitMicros, changes, full, lanes, false, null, null);
-  }
-
   public ShardProgress withLanes(List<LaneProgress> others) {
     return new ShardProgress(
         shard, epoch, pos, commitMicros, changes, full, others, paused, rollCall, gap);
@@ -44,12 +33,18 @@ public record ShardProgress(
 
   /** Says nothing of any lane. */
   public static ShardProgress none(int shard) {
-    return new ShardProgress(shard, 0, 0, 0, 0, true, List.of());
+    return blank(shard, 0, 0, false, List.of());
   }
 
   /** The first of a shard that starts blank, and the last with the lanes that it had. */
   public static ShardProgress blank(
       int shard, int epoch, long pos, boolean paused, List<LaneProgress> ended) {
     return new ShardProgress(shard, epoch, pos, 0, 0, true, ended, paused, null, null);
+  }
+
+  /** The last report of a lane that ends here. */
+  public static ShardProgress ending(
+      int shard, int epoch, long pos, long micros, LaneProgress lane) {
+    return new ShardProgress(shard, epoch, pos, micros, 0, false, List.of(lane), false, null, null);
   }
 }

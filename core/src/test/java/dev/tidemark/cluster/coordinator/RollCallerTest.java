@@ -43,7 +43,7 @@ class RollCallerTest {
             .mapToObj(
                 index -> new Listing(lanes.get(index).placement().table(), 7 + index, 0, 0, 0))
             .toList();
-    ShardProgress report = new ShardProgress(0, 1, 100, 0, 0, true, lanes);
+    ShardProgress report = Fixtures.report(0, 1, 100, 0, 0, true, lanes);
     LatestProgress progress = new LatestProgress();
     progress.add(report);
     RollCaller caller = new RollCaller(_ -> true, progress, 1);

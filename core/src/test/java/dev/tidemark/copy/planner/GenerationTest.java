@@ -6,7 +6,6 @@ import dev.tidemark.Fixtures;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LatestProgress;
-import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Placement;
@@ -97,6 +96,6 @@ class GenerationTest {
             0,
             0,
             0);
-    progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(reported)));
+    progress.add(Fixtures.report(lane, epoch, POS, 0, 0, true, List.of(reported)));
   }
 }

@@ -40,7 +40,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   private static final long HEAD_POS = 200;
   private static final long HEAD_TXID = 7;
 
-  private Binding binding = new Binding("address", "identity", 1);
+  private Binding binding = Fixtures.binding("address", "identity", 1);
   private Batch.Lineage last = new Batch.Lineage(1, 1, 0, 0, 0);
 
   /** What a relay that was held up has appended after the head. */
@@ -239,7 +239,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @ParameterizedTest
   @CsvSource({"1,false,true", "1,true,true", "2,false,false", "2,true,false", "0,false,false"})
   void nothingVouchesForABackupOfAnEarlierHistory(long noted, boolean promoted, boolean halts) {
-    binding = new Binding("address", "identity", 2);
+    binding = Fixtures.binding("address", "identity", 2);
     last = new Batch.Lineage(2, 1, 0, 0, 0, 1, 0);
     Timeline timeline = promoted ? new Timeline(2, Map.of(1, 220L)) : new Timeline(1, Map.of());
     Tail tail =
@@ -263,7 +263,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @ParameterizedTest
   @CsvSource({"150", "220"})
   void aStandbyFromBeforeTheEpochCostsAGapOverAllOfIt(long forkPos) {
-    binding = new Binding("address", "identity", 2);
+    binding = Fixtures.binding("address", "identity", 2);
     last = new Batch.Lineage(2, 1, 0, 0, 0, 1, 0, 230, 0);
     Timeline promoted = new Timeline(2, Map.of(1, forkPos));
 
@@ -277,7 +277,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @ParameterizedTest
   @CsvSource({"1", "2"})
   void theHeadIsFoundUnderLateBatchesOfAnyEpoch(int lateEpoch) {
-    binding = new Binding("address", "identity", 2);
+    binding = Fixtures.binding("address", "identity", 2);
     last = new Batch.Lineage(2, 1, 0, 0, 0);
     Batch.Lineage heldUp = new Batch.Lineage(lateEpoch, 1, 0, 0, 0);
     late = List.of(batch(heldUp, 90), batch(heldUp, 80));

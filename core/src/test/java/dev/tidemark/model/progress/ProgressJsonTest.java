@@ -59,7 +59,7 @@ class ProgressJsonTest {
             0,
             0,
             0);
-    ShardProgress progress = new ShardProgress(5, 1, 900, 77, 12, true, List.of(lane));
+    ShardProgress progress = Fixtures.report(5, 1, 900, 77, 12, true, List.of(lane));
     assertThat(new String(ProgressJson.encode(progress), UTF_8)).isEqualTo(SAVED);
     assertThat(ProgressJson.decode(SAVED.getBytes(UTF_8))).isEqualTo(progress);
   }
@@ -84,6 +84,6 @@ class ProgressJsonTest {
   }
 
   private static ShardProgress report(long pos, boolean full, LaneProgress... lanes) {
-    return new ShardProgress(0, 0, pos, 0, 0, full, List.of(lanes));
+    return Fixtures.report(0, 0, pos, 0, 0, full, List.of(lanes));
   }
 }

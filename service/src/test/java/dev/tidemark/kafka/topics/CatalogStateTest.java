@@ -2,6 +2,7 @@ package dev.tidemark.kafka.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
@@ -84,6 +85,6 @@ class CatalogStateTest {
   }
 
   private static Binding binding(int epoch) {
-    return new Binding("source", "identity", epoch);
+    return Fixtures.binding("source", "identity", epoch);
   }
 }

@@ -332,14 +332,14 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public Optional<ShardProgress> shard(int shard) {
     List<LaneProgress> all = lanes.values().stream().flatMap(List::stream).toList();
-    return Optional.of(new ShardProgress(shard, 0, mergedPos, 0, 0, true, all))
+    return Optional.of(Fixtures.report(shard, 0, mergedPos, 0, 0, true, all))
         .filter(_ -> reports && shard == 0);
   }
 
   @Override
   public Optional<Binding> binding() {
     return Optional.of(
-        new Binding("source", boundIdentity, epoch).with(new History(0, isNew, null)));
+        Fixtures.binding("source", boundIdentity, epoch).with(new History(0, isNew, null)));
   }
 
   @Override

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.config.Config;
-import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
@@ -60,7 +59,7 @@ class FormerKeysTest {
     Description description = new Description.Usable(capture.shape());
 
     // A difference counts at the second look.
-    chooser.choose(table, description, new Catalog.Binding("", "", 1), List::of);
-    return chooser.choose(table, description, new Catalog.Binding("", "", 1), List::of).mark();
+    chooser.choose(table, description, Fixtures.binding("", "", 1), List::of);
+    return chooser.choose(table, description, Fixtures.binding("", "", 1), List::of).mark();
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -117,7 +118,7 @@ class LaggingLaneTest implements ProgressView {
 
   @Override
   public Optional<ShardProgress> shard(int shard) {
-    return Optional.of(new ShardProgress(shard, reportedEpoch, pos(shard), 0, 0, true, List.of()));
+    return Optional.of(Fixtures.report(shard, reportedEpoch, pos(shard), 0, 0, true, List.of()));
   }
 
   @Override

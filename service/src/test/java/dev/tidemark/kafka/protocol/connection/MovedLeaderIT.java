@@ -3,6 +3,7 @@ package dev.tidemark.kafka.protocol.connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.ByHand;
@@ -97,8 +98,8 @@ class MovedLeaderIT {
       throws Exception {
     List<Broker> brokers = Brokers.startCluster(directory, 3);
     String bootstrap = brokers.getFirst().bootstrap();
-    Catalog.Binding first = new Catalog.Binding("a", "x", 1);
-    Catalog.Binding second = new Catalog.Binding("a", "x", 2);
+    Catalog.Binding first = Fixtures.binding("a", "x", 1);
+    Catalog.Binding second = Fixtures.binding("a", "x", 2);
     List<Segment> rows = Samples.segments(1, Samples.images(10));
     try (Pipeline binder = open(bootstrap, 60_000);
         Pipeline merger = open(bootstrap, 60_000);
