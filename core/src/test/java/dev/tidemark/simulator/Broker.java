@@ -79,7 +79,7 @@ final class Broker {
   /** All output in the order of its commits, and what each record was encoded by. */
   final List<Oracle.Sent> committed = new ArrayList<>();
 
-  final Map<Oracle.Sent, Capture> captures = new IdentityHashMap<>();
+  final IdentityHashMap<Oracle.Sent, Capture> captures = new IdentityHashMap<>();
 
   Broker(World world, Oracle oracle, int shardCount) {
     this(world, oracle, oracle, shardCount);

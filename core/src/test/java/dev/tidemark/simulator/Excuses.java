@@ -162,13 +162,6 @@ final class Excuses {
             .anyMatch(shard -> isRecent(table, blankMicros.getOrDefault(shard, NEVER)));
   }
 
-  /** A failover that shuts a gate refuses rows until the next edit, even before a first start. */
-  void gateShut(TableName table) {
-    if (database.restoredMicros != NEVER) {
-      database.alteredMicros.put(table, database.micros());
-    }
-  }
-
   void askForRepair(TableName table) {
     askedMicros.put(table, database.micros());
   }

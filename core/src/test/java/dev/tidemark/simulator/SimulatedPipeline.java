@@ -87,9 +87,7 @@ record SimulatedPipeline(Broker broker, Host host)
               broker.gates.reviseGates(
                   records, broker.binding == null ? 0 : broker.binding.epoch());
           broker.world.trace(List.of("gates", stand, records));
-          records.stream()
-              .filter(record -> record.latest() != null && record.latest().shut())
-              .forEach(record -> broker.oracle.excuses.gateShut(record.name()));
+
           return stand;
         });
   }

@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ final class Stops {
   private final Map<OnShard, Long> mended = new HashMap<>();
   private final Map<Integer, Long> lostShards = new HashMap<>();
   private final Map<Long, Long> chosenBases = new HashMap<>();
+  private final Set<Integer> damagedShards = new HashSet<>();
   private long happenings;
 
   private long boundBase;
@@ -43,7 +45,11 @@ final class Stops {
   }
 
   void lose(int shard, Excuses.Lost what) {
-    lostShards.put(shard, ++happenings);
+    if (what == Excuses.Lost.JOURNAL || what == Excuses.Lost.CHECKPOINTS) {
+      lostShards.put(shard, ++happenings);
+    } else {
+      damagedShards.add(shard);
+    }
     hasLostJournal |= what == Excuses.Lost.JOURNAL;
   }
 
@@ -63,10 +69,7 @@ final class Stops {
       boolean explained =
           halt.isOfAll()
               ? explainsAll(binding, halt)
-              : halt.shards().stream()
-                  .allMatch(shard ->
-                      lostShards.containsKey(shard)
-                          || (standing != null && standing.covers(shard)));
+              : halt.shards().stream().allMatch(shard -> explains(shard, halt));
       Oracle.require(explained, "a halt that no fault explains: %s", halt);
     }
     standing = halt;
@@ -74,6 +77,16 @@ final class Stops {
     chose(boundBase);
     hasLostCatalog = false;
     epochBoot = binding.history().isNew() ? binding.boot() : epochBoot;
+  }
+
+  private boolean explains(int shard, Halt halt) {
+    // No replay leads to a table's damage, so a commit inside a transaction cannot be gone on from.
+    // Of several shards' halts, only the first reason is kept.
+    boolean unreplayable =
+        damagedShards.contains(shard) && (standing != null || halt.reason().contains("a replay"));
+    return lostShards.containsKey(shard)
+        || unreplayable
+        || (standing != null && standing.covers(shard));
   }
 
   private boolean explainsAll(Catalog.Binding binding, Halt halt) {

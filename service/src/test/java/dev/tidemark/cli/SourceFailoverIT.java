@@ -106,10 +106,7 @@ class SourceFailoverIT {
   void commitsThatTheNewPrimaryLacksAreAnnouncedAndTakenBack(int segments) throws Exception {
     start(new ServerPair("sync_replication_slots = on"), "");
     awaitStatus("without waiting for");
-    ServerPair.set(pair.standby(), "primary_conninfo", "");
-    Programs.await(
-        "the standby is detached",
-        () -> pair.standby().query("SELECT 1 FROM pg_stat_wal_receiver") == null);
+    detachStandby();
     pair.primary()
         .execute(
             "SELECT pg_logical_emit_message(false, 'other', ''), pg_switch_wal();".repeat(segments)
@@ -126,6 +123,22 @@ class SourceFailoverIT {
     assertEveryDifferenceLiesInTheGap();
     assertThat(lane("ledger").gap().from()).isLessThan(lostPos);
     assertThat(lane("ledger").gap().to()).isGreaterThan(lostPos);
+  }
+
+  @Test
+  void aStandbyThatHasNotHeardOfTheLastEpochNeedsNoOperator() throws Exception {
+    start(new ServerPair("sync_replication_slots = on"), "");
+    awaitStatus("without waiting for");
+    detachStandby();
+    operator.ok("new-epoch", "--yes");
+    operator.ok("status", "--wait-live=120");
+    int epoch = reader.pipeline().binding().orElseThrow().epoch();
+
+    pair.primary().crash();
+    promoteAndAwaitOutput();
+
+    assertExact();
+    assertThat(reader.pipeline().binding().orElseThrow().epoch()).isEqualTo(epoch);
   }
 
   @Test
@@ -283,6 +296,13 @@ class SourceFailoverIT {
     former.stop();
     promoteAndAwaitOutput();
     former.follow(pair.primary(), STANDBY_SLOT);
+  }
+
+  private void detachStandby() {
+    ServerPair.set(pair.standby(), "primary_conninfo", "");
+    Programs.await(
+        "the standby is detached",
+        () -> pair.standby().query("SELECT 1 FROM pg_stat_wal_receiver") == null);
   }
 
   private void promoteAndAwaitOutput() {

@@ -8,8 +8,8 @@ import java.util.stream.LongStream;
  * A shard's furthest transaction, and what its last batch says of the source's run. A batch that
  * only repeats passes on the head that it knew.
  */
-record Head(long pos, long stamp, long boot, long comparedPos, int timeline, long openedPos) {
-  static final Head NONE = new Head(0, 0, 0, 0, 0, 0);
+record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
+  static final Head NONE = new Head(0, 0, 0, 0, 0);
 
   static Head of(Batch batch) {
     Batch.Lineage lineage = batch.lineage();
@@ -19,18 +19,12 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline, lon
         further ? batch.stamp() : lineage.headStamp(),
         lineage.boot(),
         lineage.comparedPos(),
-        lineage.timeline(),
-        lineage.openedPos());
+        lineage.timeline());
   }
 
   /** Whether the tail's server was promoted from this head's timeline, or from a later one. */
-  private boolean isAncestorOf(LogTail tail) {
+  boolean isAncestorOf(LogTail tail) {
     return tail.timeline().forks().containsKey(timeline);
-  }
-
-  /** Whether the tail's server had left this head's timeline before the head's relay began. */
-  boolean wasRelayedAfterForkOf(LogTail tail) {
-    return tail.timeline().forks().getOrDefault(timeline, Long.MAX_VALUE) <= openedPos;
   }
 
   /** Whether the tail's log is of a foreign timeline, or too short though it has not forked. */

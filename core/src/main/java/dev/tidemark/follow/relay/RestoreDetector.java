@@ -209,8 +209,8 @@ final class RestoreDetector {
         heads.stream()
             .filter(head -> binding.boot() != tail.boot() && !isProved(head, tail))
             .toList();
-    // A backup has a slot too, and that of another history may have a timeline of the same number.
-    if (predatesEpoch && heads.stream().noneMatch(head -> head.wasRelayedAfterForkOf(tail))) {
+    // A backup has a slot too, so only a promotion is repaired.
+    if (predatesEpoch && heads.stream().noneMatch(head -> head.isAncestorOf(tail))) {
       return Optional.of(RESTORED);
     }
     return unproved.stream().allMatch(head -> head.isVouchedForBy(tail))

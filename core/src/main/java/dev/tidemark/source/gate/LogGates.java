@@ -250,7 +250,10 @@ public final class LogGates {
     return refusals;
   }
 
-  /** Whether the mark may enter the journal. A start must not have a denied column read. */
+  /**
+   * Whether the mark may enter the journal. A start must not have a denied column read, nor make a
+   * table live whose next row would be refused.
+   */
   public boolean passes(Mark mark) {
     if (mark instanceof Mark.Watch) {
       // The coordinator has gone by the catalog as it is now.
@@ -262,7 +265,8 @@ public final class LogGates {
     Shape shape = start.capture().shape();
     Gate gate = rules().view().gate(shape.relation());
     return gate == null
-        || shape.columns().stream().noneMatch(one -> gate.denies(one.id(), one.name()));
+        || (!gate.shut()
+            && shape.columns().stream().noneMatch(one -> gate.denies(one.id(), one.name())));
   }
 
   private Passage passage(long relation, Gate gate, boolean reshapes) {

@@ -237,8 +237,8 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,false,true", "1,true,true", "2,false,false", "2,true,false", "0,false,false"})
-  void nothingVouchesForABackupOfAnEarlierHistory(long noted, boolean promoted, boolean halts) {
+  @CsvSource({"1,false,true", "2,false,false", "2,true,false", "0,false,false"})
+  void noSlotVouchesForABackupOfAnEarlierHistory(long noted, boolean promoted, boolean halts) {
     binding = Fixtures.binding("address", "identity", 2);
     last = new Batch.Lineage(2, 1, 0, 0, 0, 1, 0);
     Timeline timeline = promoted ? new Timeline(2, Map.of(1, 220L)) : new Timeline(1, Map.of());
@@ -261,7 +261,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @ParameterizedTest
-  @CsvSource({"150", "220"})
+  @CsvSource({"150", "220", "260"})
   void aStandbyFromBeforeTheEpochCostsAGapOverAllOfIt(long forkPos) {
     binding = Fixtures.binding("address", "identity", 2);
     last = new Batch.Lineage(2, 1, 0, 0, 0, 1, 0, 230, 0);

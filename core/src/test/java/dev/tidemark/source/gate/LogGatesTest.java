@@ -4,7 +4,12 @@ import static dev.tidemark.source.gate.ScriptedLog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.Samples;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -279,6 +284,23 @@ class LogGatesTest {
     log.edit(renamed);
 
     assertThat(log.write(renamed)).isEqualTo("id note");
+  }
+
+  @Test
+  void aStartThatWasDecidedBeforeAGapWaitsForTheGateToOpen() {
+    Capture capture =
+        Samples.capture(
+            Samples.placement("p", "cards", 0),
+            Settings.of(Format.JSON),
+            List.of(Samples.column("id", "bigint")),
+            List.of());
+    Mark start = new Mark.Start(capture, 1, 0, false, 0, 0, 0, false, false, 0);
+
+    log.open(new LogStretch(200, 150, 150));
+    log.gates.begin(201);
+    assertThat(log.gates.passes(start)).isFalse();
+    log.edit(CARDS);
+    assertThat(log.gates.passes(start)).isTrue();
   }
 
   @Test
