@@ -136,13 +136,19 @@ public final class ControlTopics implements AutoCloseable {
 
   public void say(ClusterMessage message) {
     String topic = (message instanceof ClusterMessage.Beat ? beats : lead).topic();
-    send(new ProducerRecord<>(topic, 0, null, message.encode()));
+    send(stamped(topic, 0, null, message.encode()));
   }
 
   public void post(String node, MailboxMessage letter) {
-    send(
-        new ProducerRecord<>(
-            mail.topic(), mailPartition(node), node.getBytes(UTF_8), letter.encode()));
+    send(stamped(mail.topic(), mailPartition(node), node.getBytes(UTF_8), letter.encode()));
+  }
+
+  /**
+   * The producer's own clock misses corrections, and a broker may refuse a time that is far off.
+   */
+  private static ProducerRecord<byte[], byte[]> stamped(
+      String topic, int partition, byte @Nullable [] key, byte @Nullable [] value) {
+    return new ProducerRecord<>(topic, partition, System.currentTimeMillis(), key, value);
   }
 
   private void send(ProducerRecord<byte[], byte[]> record) {
@@ -167,7 +173,7 @@ public final class ControlTopics implements AutoCloseable {
    * excess. But a broker takes the first write on any new connection.
    */
   private void tellOfQuota() {
-    var word = new ProducerRecord<byte[], byte[]>(beats.topic(), 0, null, null);
+    var word = stamped(beats.topic(), 0, null, null);
     word.headers().add(THROTTLED, null);
     for (int told = untoldDelays.get(); told > 0 && !closed; told = untoldDelays.addAndGet(-told)) {
       try (ControlWriter other =

@@ -95,7 +95,7 @@ final class ControlWriter implements AutoCloseable {
 
   void send(ProducerRecord<byte[], byte[]> record, Callback whenDone) {
     try {
-      var _ = producer.send(stamped(record), whenDone);
+      var _ = producer.send(record, whenDone);
     } catch (KafkaException | IllegalStateException e) {
       LOG.debug("a control message was lost: {}", e.getMessage());
     }
@@ -104,19 +104,6 @@ final class ControlWriter implements AutoCloseable {
   /** Waits until each message is written or lost, which takes a few seconds at most. */
   void flush() {
     producer.flush();
-  }
-
-  /**
-   * The producer's own clock misses corrections, and a broker may refuse a time that is far off.
-   */
-  private static ProducerRecord<byte[], byte[]> stamped(ProducerRecord<byte[], byte[]> record) {
-    return new ProducerRecord<>(
-        record.topic(),
-        record.partition(),
-        System.currentTimeMillis(),
-        record.key(),
-        record.value(),
-        record.headers());
   }
 
   @Override

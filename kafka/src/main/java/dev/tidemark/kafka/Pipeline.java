@@ -98,14 +98,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   public static Pipeline open(Config config) {
-    return open(
-        new KafkaOptions(
-            config.name(),
-            config.kafka().bootstrap(),
-            config.kafka().properties(),
-            config.shards(),
-            config.output().sharedTopics(),
-            config.copy().alwaysReplicate()));
+    return open(KafkaOptions.of(config));
   }
 
   public String name() {

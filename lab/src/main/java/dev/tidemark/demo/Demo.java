@@ -107,7 +107,7 @@ public final class Demo {
             });
     try (traffic;
         StatusReader reader = new StatusReader(config)) {
-      testbed.cluster().up(testbed.configFile(), NODES, HEAP_MEGABYTES);
+      testbed.cluster().up(testbed.configFile(), NODES, HEAP_MEGABYTES, List.of());
       Status copying =
           watch(
               reader,

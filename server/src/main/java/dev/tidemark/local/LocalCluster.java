@@ -42,10 +42,6 @@ public final class LocalCluster {
   /** How many nodes had to be started, and what is wrong with the source short of stopping them. */
   public record Started(int nodes, List<SourceAdmin.Problem> problems) {}
 
-  public Started up(Path configFile, int nodes, int heapMegabytes) {
-    return up(configFile, nodes, heapMegabytes, List.of());
-  }
-
   /**
    * Starts whichever of the broker and the first {@code nodes} nodes does not run, and returns once
    * the cluster hears them.

@@ -61,7 +61,6 @@ public final class Node implements AutoCloseable {
    * @param coordinatorSilentMillis how long ago it last heard a coordinator
    */
   public record Health(
-      String id,
       List<String> roles,
       @Nullable String error,
       long coordinatorSilentMillis,
@@ -181,7 +180,6 @@ public final class Node implements AutoCloseable {
   public Health health() {
     CopyService reading = roleSupervisor.reading();
     return new Health(
-        identity.id(),
         roles(),
         roleSupervisor.halt().map(Halt::sentence).orElse(error),
         Clock.nowMillis() - (leaseEndsMillis - Membership.LEASE_MILLIS),

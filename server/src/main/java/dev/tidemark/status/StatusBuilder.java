@@ -59,10 +59,6 @@ final class StatusBuilder {
             lane -> lanes.computeIfAbsent(lane.placement().id(), _ -> new ArrayList<>()).add(lane));
   }
 
-  Status build(String name, Collection<Placement> placements) {
-    return build(name, placements, Optional.empty());
-  }
-
   /** Shows the tables that progress tells of. */
   Status withoutCatalog(String name) {
     var placements = lanes.values().stream().map(own -> own.getFirst().placement()).toList();

@@ -46,11 +46,7 @@ final class CommitBenchmark {
     int tables = Integer.parseInt(arguments[2]);
     var options =
         new KafkaOptions(
-            "lag" + System.nanoTime(),
-            arguments[0],
-            Observe.settings(arguments, 5),
-            SHARDS,
-            shared);
+            "lag" + System.nanoTime(), arguments[0], Observe.settings(arguments, 5), SHARDS, false);
     try (Pipeline pipeline = Pipeline.open(options)) {
       long startNanos = System.nanoTime();
       List<Lane> lanes = create(pipeline, tables, shared);

@@ -180,7 +180,7 @@ class TopicsIT extends OnOneBroker {
     assertThat(placed.getFirst().topic()).isEqualTo(name + ".a_b.c");
     assertThat(placed).extracting(Placement::topic).doesNotHaveDuplicates();
     try (Pipeline other =
-        Pipeline.open(new KafkaOptions(name, broker.bootstrap(), Map.of(), 5, true))) {
+        Pipeline.open(new KafkaOptions(name, broker.bootstrap(), Map.of(), 5, false))) {
       assertThat(other.shards()).isEqualTo(2);
       assertThat(other.catalog().bind(Fixtures.binding("b", "y", 0))).isEqualTo(first);
       Placement moved = new Placement(placed.get(1).table(), "elsewhere", true, List.of(1));

@@ -78,6 +78,6 @@ final class Samples {
             List.of(shard(0, 100, NOW_MILLIS - nowMillis + 100, lanes)),
             cluster(1L << 33),
             nowMillis)
-        .build("orders", lanes.stream().map(LaneProgress::placement).toList());
+        .build("orders", lanes.stream().map(LaneProgress::placement).toList(), Optional.empty());
   }
 }

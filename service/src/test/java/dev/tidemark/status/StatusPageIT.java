@@ -29,7 +29,7 @@ class StatusPageIT {
     try (StatusServer server =
             new StatusServer(InetSocketAddress.createUnresolved("127.0.0.1", 0));
         Browser browser = new Browser(profile)) {
-      server.serve("orders", () -> new Node.Health("a", List.of(), null, 0, 0, 0, 0), this::status);
+      server.serve("orders", () -> new Node.Health(List.of(), null, 0, 0, 0, 0), this::status);
       browser.open(server.url());
 
       browser.await("#states button", "all 4,000");

@@ -67,7 +67,7 @@ class StatusServerTest {
   private void serve(List<String> roles, long silenceMillis) {
     server.serve(
         "orders",
-        () -> new Node.Health("a", roles, null, silenceMillis, 0, 12, 340),
+        () -> new Node.Health(roles, null, silenceMillis, 0, 12, 340),
         () -> {
           reads.incrementAndGet();
           return Samples.status(

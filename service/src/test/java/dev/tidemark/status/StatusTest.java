@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,7 +36,7 @@ class StatusTest {
                     shard(1, 700, 8000, List.of(lane(split, 1, TableState.COPYING, 6, "#.")))),
                 cluster(1 << 20),
                 NOW_MILLIS)
-            .build("orders", List.of(split, half, gone));
+            .build("orders", List.of(split, half, gone), Optional.empty());
 
     JsonNode json = new JsonMapper().readTree(status.json());
     assertThat(json.get("tables").valueStream().map(StatusTest::contract))

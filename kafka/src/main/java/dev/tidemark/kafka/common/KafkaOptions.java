@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.common;
 
+import dev.tidemark.config.Config;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -8,7 +9,6 @@ import java.util.Map;
  *
  * @param properties passed to every client
  * @param shards used only when the pipeline is created
- * @param sharedTopics whether new tables go into one topic
  * @param alwaysReplicate whether even staged chunks go only to topics that Kafka replicates
  */
 public record KafkaOptions(
@@ -16,18 +16,17 @@ public record KafkaOptions(
     String bootstrap,
     Map<String, String> properties,
     int shards,
-    boolean sharedTopics,
     boolean alwaysReplicate) {
   /** Properties with this prefix are settings for tables' topics and the early topic. */
   public static final String TOPIC_PREFIX = "topic.";
 
-  public KafkaOptions(
-      String name,
-      String bootstrap,
-      Map<String, String> properties,
-      int shards,
-      boolean sharedTopics) {
-    this(name, bootstrap, properties, shards, sharedTopics, false);
+  public static KafkaOptions of(Config config) {
+    return new KafkaOptions(
+        config.name(),
+        config.kafka().bootstrap(),
+        config.kafka().properties(),
+        config.shards(),
+        config.copy().alwaysReplicate());
   }
 
   /** The properties that have {@link #TOPIC_PREFIX}, without it. */

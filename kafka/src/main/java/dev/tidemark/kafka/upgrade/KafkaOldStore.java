@@ -33,13 +33,7 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
   private final TopicPartition catalog;
 
   public KafkaOldStore(Config config) {
-    KafkaOptions options =
-        new KafkaOptions(
-            config.name(),
-            config.kafka().bootstrap(),
-            config.kafka().properties(),
-            config.shards(),
-            config.output().sharedTopics());
+    KafkaOptions options = KafkaOptions.of(config);
     clients = new Clients(options);
     topics = new Topics(options, clients);
     reads = new CommittedReads(clients.brokerClients(), topics);

@@ -22,23 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Checks a database, writes its set-up script, and removes what Tidemark made in it. */
-final class PostgresAdmin implements SourceAdmin {
-  private final Connector connector;
-  private final Installation installation;
-  private final Standbys standbys;
-  private final SourceOptions options;
-  private final Names names;
-  private final String role;
-
-  PostgresAdmin(
-      Connector connector, Installation installation, Standbys standbys, SourceOptions options) {
-    this.connector = connector;
-    this.installation = installation;
-    this.standbys = standbys;
-    this.options = options;
-    names = installation.names();
-    role = installation.role();
-  }
+record PostgresAdmin(
+    Connector connector, Installation installation, Standbys standbys, SourceOptions options)
+    implements SourceAdmin {
 
   @Override
   public List<Problem> check() {
@@ -54,8 +40,8 @@ final class PostgresAdmin implements SourceAdmin {
                 .fixedByScript());
       }
       boolean awaitsSlot =
-          new ReplicationSlot(database, names).position().isEmpty()
-              || (installed && !new SlotFloor(database, names).isKnown());
+          new ReplicationSlot(database, names()).position().isEmpty()
+              || (installed && !new SlotFloor(database, names()).isKnown());
       if (awaitsSlot
           && database.test(
               """
@@ -66,21 +52,19 @@ final class PostgresAdmin implements SourceAdmin {
         problems.add(
             new Problem(
                 "a transaction has been open for over a minute, and capture starts only after it",
-                "find it in pg_stat_activity or pg_prepared_xacts, and let it end",
-                false));
+                "find it in pg_stat_activity or pg_prepared_xacts, and let it end"));
       }
-      if (new ReplicationSlot(database, names).isLost()) {
+      if (new ReplicationSlot(database, names()).isLost()) {
         problems.add(
             new Problem(
                 "PostgreSQL has discarded log that the replication slot %s still needed"
-                    .formatted(names.object()),
-                "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop",
-                false));
+                    .formatted(names().object()),
+                "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop"));
       }
       problems.addAll(standbys.problems(database));
-      problems.addAll(FailoverCheck.of(database, connector.primary(), names).problems(database));
+      problems.addAll(FailoverCheck.of(database, connector.primary(), names()).problems(database));
       try {
-        problems.addAll(Inventory.take(database, options, role).problems());
+        problems.addAll(Inventory.take(database, options, installation.role()).problems());
       } catch (SourceException e) {
         // A name that cannot be read is among the problems already.
         if (!ServerErrors.isBadText(e)) {
@@ -108,21 +92,21 @@ final class PostgresAdmin implements SourceAdmin {
   public String setUpScript() {
     try (Database database = connector.openCommand()) {
       return SetUpScript.write(
-          checks(database), installation, Inventory.take(database, options, role));
+          checks(database), installation, Inventory.take(database, options, installation.role()));
     }
   }
 
   @Override
   public boolean hasNodes() {
     try (Database database = openToDestroy()) {
-      return new Backends(database, names, options.maxConnections()).hasNodes();
+      return new Backends(database, names(), options.maxConnections()).hasNodes();
     }
   }
 
   @Override
   public List<String> destroy(boolean remove) {
     try (Database database = openToDestroy()) {
-      var others = new OtherHostsSlots(names, database.identity(), remove);
+      var others = new OtherHostsSlots(names(), database.identity(), remove);
       connector.primary().othersThan(database).forEach(others::visit);
       List<String> found = new ArrayList<>();
       try {
@@ -139,7 +123,7 @@ final class PostgresAdmin implements SourceAdmin {
     try {
       return connector.openCommand();
     } catch (SourceException e) {
-      var hosts = new OtherHostsSlots(names, null, false);
+      var hosts = new OtherHostsSlots(names(), null, false);
       if (connector.primary().servers().size() > 1) {
         connector.primary().servers().forEach(hosts::visit);
       }
@@ -148,6 +132,10 @@ final class PostgresAdmin implements SourceAdmin {
   }
 
   ServerChecks checks(Database database) {
-    return new ServerChecks(database, names, options, role);
+    return new ServerChecks(database, names(), options, installation.role());
+  }
+
+  private Names names() {
+    return installation.names();
   }
 }

@@ -66,8 +66,7 @@ public record ConflictingPublication(String publication, boolean listed) {
     remedy += ", and then the set-up script; or exclude ";
     return new Problem(
             "the publication %s %s of %s%s".formatted(publication, cause, table, effect),
-            remedy + "the table",
-            false)
+            remedy + "the table")
         .grouped(
             table,
             "tables are in the publication %s, which %s%s".formatted(publication, cause, effect),

@@ -79,8 +79,7 @@ public record FailoverCheck(
             new Problem(
                 "all output waits for the standby of the slot %s, which is not connected"
                     .formatted(row.getString(1)),
-                "start that standby, or take its slot out of synchronized_standby_slots",
-                false));
+                "start that standby, or take its slot out of synchronized_standby_slots"));
   }
 
   /** The worst readiness among the standbys; empty if the source has none. It changes nothing. */
