@@ -132,6 +132,7 @@ public final class Fixtures {
         alteredBy,
         freshSeq,
         false,
+        null,
         null);
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.config;
 
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Placement.Tie;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Optional;
@@ -16,10 +17,34 @@ public record TopicNaming(
 
   /** The placement to ask the catalog for, which adds a suffix if the topic is taken. */
   public Placement place(TableName table, List<TableName> parents, List<Integer> shards) {
+    TopicTemplate template = templateOf(table, parents);
+    boolean tied = template.namesRoot() || !template.equals(templateOf(table, List.of()));
+    return place(table, parents, shards, template).with(tied ? Tie.ROOT : null);
+  }
+
+  /** For a table that is no partition, and whose section names the topic of a family. */
+  public Placement aside(TableName table, List<Integer> shards) {
+    boolean taken = fallback.equals(templateOf(table, List.of()));
+    return place(table, List.of(), shards, taken ? TopicTemplate.PER_TABLE : fallback)
+        .with(Tie.ASIDE);
+  }
+
+  /** The section that gives a table its topic while it is no partition. */
+  public Optional<String> sectionOf(TableName table) {
+    return templates.section(table, List.of());
+  }
+
+  private TopicTemplate templateOf(TableName table, List<TableName> parents) {
+    return templates.of(table, parents).orElse(fallback);
+  }
+
+  private Placement place(
+      TableName table, List<TableName> parents, List<Integer> shards, TopicTemplate template) {
     TableName root = parents.isEmpty() ? table : parents.getLast();
-    TopicTemplate template = templates.of(table, parents).orElse(fallback);
     String topic = template.render(pipeline, table, root);
-    boolean shared = !template.singlesOut(table, root) && !isAlone(table, parents, root, topic);
+    boolean alone =
+        template.equals(templateOf(table, parents)) && isAlone(table, parents, root, topic);
+    boolean shared = !template.singlesOut(table, root) && !alone;
     if (!TopicTemplate.isUsable(pipeline, topic) || (!shared && topic.equals(sharedTopic()))) {
       topic = TopicTemplate.withSuffix(topic, shared ? topic : table.toString(), 0);
     }
@@ -31,7 +56,10 @@ public record TopicNaming(
    * remedy.
    */
   public Optional<String> conflict(Placement placed, List<TableName> parents) {
-    Placement wanted = place(placed.table(), parents, placed.shards());
+    Placement wanted =
+        placed.tie() == Tie.ASIDE && parents.isEmpty()
+            ? aside(placed.table(), placed.shards())
+            : place(placed.table(), parents, placed.shards());
     boolean same = TopicTemplate.standsFor(placed.topic(), wanted.topic());
     if (same && wanted.shared() && !placed.shared()) {
       return Optional.of(
@@ -45,19 +73,30 @@ public record TopicNaming(
                 .formatted(placed.table(), placed.topic(), wanted.topic()));
   }
 
-  /** Whether it is a partition, and its topic is one that {@code {root}} or a section gives. */
+  /**
+   * Whether it is a partition, and its topic is one that {@code {root}} or a section gives. A
+   * pattern that matches the root without spelling its name is for unrelated tables too.
+   */
   public boolean isFamilyTopic(TableName table, List<TableName> parents) {
     if (parents.isEmpty()) {
       return false;
     }
     TopicTemplate template =
         templates.of(table, parents).orElse(fallback.namesRoot() ? fallback : TopicTemplate.SHARED);
-    return !template.equals(TopicTemplate.SHARED) && !template.singlesOut(table, parents.getLast());
+    TableName root = parents.getLast();
+    boolean general =
+        templates
+            .section(table, parents)
+            .filter(section -> !template.namesRoot() && !section.contains("." + root.table()))
+            .filter(section ->
+                section.contains("*") && new TablePatterns(List.of(section)).matches(root))
+            .isPresent();
+    return !general && !template.equals(TopicTemplate.SHARED) && !template.singlesOut(table, root);
   }
 
   /** Whether a {@code topic} key applies to the table. */
   public boolean hasTemplate(Placement placement) {
-    TopicTemplate template = templates.of(placement.table(), placement.parents()).orElse(fallback);
+    TopicTemplate template = templateOf(placement.table(), placement.parents());
     return !template.equals(TopicTemplate.PER_TABLE) && !template.equals(TopicTemplate.SHARED);
   }
 

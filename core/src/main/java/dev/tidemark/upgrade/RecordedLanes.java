@@ -39,8 +39,14 @@ final class RecordedLanes implements Step {
       Placement placement = Trees.as(stored, Placement.class);
       Optional<LaneKey> key =
           Optional.ofNullable(captures.get(placement.table())).flatMap(RecordedLanes::keyOf);
+      Optional.ofNullable(
+              old.config()
+                  .topics()
+                  .place(placement.table(), placement.parents(), placement.shards())
+                  .tie())
+          .ifPresent(tie -> stored.put("tie", tie.name()));
       if (isLeaf(old, placement, captures)) {
-        stored.put("family", true);
+        stored.put("family", true).put("tie", Placement.Tie.ROOT.name());
         key = key.or(() -> Optional.ofNullable(familyKeys.get(placement.topic())));
       }
       key.ifPresent(found -> stored.set("laneKey", Trees.of(found)));

@@ -37,6 +37,8 @@ class TopicNamingTest {
           """)
   void aPartitionTakesTheClosestTopic(String keys, String topic, boolean shared) {
     assertThat(naming(keys).place(DAY, ABOVE, List.of(3)))
+        .usingRecursiveComparison()
+        .ignoringFields("tie")
         .isEqualTo(new Placement(DAY, topic, shared, List.of(3), ABOVE));
   }
 

@@ -52,6 +52,8 @@ final class FamilyOracle implements Judge {
   /** Whether a delete may hit another leaf's row, if that is emitted again afterwards. */
   boolean mayBeLate;
 
+  final Edges edges = new Edges();
+
   FamilyOracle(World world, Database database, Setup setup) {
     this.world = world;
     this.database = database;
@@ -91,7 +93,12 @@ final class FamilyOracle implements Judge {
     if (setup.canTruncate()) {
       require(row.seq() == last + 1 || row.op() == Op.TRUNCATE, "seq jumps: %s", sent);
       Set<Slice> mirror = mirrors.computeIfAbsent(run, _ -> new HashSet<>());
-      mirror.removeIf(one -> row.op() == Op.TRUNCATE || one.equals(row.before()));
+      List<Slice> removed =
+          mirror.stream()
+              .filter(one -> row.op() == Op.TRUNCATE || one.equals(row.before()))
+              .toList();
+      checkEdge(sent, removed);
+      removed.forEach(mirror::remove);
       if (row.after() != null) {
         mirror.add(row.after());
       }
@@ -103,6 +110,7 @@ final class FamilyOracle implements Judge {
         partitions.computeIfAbsent(slot, _ -> partition) == partition,
         "a key is in two Kafka partitions: %s",
         sent);
+    checkEdge(sent, row.before() == null ? List.of() : List.of(row.before()));
     Held was = sink.remove(slot);
     if (row.after() != null) {
       sink.put(slot, new Held(sent.id().table(), row.after()));
@@ -115,11 +123,18 @@ final class FamilyOracle implements Judge {
         sent);
   }
 
+  /** A gap can hide a detach, and then whether a truncate came before it. */
+  private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
+    edges.check(sent, setup.keepsOnDrop() && database.expiredMicros < 0 ? removed : List.of());
+  }
+
   @Override
   public void reported(ShardProgress report, long boot) {
     world.trace(report);
     for (LaneProgress lane : report.lanes()) {
-      require(lane.state() != TableState.FAILED || lane.retry(), "failed: %s", lane.error());
+      boolean mayAsk = asksAboutKeptRows(lane) && (mayBeLate || database.expiredMicros >= 0);
+      require(
+          lane.state() != TableState.FAILED || lane.retry() || mayAsk, "failed: %s", lane.error());
       if (lane.gap() != null) {
         gaps.computeIfAbsent(lane.placement().table(), _ -> new HashSet<>()).add(lane.gap());
       }
@@ -129,13 +144,19 @@ final class FamilyOracle implements Judge {
     }
   }
 
+  /** So it does if it has not seen the drop of the table whose name another has taken. */
+  static boolean asksAboutKeptRows(LaneProgress lane) {
+    return String.valueOf(lane.error()).contains("--keep-rows");
+  }
+
   /** Once all is live, and nothing has been written since the reports. */
   void settled() {
     Map<String, Set<Slice>> expected = new TreeMap<>();
     for (Relation table : database.relations) {
       TableName root = table.parents.isEmpty() ? table.name : table.parents.getLast();
+      boolean byPattern = setup.hasTopicByPattern() && !table.parents.isEmpty();
       expected
-          .computeIfAbsent("simulated." + root, _ -> new TreeSet<>())
+          .computeIfAbsent("simulated." + (byPattern ? "leaves" : root), _ -> new TreeSet<>())
           .addAll(table.logged.values());
     }
     Map<String, Set<Slice>> found = new TreeMap<>();

@@ -44,6 +44,8 @@ final class FamilySimulation {
         new PartitionTrees(
             world,
             database,
+            oracle.edges,
+            setup.hasTopicByPattern(),
             name ->
                 Optional.ofNullable(broker.tables.of(name)).map(TableRecord::leaving).isPresent());
     losesLog = world.chance(0.2);
@@ -144,6 +146,10 @@ final class FamilySimulation {
   /** It repeats, as a gap can swallow a mark. */
   private void resume() {
     mark(new Mark.PauseAll(false));
+    broker.shards.stream()
+        .flatMap(shard -> shard.lanes.values().stream())
+        .filter(FamilyOracle::asksAboutKeptRows)
+        .forEach(lane -> mark(new Mark.Resnapshot(lane.placement(), true)));
     world.after(5000, this::resume);
   }
 

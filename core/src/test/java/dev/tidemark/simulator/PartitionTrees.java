@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -50,15 +51,30 @@ final class PartitionTrees {
   private final World world;
   private final Database database;
   private final Predicate<TableName> isMoving;
+  private final Edges edges;
+  private final boolean hasOneRoot;
+
+  /** The names under which rows may still be on their way out, after some earlier DDL. */
+  private final Set<TableName> unsettled = new HashSet<>();
+
   private final double silentRate;
   private final List<Root> roots;
   private final Map<Long, Seat> seats = new HashMap<>();
+  private final Map<Long, List<TableName>> names = new HashMap<>();
 
   // The transaction that is being made.
   private final List<Consumer<LogListener>> entries = new ArrayList<>();
+  private final List<LongConsumer> atCommit = new ArrayList<>();
   private final Map<TableName, List<Database.Half>> halves = new TreeMap<>();
 
-  PartitionTrees(World world, Database database, Predicate<TableName> isMoving) {
+  PartitionTrees(
+      World world,
+      Database database,
+      Edges edges,
+      boolean hasOneRoot,
+      Predicate<TableName> isMoving) {
+    this.edges = edges;
+    this.hasOneRoot = hasOneRoot;
     this.isMoving = isMoving;
     this.world = world;
     this.database = database;
@@ -73,6 +89,7 @@ final class PartitionTrees {
     }
     // All this is from before the pipeline.
     database.relations.forEach(relation -> relation.published = false);
+    unsettled.clear();
     entries.clear();
     halves.replaceAll((_, _) -> List.of());
     commit();
@@ -95,8 +112,9 @@ final class PartitionTrees {
         case 3, 4 -> plain.ifPresent(table -> freeSeat().ifPresent(seat -> attach(table, seat)));
         case 5, 6 -> leaf.ifPresent(this::detach);
         case 7, 8 -> any(_ -> true).ifPresent(this::drop);
-        case 9 -> leaf.ifPresent(table -> freeName().ifPresent(name -> rename(table, name)));
-        case 10 -> leaf.ifPresent(this::truncate);
+        case 9 ->
+            any(_ -> true).ifPresent(table -> freeName().ifPresent(name -> rename(table, name)));
+        case 10 -> any(_ -> true).ifPresent(this::truncate);
         default -> swapRoots();
       }
       IntStream.range(0, world.random.nextInt(6)).forEach(_ -> write());
@@ -148,13 +166,25 @@ final class PartitionTrees {
         .forEach(key -> holder(seat.root(), CATCH_ALL).ifPresent(from -> set(from, key, null)));
     seat(table, seat);
     announce(table);
+    names.getOrDefault(table.id, List.of()).forEach(this::unsettle);
     world.count("attached");
   }
 
   private void detach(Relation table) {
+    boolean settled = !unsettled.contains(table.name);
     seat(table, null);
     announce(table);
+    if (settled) {
+      edges.keep(table.name, table.logged.values());
+    }
     world.count("detached");
+    // As an archive job does.
+    switch (world.random.nextInt(6)) {
+      case 0 -> truncate(table);
+      case 1 -> List.copyOf(table.logged.keySet()).forEach(key -> set(table, key, null));
+      case 2 -> freeName().ifPresent(name -> rename(table, name));
+      default -> {}
+    }
   }
 
   private void drop(Relation table) {
@@ -182,6 +212,10 @@ final class PartitionTrees {
   private void truncate(Relation table) {
     endReads(table);
     disturbed.add(table.name);
+    unsettled.add(table.name);
+    TableName name = table.name;
+    boolean attached = seats.containsKey(table.id);
+    atCommit.add(pos -> edges.truncated(name, pos, attached));
     table.logged.clear();
     table.visible.clear();
     halves.putIfAbsent(table.name, new ArrayList<>());
@@ -196,6 +230,7 @@ final class PartitionTrees {
     roots.getFirst().name = roots.getLast().name;
     roots.getLast().name = first;
     for (Relation table : database.relations) {
+      unsettled.add(table.name);
       Seat seat = seats.get(table.id);
       table.parents = seat == null ? List.of() : List.of(seat.root().name);
     }
@@ -208,7 +243,13 @@ final class PartitionTrees {
     table.attachment =
         seat == null
             ? Attachment.NONE
-            : new Attachment(seat.root().id, "" + database.newId(), seat.slot() == CATCH_ALL, true);
+            : new Attachment(seat.root().id, "" + database.newId(), seat.slot() == CATCH_ALL, true)
+                .under(table.parents);
+  }
+
+  private void unsettle(TableName name) {
+    unsettled.add(name);
+    edges.keep(name, List.of());
   }
 
   private void announce(Relation table) {
@@ -223,6 +264,8 @@ final class PartitionTrees {
 
   private void arrive(Relation table, Arrival.Past past) {
     world.trace(List.of("DDL", database.pos, table.name, table.id, past));
+    unsettle(table.name);
+    names.computeIfAbsent(table.id, _ -> new ArrayList<>()).add(table.name);
     Arrival arrival = new Arrival(table.shape(), table.parents, past, null);
     halves.putIfAbsent(table.name, new ArrayList<>());
     entries.add(log -> log.arrived(arrival));
@@ -238,6 +281,8 @@ final class PartitionTrees {
     halves
         .computeIfAbsent(table.name, _ -> new ArrayList<>())
         .addAll(Database.Half.of(before, after));
+    Database.Half.of(before, after)
+        .forEach(half -> edges.changed(half, seats.containsKey(table.id)));
     int layout = table.layout();
     if (table.published) {
       entries.add(log -> log.change(table.id, layout, before, after));
@@ -248,6 +293,8 @@ final class PartitionTrees {
     long txid = database.begin();
     long pos = database.log(txid, List.copyOf(entries));
     database.running.remove(txid);
+    atCommit.forEach(action -> action.accept(pos));
+    atCommit.clear();
     halves.forEach((name, changed) -> {
       database.writes(0, name).put(pos, new Database.Write(txid, List.of(1), changed));
       database.recordTruth(name);
@@ -283,7 +330,7 @@ final class PartitionTrees {
   }
 
   private Root someRoot() {
-    return roots.get(world.chance(0.8) ? 0 : 1);
+    return roots.get(hasOneRoot || world.chance(0.8) ? 0 : 1);
   }
 
   private Optional<TableName> freeName() {

@@ -70,8 +70,15 @@ record Setup(
   /** For {@link PartitionTrees}. It names no tables, as those come and go. */
   static Setup drawFamilies(World world) {
     int shards = 1 + world.random.nextInt(3);
-    boolean debezium = world.chance(0.85);
-    boolean keeps = world.chance(0.2);
+    boolean debezium = world.chance(0.7);
+    boolean keeps = world.chance(0.4);
+    int lanes = 1 + world.random.nextInt(shards);
+    String patterns =
+        """
+        tables."public.t*" = { topic = "simulated.leaves", partitions = %1$d }
+        tables."public.rest" = { topic = "simulated.leaves", partitions = %1$d }
+        """
+            .formatted(lanes);
     String toml =
         """
         name = "simulated"
@@ -82,12 +89,14 @@ record Setup(
         output.topic = "simulated.{root}"
         tables."public.*".partitions = %d
         tables."public.*".on_drop = "%s"
+        %s
         """
             .formatted(
                 shards,
-                debezium ? "debezium" : "json",
-                1 + world.random.nextInt(shards),
-                keeps ? "keep" : "delete");
+                debezium ? "debezium" : world.pick(List.of("json", "arrow")),
+                lanes,
+                keeps ? "keep" : "delete",
+                debezium && world.chance(0.3) ? patterns : "");
     world.failureRate = world.pick(List.of(0.0, 0.0, 0.001, 0.005));
     world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));
     return new Setup(
@@ -101,6 +110,11 @@ record Setup(
         world.pick(List.of(40, 1 << 20)),
         !debezium,
         keeps);
+  }
+
+  /** Whether the leaves have their topic by their own names, and not by their root's. */
+  boolean hasTopicByPattern() {
+    return config.topics().sectionOf(new TableName("public", "rest")).isPresent();
   }
 
   boolean hasFamilies() {

@@ -1,6 +1,7 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,16 @@ final class LaneReporter {
         lane.alteredBy(),
         lane.output.freshSeq(),
         lane.owesDeletes(),
-        null);
+        null,
+        droppedFrom(lane));
+  }
+
+  private static @Nullable Attachment droppedFrom(LaneState lane) {
+    Attachment last =
+        lane.hasTable() && lane.events().left(Events.Departure.DROPPED)
+            ? lane.table().capture().shape().attachment()
+            : null;
+    return last == null || last.parents().isEmpty() ? null : last;
   }
 
   static @Nullable String error(LaneState lane) {

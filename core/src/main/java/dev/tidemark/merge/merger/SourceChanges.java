@@ -66,10 +66,14 @@ final class SourceChanges {
     if (hasName || lane.isOf(relation) || lane.output.isOf(relation)) {
       lane.noteAltered();
     }
+    if (lane.output.isOf(relation)
+        && (dropped
+            || altered.now().usableShape().filter(lane.output.capture()::endsAt).isPresent())) {
+      lane.output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
+    }
     if (hasName) {
       lane.note(new Events.Claim(relation, true));
-    } else if (lane.output.isOf(relation) && dropped) {
-      lane.output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
+
     } else if (lane.output.isOf(relation)) {
       disown(lane);
     }
@@ -156,11 +160,13 @@ final class SourceChanges {
     LaneOutput output = lane.output;
     return !(lane.work() instanceof Work.Failed)
         && output.isStarted()
+        && !output.capture().endsAt(lane.table().capture().shape())
         && (output.isOf(relation) || output.rows() == Rows.NONE || output.rows() == Rows.OWED);
   }
 
+  /** What a table does after it has left the topic says nothing of the rows that it left there. */
   private static void disown(LaneState lane) {
-    if (!(lane.work() instanceof Work.Retired)) {
+    if (!(lane.work() instanceof Work.Retired) && !lane.output.rows().dropped()) {
       lane.output.note(Rows.Fact.DISOWNED);
     }
   }

@@ -3,6 +3,7 @@ package dev.tidemark.model.progress;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param freshSeq as in its records
  * @param disowned whether its table was truncated or renamed, and its rows await their deletes
  * @param parked null unless it is shown as failed because a topic has yet to take some records
+ * @param droppedFrom how its table was attached when the log showed its drop; null if it was not
  */
 public record LaneProgress(
     Placement placement,
@@ -60,7 +62,8 @@ public record LaneProgress(
     long alteredBy,
     long freshSeq,
     boolean disowned,
-    @Nullable Parked parked) {
+    @Nullable Parked parked,
+    @Nullable Attachment droppedFrom) {
 
   /** In this state and with this error, and with no word of what came after {@code pos}. */
   public LaneProgress cutOff(long pos, TableState last, String why) {
@@ -102,7 +105,8 @@ public record LaneProgress(
         alteredBy,
         freshSeq,
         false,
-        null);
+        null,
+        droppedFrom);
   }
 
   /**
@@ -140,7 +144,8 @@ public record LaneProgress(
         alteredBy,
         before == null ? 0 : before.freshSeq,
         disowned,
-        new Parked(bytes, state));
+        new Parked(bytes, state),
+        droppedFrom);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
@@ -178,7 +179,9 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Integer> partitions,
-      @Nullable LaneKey laneKey) {
+      @Nullable LaneKey laneKey,
+      Placement.@Nullable Tie tie,
+      @Nullable Attachment droppedFrom) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -238,7 +241,9 @@ public final class ProgressJson {
           placement.baseSeq(),
           placement.family(),
           placement.partitions(),
-          placement.laneKey());
+          placement.laneKey(),
+          placement.tie(),
+          lane.droppedFrom());
     }
 
     LaneProgress toModel() {
@@ -255,7 +260,8 @@ public final class ProgressJson {
               baseSeq,
               family,
               partitions == null ? List.of() : partitions,
-              laneKey),
+              laneKey,
+              tie),
           lane,
           state,
           relation,
@@ -297,7 +303,8 @@ public final class ProgressJson {
           alteredBy,
           freshSeq,
           disowned,
-          parked == null ? null : new LaneProgress.Parked(parked.bytes(), parked.state()));
+          parked == null ? null : new LaneProgress.Parked(parked.bytes(), parked.state()),
+          droppedFrom);
     }
   }
 }

@@ -1,5 +1,10 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
+
 /**
  * How a table hangs in a tree of partitions. While this stays the same so do its bounds, and no
  * other leaf can hold a key that lies within them, unless it is a {@code catchAll}.
@@ -9,7 +14,37 @@ package dev.tidemark.model.table;
  * @param catchAll whether it takes the rows that no other leaf does, and so inherits the keys of a
  *     leaf that goes
  * @param keyed whether the root has a primary key. If not, two leaves may hold the same key.
+ * @param parents their names where the log shows this, the nearest first. A rename changes no
+ *     bounds, so they do not count when two are compared.
  */
-public record Attachment(long root, String stamp, boolean catchAll, boolean keyed) {
+public record Attachment(
+    long root,
+    String stamp,
+    boolean catchAll,
+    boolean keyed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<TableName> parents) {
   public static final Attachment NONE = new Attachment(0, "", false, false);
+
+  public Attachment(long root, String stamp, boolean catchAll, boolean keyed) {
+    this(root, stamp, catchAll, keyed, List.of());
+  }
+
+  public Attachment under(List<TableName> names) {
+    return new Attachment(root, stamp, catchAll, keyed, names);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Attachment that
+        && root == that.root
+        && stamp.equals(that.stamp)
+        && catchAll == that.catchAll
+        && keyed == that.keyed;
+  }
+
+  @Override
+  public int hashCode() {
+    return stamp.hashCode();
+  }
 }

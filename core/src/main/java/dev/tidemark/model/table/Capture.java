@@ -92,9 +92,16 @@ public record Capture(
         || hasher().hasLanesOf(old.hasher(), old.shape.columns().size());
   }
 
-  /** Whether it is a leaf of a family, and the table is no longer attached as it was. */
+  /** Whether the table belongs in another topic now, or is a family's leaf with other bounds. */
   public boolean isLeftBy(Shape now) {
-    return placement.family() && !Objects.equals(shape.attachment(), now.attachment());
+    return endsAt(now)
+        || (placement.family() && !Objects.equals(shape.attachment(), now.attachment()));
+  }
+
+  /** Whether the table has left the root that chose its topic. */
+  public boolean endsAt(Shape now) {
+    Attachment attachment = now.attachment();
+    return attachment != null && placement.endsBetween(shape.attachment(), attachment);
   }
 
   /** Whether its keys name it, as only the leaves of its table have keys, which may be equal. */

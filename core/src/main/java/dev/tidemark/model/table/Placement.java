@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     between those, so all have the same shards and {@code laneKey}.
  * @param partitions each lane's partition of the topic; empty if that is its shard in a shared
  *     topic, and its index in any other
+ * @param tie null if the table has this topic by its own name
  */
 public record Placement(
     TableName table,
@@ -32,7 +33,16 @@ public record Placement(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Integer> partitions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LaneKey laneKey) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LaneKey laneKey,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tie tie) {
+
+  /** How a table's topic depends on what the table is attached to. */
+  public enum Tie {
+    /** Its root chose the topic, or a parent's section did. */
+    ROOT,
+    /** Its section names a family's topic, which it has only while it is attached. */
+    ASIDE
+  }
 
   /** With its index, this is a lane's identity. Two versions of a table can be in one shard. */
   public record Id(TableName table, int version) implements Comparable<Id> {
@@ -52,7 +62,7 @@ public record Placement(
       boolean shared,
       List<Integer> shards,
       List<TableName> parents) {
-    this(table, topic, shared, shards, parents, 0, 0, false, List.of(), null);
+    this(table, topic, shared, shards, parents, 0, 0, false, List.of(), null, null);
   }
 
   /** For a table that is no partition. */
@@ -66,18 +76,43 @@ public record Placement(
 
   public Placement withTopic(String other) {
     return new Placement(
-        table, other, shared, shards, parents, version, baseSeq, family, partitions, laneKey);
+        table, other, shared, shards, parents, version, baseSeq, family, partitions, laneKey, tie);
+  }
+
+  public Placement with(@Nullable Tie other) {
+    return new Placement(
+        table,
+        topic,
+        shared,
+        shards,
+        parents,
+        version,
+        baseSeq,
+        family,
+        partitions,
+        laneKey,
+        other);
+  }
+
+  /**
+   * Whether its records end because its table has come under another root, or under none.
+   *
+   * @param was null if that was never recorded
+   */
+  public boolean endsBetween(@Nullable Attachment was, Attachment now) {
+    return tie != null
+        && (was == null ? parents.isEmpty() != (now.root() == 0) : was.root() != now.root());
   }
 
   public Placement withVersion(int other, long base) {
     return new Placement(
-        table, topic, shared, shards, parents, other, base, family, partitions, laneKey);
+        table, topic, shared, shards, parents, other, base, family, partitions, laneKey, tie);
   }
 
   /** As a leaf of a family whose rows are dealt out like this. */
   public Placement inFamily(List<Integer> common, @Nullable LaneKey key) {
     return new Placement(
-        table, topic, shared, common, parents, version, baseSeq, true, List.of(), key);
+        table, topic, shared, common, parents, version, baseSeq, true, List.of(), key, Tie.ROOT);
   }
 
   public int lanes() {
@@ -96,7 +131,8 @@ public record Placement(
         baseSeq,
         family,
         List.of(),
-        laneKey);
+        laneKey,
+        tie);
   }
 
   public int partition(int lane) {

@@ -1,6 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.TopicNaming;
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
@@ -34,6 +35,11 @@ public final class Families {
   /** Topics whose leaves have rows on different shards. Only an upgrade brings those. */
   private final Set<String> scattered = new HashSet<>();
 
+  /** The sections that would put a table which is no partition into a family's topic. */
+  private final Set<Reservation> reserved = new HashSet<>();
+
+  private record Reservation(String topic, String section, TableName root) {}
+
   public Families(Config config, int shards, Collection<TableRecord> records) {
     this.config = config;
     this.shards = shards;
@@ -57,6 +63,11 @@ public final class Families {
   private void offer(Placement leaf) {
     if (leaf.family()) {
       models.putIfAbsent(leaf.topic(), leaf);
+      config
+          .topics()
+          .sectionOf(leaf.table())
+          .ifPresent(section ->
+              reserved.add(new Reservation(leaf.topic(), section, leaf.parents().getLast())));
     }
   }
 
@@ -66,9 +77,41 @@ public final class Families {
         && config.table(table).format() == Format.DEBEZIUM;
   }
 
-  /** The placement that the config means, on the {@code chosen} shards unless it is a leaf's. */
+  /**
+   * The placement that the config means, on the {@code chosen} shards unless it is a leaf's. A
+   * table that a pattern of names gives a topic may become its first leaf, so it gets a leaf's
+   * shards.
+   */
   Placement place(TableName table, List<TableName> parents, List<Integer> chosen) {
-    return fit(config.topics().place(table, parents, chosen));
+    TopicNaming topics = config.topics();
+    Placement meant = topics.place(table, parents, chosen);
+    if (!parents.isEmpty()) {
+      return fit(meant);
+    }
+    if (shutsOut(meant)) {
+      return topics.aside(table, chosen);
+    }
+    return sharingSection(meant).filter(section -> !section.matches("(.*\\.)?\\*")).isPresent()
+        ? topics.place(table, parents, ShardChooser.byName(meant.topic(), meant.lanes(), shards))
+        : meant;
+  }
+
+  /** Whether the table may have this placement's topic only as a partition. */
+  boolean shutsOut(Placement table) {
+    return sharingSection(table)
+        .filter(section ->
+            reserved.stream()
+                .anyMatch(family ->
+                    family.section().equals(section)
+                        && !family.root().equals(table.table())
+                        && TopicTemplate.standsFor(family.topic(), table.topic())))
+        .isPresent();
+  }
+
+  private Optional<String> sharingSection(Placement table) {
+    return table.shared() && config.table(table.table()).format() == Format.DEBEZIUM
+        ? config.topics().sectionOf(table.table())
+        : Optional.empty();
   }
 
   /**
@@ -88,7 +131,9 @@ public final class Families {
             .orElseGet(() ->
                 table.inFamily(ShardChooser.byName(table.topic(), table.lanes(), shards), null));
     models.putIfAbsent(table.topic(), model);
-    return table.inFamily(model.shards(), model.laneKey());
+    Placement leaf = table.inFamily(model.shards(), model.laneKey());
+    offer(leaf);
+    return leaf;
   }
 
   /** The description, or a refusal in its place. */

@@ -11,8 +11,8 @@ import dev.tidemark.model.table.TableRecord.Leaving;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -20,16 +20,23 @@ import java.util.stream.LongStream;
  * leaves, so a table moves if its parents mean another topic. A leaf of a family also leaves and
  * joins again if its bounds may have changed, as its rows then lie in others' ranges.
  *
- * @param exists whether the source lists a relation
+ * @param existing every table of the source, by its relation
  */
 record MovePlanner(
-    Config config, int shards, Families families, ProgressView progress, LongPredicate exists) {
+    Config config,
+    int shards,
+    Families families,
+    ProgressView progress,
+    Map<Long, Listing> existing) {
   /** More records than a lane emits between the last report and the mark that stops it. */
   private static final long SEQ_STRIDE = 10_000_000_000L;
 
   /** Empty if the table stays in its lanes. {@code exposed} is as in {@link Departures}. */
   Optional<Placement> destination(TableRecord record, Listing table, boolean exposed) {
     Placement placed = record.placement();
+    if (table.parents().isEmpty() && families.shutsOut(placed)) {
+      return Optional.of(families.place(table.name(), List.of(), ownShards(placed)));
+    }
     boolean reparented = !table.parents().equals(record.parents());
     if (!reparented && !placed.family() && placed.laneKey() == null && table.parents().isEmpty()) {
       return Optional.empty();
@@ -67,9 +74,8 @@ record MovePlanner(
     Admission admission = record.admission();
     boolean learns =
         admission != null
-            && admission.attachment() == null
             && admission.relation() == table.relation()
-            && !table.parents().isEmpty();
+            && (admission.attachment() != null || !table.parents().isEmpty());
     return record
         .withParents(table.parents())
         .with(
@@ -93,11 +99,9 @@ record MovePlanner(
     Attachment was = admission == null ? null : admission.attachment();
     boolean gone =
         (admission != null && admission.relation() != table.relation())
-            ? !exists.test(admission.relation())
+            ? Retirements.hasGone(record, existing.get(admission.relation()))
             : (was == null || was.root() != table.attachment().root());
-    return gone && config.settings(table.name(), record.parents(), lanes).keepOnDrop()
-        ? Leaving.KEEP
-        : Leaving.DELETE;
+    return gone && Retirements.keeps(config, record, lanes) ? Leaving.KEEP : Leaving.DELETE;
   }
 
   private List<Integer> ownShards(Placement placed) {

@@ -126,6 +126,9 @@ final class Placements {
     }
     ShardChooser placer = new ShardChooser(shards, tables, placed);
     homeless.sort(Comparator.comparingDouble(table -> -placer.weight(table)));
+    // Leaves come first, as they keep other tables out of their topic.
+    homeless.sort(
+        Comparator.comparing(table -> !Families.isLeaf(config, table.name(), table.parents())));
     Families families = new Families(config, shards, records());
     List<Route> added = new ArrayList<>();
     for (Listing table : homeless) {

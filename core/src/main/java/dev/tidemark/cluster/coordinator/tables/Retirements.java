@@ -5,11 +5,16 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.source.Session.Listing;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what becomes of the rows of a table that is no longer captured. Nothing else does: at a
@@ -18,23 +23,21 @@ import java.util.Set;
  * @param existing every relation of the source, as of a list that was made after {@code
  *     listedAfter}
  */
-record Retirements(Config config, Set<Long> existing, Token listedAfter) {
-  /**
-   * For a name that no included table has. Empty if its lanes need no mark now.
-   *
-   * @param parents those that its table was last seen under
-   */
-  Optional<Mark.Retire> choose(
-      Placement placement, List<TableName> parents, List<LaneProgress> lanes) {
+record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter) {
+  /** For a name that no included table has. Empty if its lanes need no mark now. */
+  Optional<Mark.Retire> choose(TableRecord record, List<LaneProgress> lanes) {
+    Placement placement = record.placement();
     boolean leftOut = !config.includes(placement.table());
     if (!RequiredAction.mustRetire(lanes)
         && !(leftOut && lanes.stream().anyMatch(Retirements::endsIfLeftOut))) {
       return Optional.empty();
     }
-    boolean exists = lanes.stream().anyMatch(lane -> existing.contains(lane.relation()));
+    boolean exists = lanes.stream().anyMatch(lane -> existing.containsKey(lane.relation()));
     boolean gone = !leftOut || (!exists && lanes.stream().anyMatch(lane -> lane.relation() != 0));
     // A table that was only renamed emits its rows again under the new name, so it keeps none.
-    boolean empties = gone && (exists || !config.keepsOnDrop(placement.table(), parents, lanes));
+    boolean renamed =
+        !lanes.stream().allMatch(lane -> hasGone(record, existing.get(lane.relation())));
+    boolean empties = gone && (renamed || !keeps(config, record, lanes));
     return Optional.of(
         new Mark.Retire(
             placement,
@@ -42,6 +45,31 @@ record Retirements(Config config, Set<Long> existing, Token listedAfter) {
             PendingTable.written(lanes),
             empties,
             gone ? listedAfter : null));
+  }
+
+  /**
+   * Whether the table of its rows, which the source lists like this, is dropped or has left its
+   * root.
+   */
+  static boolean hasGone(TableRecord record, @Nullable Listing table) {
+    return table == null || record.placement().endsBetween(lastListed(record), table.attachment());
+  }
+
+  /** The log knows the last parents of a table that was attached and dropped between two lists. */
+  static boolean keeps(Config config, TableRecord record, List<LaneProgress> lanes) {
+    List<TableName> parents =
+        lanes.stream()
+            .flatMap(lane -> Stream.ofNullable(lane.droppedFrom()))
+            .filter(logged -> !logged.equals(lastListed(record)))
+            .map(Attachment::parents)
+            .findFirst()
+            .orElse(record.parents());
+    return config.keepsOnDrop(record.name(), parents, lanes);
+  }
+
+  private static @Nullable Attachment lastListed(TableRecord record) {
+    TableRecord.Admission admission = record.admission();
+    return admission == null ? null : admission.attachment();
   }
 
   /** Leaving a table out ends any failure but that of its deletes. */

@@ -57,7 +57,7 @@ public final class TableReconciler implements AutoCloseable {
   private final DecisionWriter decisionWriter;
   private final DroppedTableCleaner droppedTableCleaner;
   private final Map<TableName, Listing> included = new TreeMap<>();
-  private Set<Long> existing = Set.of();
+  private Map<Long, Listing> existing = Map.of();
   private Set<Long> releasedRelations = Set.of();
   private List<TableName> names = List.of();
   private boolean hasListed;
@@ -81,7 +81,7 @@ public final class TableReconciler implements AutoCloseable {
     witness = new CatalogWitness(session, catalog);
     cooldowns = new Cooldowns(progress);
     markChooser =
-        new MarkChooser(config, placements::isRouted, relation -> existing.contains(relation));
+        new MarkChooser(config, placements::isRouted, relation -> existing.containsKey(relation));
     fingerprintScanner = new FingerprintScanner(session);
     starts = new StartMarkGuard(session, placements::isFirst);
     this.shards = shards;
@@ -130,7 +130,7 @@ public final class TableReconciler implements AutoCloseable {
     gateKeeper.refresh();
     CatalogSight sight = new CatalogSight(session);
     List<Listing> listed = session.list();
-    existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
+    existing = listed.stream().collect(Collectors.toMap(Listing::relation, table -> table));
     names = listed.stream().map(Listing::name).toList();
     for (Listing table : listed) {
       if (config.includes(table.name())) {
@@ -172,7 +172,7 @@ public final class TableReconciler implements AutoCloseable {
   private void move(List<Listing> listed, long seqBase, long nowMillis) {
     sightings.listed(included);
     departures.look(listed);
-    MovePlanner planner = new MovePlanner(config, shards, families(), progress, existing::contains);
+    MovePlanner planner = new MovePlanner(config, shards, families(), progress, existing);
     moves.plan(included.values(), planner, seqBase);
     decisionWriter.publish(moves.finish(cooldowns), nowMillis);
   }
@@ -241,7 +241,7 @@ public final class TableReconciler implements AutoCloseable {
       TableRecord record = placements.record(name);
       if (record != null && !moves.holds(name, lanes)) {
         retirements
-            .choose(placement, record.parents(), lanes)
+            .choose(record, lanes)
             .ifPresent(mark -> {
               decisions.add(new Decision(placement, mark, LIST_MILLIS));
               if (!config.includes(name)) {

@@ -13,6 +13,7 @@ import dev.tidemark.model.table.TableRecord.Leaving;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,7 +113,7 @@ class MovePlannerTest {
   }
 
   private MovePlanner planner(String more) {
-    return new MovePlanner(config(more), SHARDS, families(more), new FakeWorld(), _ -> true);
+    return new MovePlanner(config(more), SHARDS, families(more), new FakeWorld(), Map.of());
   }
 
   private Families families(String more) {

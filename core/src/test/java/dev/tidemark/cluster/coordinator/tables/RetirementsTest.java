@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Session.Listing;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,8 +82,11 @@ class RetirementsTest {
 
   private static Mark.Retire retire(Config config, boolean kept, Set<Long> existing) {
     var lane = Samples.live(kept ? DAY.keepingOnDrop() : DAY, 1);
-    return new Retirements(config, existing, new Token(1, List.of()))
-        .choose(DAY.placement(), PARENTS, List.of(lane))
+    Map<Long, Listing> listed = new HashMap<>();
+    existing.forEach(id ->
+        listed.put(id, new Listing(DAY.name(), id, 1, 1, 0, false, List.of(), Attachment.NONE)));
+    return new Retirements(config, listed, new Token(1, List.of()))
+        .choose(TableRecord.of(DAY.placement(), false).withParents(PARENTS), List.of(lane))
         .orElseThrow();
   }
 

@@ -163,7 +163,9 @@ public record Definition(
     return new Shape(
             name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(denied))
         .withAttachment(
-            attachments == null ? null : attachments.getOrDefault(relation, Attachment.NONE));
+            attachments == null
+                ? null
+                : attachments.getOrDefault(relation, Attachment.NONE).under(parents));
   }
 
   private Optional<String> firstCaptured(Set<String> denied, Predicate<Attribute> test) {
