@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * again has the same calls in the same order. Slices are valid only during the call.
  */
 public interface LogListener {
+  /** In {@link #altered}, stands for a table that may have taken a name, and was not announced. */
+  long UNKNOWN_RELATION = 0;
+
   /** Positions rise strictly. */
   void begin(long pos, long txid, long commitMicros);
 

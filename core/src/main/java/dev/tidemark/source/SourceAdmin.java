@@ -20,6 +20,11 @@ public interface SourceAdmin {
   /** A script that sets the source up by hand, followed by its undo. */
   String setUpScript();
 
+  /** Whether an earlier release has set it up, whose nodes that script would shut out. */
+  default boolean isOfEarlierRelease() {
+    return false;
+  }
+
   /** Whether a node is connected. False if the source cannot tell. */
   default boolean hasNodes() {
     return false;

@@ -67,6 +67,8 @@ final class Application {
     }
     if (announced) {
       migrate(relation);
+    } else if (database.anyStarted) {
+      commit(List.of(ArrivalTrigger.fail(database)), name);
     } else {
       commit(List.of(Columns.of(relation).definedQuietly(Occasion.Logged.ARRIVAL)), name);
     }
@@ -268,7 +270,15 @@ final class Application {
       List<Consumer<LogListener>> entries = new ArrayList<>();
       // As in PostgreSQL, each rename is a command of its own, and a swap needs a third name.
       other.ifPresent(held -> rename(held, new TableName("public", "interim"), entries));
-      rename(relation, to, entries);
+      if (other.isEmpty() && relation.announced && relation.published && world.chance(0.3)) {
+        // The triggers of earlier releases log no arrival.
+        world.count("rename with no arrival");
+        relation.name = to;
+        relation.announced = false;
+        entries.add(altered(relation, false));
+      } else {
+        rename(relation, to, entries);
+      }
       other.ifPresent(held -> rename(held, from, entries));
       commitDdl(entries, from, to);
       database.recordWipe(from, relation, true);

@@ -2,6 +2,7 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.function.Consumer;
 
@@ -11,6 +12,13 @@ final class ArrivalTrigger {
   record Announced(TableName table, int history, long afterPos) {}
 
   private ArrivalTrigger() {}
+
+  /** What it logs if it cannot tell which table that is. */
+  static Consumer<LogListener> fail(Database database) {
+    database.world.count("arrival failed");
+    long unknown = LogListener.UNKNOWN_RELATION;
+    return log -> log.altered(unknown, Description.Refused.nameless(unknown, "failed"), true);
+  }
 
   /** Publishes the table if it can be, and returns what is to be logged in the next commit. */
   static Consumer<LogListener> fire(Database database, Relation relation, Arrival.Past past) {

@@ -124,8 +124,9 @@ final class EventOracle {
       }
       OptionalLong arrivedAfter = database.firstArrival(history, id.table(), report.pos());
       if (account.settledPos < 0 && arrivedAfter.isPresent()) {
-        // An earlier table of that name has come and gone unseen, if there was any.
-        account.settledPos = arrivedAfter.getAsLong();
+        // An earlier table of that name may have come and gone in a gap of the shard.
+        account.gaps.addAll(ownGaps);
+        account.settledPos = database.isLate(id.table()) ? 0 : arrivedAfter.getAsLong();
         account.firstPos = account.settledPos;
       } else if (account.settledPos < 0
           && lane.state() == TableState.FAILED

@@ -7,6 +7,7 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.gate.Occasion;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ final class Secrets {
       return;
     }
     Relation table = world.pick(database.relations);
-    if (!hasGate(table) || !application.lock(table)) {
+    if (mayGoByItsSection(table) || !application.lock(table)) {
       return;
     }
     List<Consumer<LogListener>> entries = new ArrayList<>();
@@ -127,7 +128,12 @@ final class Secrets {
     }
   }
 
-  /** Until it has, the config's names are all that says which columns are secret. */
+  /** For a pipeline's first tables, the config's names are all that says what is secret. */
+  private boolean mayGoByItsSection(Relation table) {
+    TableRecord record = broker.tables.of(table.name);
+    return !hasGate(table) && (!database.anyStarted || (record != null && record.first()));
+  }
+
   private boolean hasGate(Relation table) {
     return broker.gates.gates().stream()
         .anyMatch(history ->

@@ -1,10 +1,14 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.bytes.UpgradeNeededException;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.control.Checks;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.upgrade.KafkaOldStore;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
+import dev.tidemark.upgrade.Upgrade;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -27,6 +31,9 @@ final class CheckCommand implements Callable<Integer> {
     Config config = configOption.load();
     Source source = Sources.open(config);
     if (sql) {
+      if (source.admin().isOfEarlierRelease()) {
+        requireUpgraded(config);
+      }
       terminal.out().println(source.admin().setUpScript());
       return 0;
     }
@@ -45,5 +52,20 @@ final class CheckCommand implements Callable<Integer> {
     }
     Checks.forecast(config).ifPresent(forecast -> new ForecastReport(terminal, forecast).print());
     return sound ? 0 : 1;
+  }
+
+  /** The script shuts the old nodes out, and they are the remedy if the upgrade refuses. */
+  private static void requireUpgraded(Config config) {
+    if (Checks.embeddedBrokerIsDown(config)) {
+      throw new IllegalStateException(
+          "an earlier release has set this database up; first run tidemark upgrade --dir, which"
+              + " starts the broker, or tidemark destroy if that pipeline has ended");
+    }
+    try (Pipeline pipeline = Pipeline.open(config);
+        KafkaOldStore store = new KafkaOldStore(config)) {
+      if (pipeline.exists() && Upgrade.isNeeded(store)) {
+        throw new UpgradeNeededException();
+      }
+    }
   }
 }

@@ -65,6 +65,7 @@ class KafkaGoesBackIT {
     secrets.exclude(Map.of("cards", List.of("pan"), "pay*", List.of("pan", "pan_old")));
     rig.nodes().forEach(TestNode::start);
     rig.run("new-epoch", "--yes").succeeded();
+    allowOnceItWaits("payees");
     Programs.await("payees is copied", () -> rig.run("tail", "payees").out().contains("visible"));
     Programs.await(
         "spare is held back",
@@ -90,6 +91,18 @@ class KafkaGoesBackIT {
                 || rig.run("tail", "cards").out().contains("visible"));
     assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
     assertThat(rig.run("new-epoch").out()).contains("are in holder, pan_old of public.cards");
+
+    rig.run("new-epoch", "--yes").succeeded();
+    Programs.await(
+        "cards waits or is copied",
+        () -> waits("cards") || rig.run("tail", "cards").out().contains("visible"));
+    assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
+    rig.killNodes();
+    secrets.exclude(Map.of("cards", List.of("pan", "pan_old")));
+    rig.nodes().forEach(TestNode::start);
+    allowOnceItWaits("cards");
+    Programs.await("cards is copied", () -> rig.run("tail", "cards").out().contains("visible"));
+    assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
   }
 
   @Test
@@ -187,6 +200,15 @@ class KafkaGoesBackIT {
             rig.nodes().getLast().log().contains("new-epoch")
                 || rig.run("tail", "cards").out().contains("visible"));
     assertThat(rig.run("tail", "cards").out()).doesNotContain("withheld");
+  }
+
+  private boolean waits(String table) {
+    return rig.run("status").out().contains("in public." + table + ", an excluded column may");
+  }
+
+  private void allowOnceItWaits(String table) {
+    Programs.await(table + " waits", () -> waits(table));
+    rig.run("allow", "public." + table).succeeded();
   }
 
   /** Returns one of them. Waits for backends that are on their way out, as they free a place. */

@@ -1,6 +1,7 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,14 @@ public interface NewTableFilter {
    * routes are in the catalog when this returns.
    */
   Map<Arrival, Mark> admit(List<Arrival> tables);
+
+  /** The log has described this relation under this name. */
+  record Naming(long relation, TableName name) {}
+
+  /** The same with a {@link Mark.Named}, for tables that may have taken their names unannounced. */
+  default Map<Naming, Mark> notice(List<Naming> tables) {
+    return Map.of();
+  }
 
   /** These tables, less those whose relations have lost their routes to a tombstone. */
   default List<Arrival> withoutForgotten(List<Arrival> tables) {

@@ -1,18 +1,25 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.relay.NewTableFilter.Naming;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the source's word of a new table into a mark, which gives it a lane, and a route for the
  * rows that follow. Tables that are created in a row are admitted together, as that asks Kafka.
+ *
+ * <p>A captured table that shows up under another name with no such word gets a lane too, at the
+ * commit. That lane announces a gap.
  *
  * <p>Relays with different configs may disagree on a table. Each passes on exactly one entry for it
  * all the same, so they number a transaction's entries alike, and a merger can go on with either.
@@ -20,14 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class NewTables implements LogListener {
   private static final int BATCH_TABLES = 200;
 
-  private final LogListener next;
+  private final Router next;
   private final NewTableFilter admission;
   private final List<Arrival> waiting = new ArrayList<>();
+  private final Set<Naming> unannounced = new LinkedHashSet<>();
   private final long journaledPos;
   private boolean repeats;
 
   /** Every shard's journal has come as far as {@code journaledPos} in this very log. */
-  NewTables(LogListener next, NewTableFilter admission, long journaledPos) {
+  NewTables(Router next, NewTableFilter admission, long journaledPos) {
     this.journaledPos = journaledPos;
     this.next = next;
     this.admission = admission;
@@ -35,6 +43,7 @@ final class NewTables implements LogListener {
 
   @Override
   public void arrived(Arrival table) {
+    unannounced.remove(new Naming(table.shape().relation(), table.shape().name()));
     waiting.add(table);
     if (waiting.size() == BATCH_TABLES) {
       admit();
@@ -60,6 +69,9 @@ final class NewTables implements LogListener {
 
   @Override
   public void altered(long relation, Description now, boolean imagesChanged) {
+    if (!(now instanceof Description.Refused refused && refused.lacksName())) {
+      now.table().ifPresent(name -> unannounced.add(new Naming(relation, name)));
+    }
     caughtUp().altered(relation, now, imagesChanged);
   }
 
@@ -70,14 +82,31 @@ final class NewTables implements LogListener {
 
   @Override
   public void commit() {
-    caughtUp().commit();
+    Router router = caughtUp();
+    if (!unannounced.isEmpty()) {
+      notice();
+    }
+    router.commit();
   }
 
-  private LogListener caughtUp() {
+  private Router caughtUp() {
     if (!waiting.isEmpty()) {
       admit();
     }
     return next;
+  }
+
+  private void notice() {
+    Map<Naming, Mark> marks =
+        admission.notice(
+            unannounced.stream()
+                .filter(table -> !repeats && next.isStranger(table.relation(), table.name()))
+                .toList());
+    for (Naming table : unannounced) {
+      Optional.ofNullable(marks.get(table))
+          .ifPresentOrElse(mark -> next.mark(Slice.of(mark.encode())), next::skip);
+    }
+    unannounced.clear();
   }
 
   private void admit() {

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.List;
@@ -72,7 +73,7 @@ final class Router implements LogListener {
   public void altered(long relation, Description now, boolean imagesChanged) {
     number++;
     boolean dropped = now instanceof Description.Dropped;
-    for (int shard : routes.of(relation, now)) {
+    for (int shard : relation == UNKNOWN_RELATION ? allShards : routes.of(relation, now)) {
       batcher.builder(shard, number).altered(number, relation, now, imagesChanged);
     }
     if (dropped) {
@@ -97,9 +98,13 @@ final class Router implements LogListener {
       starts = true;
     } else if (mark instanceof Mark.Created created) {
       routes.add(created.capture().shape().relation(), created.placement());
+      routes.rename(created.capture().shape().relation(), created.placement().table());
       starts = true;
     } else if (mark instanceof Mark.Blocked blocked) {
       routes.add(0, blocked.placement());
+    } else if (mark instanceof Mark.Named named) {
+      routes.add(0, named.placement());
+      routes.rename(named.relation(), named.placement().table());
     } else if (mark instanceof Mark.Watch watch) {
       routes.add(watch.relation(), watch.placement());
     } else if (mark instanceof Mark.Forget forget) {
@@ -109,6 +114,15 @@ final class Router implements LogListener {
     for (int shard : shards) {
       batcher.builder(shard, number).mark(number, bytes);
     }
+  }
+
+  boolean isStranger(long relation, TableName name) {
+    return routes.isStranger(relation, name);
+  }
+
+  /** Leaves out the number of an entry that another relay may have here. */
+  void skip() {
+    number++;
   }
 
   @Override

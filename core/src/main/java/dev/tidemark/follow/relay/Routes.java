@@ -5,6 +5,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The shards that get each relation's changes. A route lasts as long as its relation. */
@@ -14,9 +15,28 @@ final class Routes {
   private final Map<Long, int[]> shardsByRelation = new HashMap<>();
   private final Map<TableName, int[]> shardsByName = new HashMap<>();
 
+  /**
+   * Empty where the routes give a relation several, as they do not say which is the present one.
+   */
+  private final Map<Long, Optional<TableName>> names = new HashMap<>();
+
   void add(long relation, Placement placement) {
+    names.merge(
+        relation,
+        Optional.of(placement.table()),
+        (old, now) -> old.equals(now) ? old : Optional.empty());
     shardsByRelation.put(relation, union(of(relation), lanes(placement)));
     shardsByName.put(placement.table(), lanes(placement));
+  }
+
+  /** The log itself says that the relation has this name now. */
+  void rename(long relation, TableName name) {
+    names.replace(relation, Optional.of(name));
+  }
+
+  /** Whether its changes are routed, but perhaps to no lane of this name. */
+  boolean isStranger(long relation, TableName name) {
+    return !names.getOrDefault(relation, Optional.of(name)).equals(Optional.of(name));
   }
 
   /** The name's lanes are gone, and its next table will add a route. */
@@ -26,6 +46,7 @@ final class Routes {
 
   void remove(long relation) {
     shardsByRelation.remove(relation);
+    names.remove(relation);
   }
 
   int[] of(long relation) {

@@ -29,7 +29,8 @@ final class LaneLifecycle {
           copyOf(lane, lost.generation()).ifPresent(copy -> outputLost(lane, copy));
       case Mark.Created created -> created(lane, created);
       case Mark.Blocked blocked -> blocked(lane, blocked);
-      case Mark.Watch watch -> watch(lane, watch.relation());
+      case Mark.Named named -> named(lane, named);
+      case Mark.Watch watch -> watch(lane, watch);
       case Mark.Refuse refuse -> {
         if (heeds(lane, refuse.basis())) {
           lane.note(new Events.Claim(refuse.relation(), false));
@@ -60,6 +61,7 @@ final class LaneLifecycle {
       case Mark.Start _,
           Mark.Created _,
           Mark.Blocked _,
+          Mark.Named _,
           Mark.Watch _,
           Mark.Refuse _,
           Mark.Retire _,
@@ -155,6 +157,16 @@ final class LaneLifecycle {
     }
   }
 
+  private static void named(LaneState lane, Mark.Named named) {
+    if (lane.alteredBy() != lane.shard.transaction.txid()) {
+      takeName(lane, false, named.namesake());
+      lane.note(new Events.Claim(named.relation(), false));
+    }
+    if (lane.work() instanceof Work.Retired && lane.events() instanceof Events.Missing) {
+      lane.move(Work.Step.REOPEN);
+    }
+  }
+
   private static void takeName(LaneState lane, boolean afterALoss, @Nullable Tombstone namesake) {
     if (afterALoss && lane.events() instanceof Events.Unseen) {
       lane.note(new Events.Break(0));
@@ -165,9 +177,12 @@ final class LaneLifecycle {
     }
   }
 
-  private static void watch(LaneState lane, long relation) {
+  private static void watch(LaneState lane, Mark.Watch mark) {
+    long relation = mark.relation();
     // A watch that comes after its table's drop was decided before it, and so tells nothing new.
-    if (!(lane.events().left(Events.Departure.DROPPED) && lane.isOf(relation))) {
+    // Nor does one whose list is older than the log's last word on the name.
+    if (!(lane.events().left(Events.Departure.DROPPED) && lane.isOf(relation))
+        && !isOlderThanItsTable(lane, mark.listedAfter())) {
       lane.note(new Events.Claim(relation, false));
     }
     LaneState.Watch watch = lane.watch();

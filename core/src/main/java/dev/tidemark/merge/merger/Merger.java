@@ -11,6 +11,7 @@ import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import dev.tidemark.source.LogListener;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -266,7 +267,34 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
   }
 
+  /** Some table may have taken any name that is free, whether that has a lane or not. */
+  private void loseTrack() {
+    gap.open(shard.pos() - 1);
+    rollCalls.forget();
+    rollCalls.begin(shard.transaction);
+    for (LaneState lane : lanes.all()) {
+      if (!lane.events().following() && !lane.events().left(Events.Departure.MOVED)) {
+        apply(lane, LaneState::unfollow);
+      }
+    }
+    eventful = true;
+    shard.mustSave = true;
+  }
+
+  /** No start or retirement need ever come to announce what a retired name has missed. */
+  private void regainTrack() {
+    for (LaneState lane : lanes.all()) {
+      if (lane.work() instanceof Work.Retired && lane.events() instanceof Events.Missing) {
+        apply(lane, _ -> lane.note(Events.Simple.RETIRE));
+      }
+    }
+    shard.mustSave = true;
+  }
+
   private void altered(Entry.Altered altered) {
+    if (altered.relation() == LogListener.UNKNOWN_RELATION) {
+      loseTrack();
+    }
     for (LaneState lane : lanes.all()) {
       if (SourceChanges.concerns(lane, altered)) {
         if (SourceChanges.leavesFamily(lane, altered)) {
@@ -339,7 +367,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     if (heartbeat.absent() != null) {
       rollCalls.take(heartbeat.token(), heartbeat.absent());
-      shard.mustSave |= gap.close(rollCalls.latest(), shard.pos());
+      if (gap.close(rollCalls.latest(), shard.pos())) {
+        regainTrack();
+      }
     }
     for (Fingerprint now : heartbeat.fingerprints()) {
       for (LaneState lane : lanes.of(now.relation())) {

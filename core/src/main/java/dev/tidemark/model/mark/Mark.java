@@ -109,8 +109,27 @@ public sealed interface Mark {
       @Nullable Tombstone namesake)
       implements ForTable {}
 
-  /** A start will follow. It is void if the log shows DDL on this relation, or a gap, before it. */
-  record Watch(Placement placement, long relation) implements ForTable {}
+  /**
+   * This transaction has described the relation under a name at which the relay has not seen it
+   * arrive. A lane that has heard that description learns nothing from it.
+   */
+  record Named(Placement placement, long relation, @Nullable Tombstone namesake)
+      implements ForTable {}
+
+  /**
+   * A start will follow. It is void if the log shows DDL on this relation, or a gap, before it.
+   *
+   * @param listedAfter a token from before the list that had the relation under this name
+   */
+  record Watch(
+      Placement placement,
+      long relation,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter)
+      implements ForTable {
+    public Watch(Placement placement, long relation) {
+      this(placement, relation, null);
+    }
+  }
 
   /**
    * Begins a generation: a copy, or a repair if rows have been emitted.

@@ -151,9 +151,9 @@ public record GateRules(ColumnLists lists, GateView view) {
     boolean unseen =
         hasSection
             ? (occasion == Occasion.Logged.ARRIVAL && namesUnknown)
-                || (occasion instanceof Edit
+                || (occasion instanceof Edit edit
                     && !lists.of(table).isEmpty()
-                    && !view.unclaimed().isEmpty())
+                    && (!view.unclaimed().isEmpty() || mayHaveOutgrownItsSection(table, edit)))
             : !vetted && (occasion instanceof Edit || namesUnknown || view.isAnyUnlisted());
     List<Cell> cells = new ArrayList<>();
     for (Member column : table.columns()) {
@@ -164,6 +164,14 @@ public record GateRules(ColumnLists lists, GateView view) {
       state.ifPresent(found -> cells.add(new Cell(column.id(), column.name(), found)));
     }
     return new Gate(table.name(), table.parents(), cells, !vetted, 0);
+  }
+
+  /**
+   * Whether a listed name may have passed to another column with no gate to record it, as in a gap
+   * or before the catalog was lost. The partitions of a table rename their columns together.
+   */
+  private boolean mayHaveOutgrownItsSection(TableColumns table, Edit edit) {
+    return !edit.vetted() && edit.emitted() && !view.hasSettledSiblings(table);
   }
 
   /**

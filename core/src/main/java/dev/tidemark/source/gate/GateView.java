@@ -123,8 +123,8 @@ public final class GateView {
   /** The column, if all other partitions of the table's root deny it. */
   Optional<Cell> deniedBySiblings(TableColumns table, String name) {
     Optional<Cell> found = Optional.empty();
-    if (!table.parents().isEmpty() && denies(name)) {
-      for (Gate sibling : byRoot.getOrDefault(table.parents().getLast(), Map.of()).values()) {
+    if (denies(name)) {
+      for (Gate sibling : siblings(table)) {
         Optional<Cell> own =
             sibling.present().stream().filter(cell -> cell.name().equals(name)).findFirst();
         if (own.isPresent() && !own.get().denied()) {
@@ -134,6 +134,19 @@ public final class GateView {
       }
     }
     return found;
+  }
+
+  /** Whether its root has another partition whose gate keeps out no more than its lists do. */
+  boolean hasSettledSiblings(TableColumns table) {
+    return siblings(table).stream()
+        .filter(gate -> !gate.shut() && gate.cells().stream().noneMatch(Cell::waits))
+        .anyMatch(gate -> lists.of(table).containsAll(gate.denied()));
+  }
+
+  private Collection<Gate> siblings(TableColumns table) {
+    return table.parents().isEmpty()
+        ? List.of()
+        : byRoot.getOrDefault(table.parents().getLast(), Map.of()).values();
   }
 
   void put(long relation, @Nullable Gate gate) {

@@ -3,7 +3,6 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -126,6 +125,31 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
+  void aTableThatWasNotAnnouncedIsAGapOfEveryNameThatWasFree() {
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    commit(new Entry.Altered(1, 0, Description.Refused.nameless(0, "failed"), true));
+    long made = pos;
+    mark(new Mark.Heartbeat(new Token(made, List.of()), 0, List.of(), List.of()));
+    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), 0, List.of(), List.of()));
+
+    var report = merger.report(pos, true);
+    assertThat(report.gap()).isEqualTo(new LaneProgress.Gap(made - 1, pos));
+    assertThat(report.lanes().getFirst().gap())
+        .matches(gap -> gap.from() < made && gap.to() == pos);
+  }
+
+  @Test
+  void butNotOfOneWhoseTableIsFollowed() {
+    commit(new Entry.Altered(1, 0, Description.Refused.nameless(0, "failed"), true));
+
+    LaneProgress lane = merger.report(pos, true).lanes().getFirst();
+    assertThat(lane.gap()).isNull();
+    assertThat(lane.eventsTo()).isNull();
+  }
+
+  @Test
   void aPlainDropIsNoGap() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
@@ -148,11 +172,10 @@ class ConsumerFactsTest extends MutedOutput {
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
   }
 
-  /** To tell this from {@link #soDoesATableThatIsWatchedAfterItsRename}, the mark must say more. */
   @Test
-  @KnownIssue("a watch does not say whether it was decided before the rename")
   void norIsARenameThatALateWatchFollows() {
-    Mark.Watch decided = new Mark.Watch(CAPTURE.placement(), RELATION);
+    Mark.Watch decided =
+        new Mark.Watch(CAPTURE.placement(), RELATION, new Token(pos + 1, List.of()));
     commit(renamedTo("aside"));
     mark(decided);
     mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));

@@ -3,7 +3,6 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -80,9 +79,14 @@ class RenamedAndUnpublishedTest {
   }
 
   @Test
-  @KnownIssue("the triggers of 0.5.0 log no arrival, and the old name's lane cannot tell")
-  void orIfItsTriggersLogNoArrival() {
-    assertThatAWriteIsInAGapAfter(this::rename);
+  void ifItsTriggersLogNoArrivalItsNewNameHasAGap() {
+    rename();
+    shard.mark(new Mark.Named(NEW, 1, null));
+    shard.insert("logged");
+    long pos = shard.cursor.pos();
+    dropAndRetire();
+
+    assertThat(lane(NEW).gap()).matches(gap -> gap.from() < pos && pos <= gap.to());
   }
 
   private void assertThatAWriteIsInAGapAfter(Runnable ddl) {

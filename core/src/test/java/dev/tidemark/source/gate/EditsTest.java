@@ -3,6 +3,7 @@ package dev.tidemark.source.gate;
 import static dev.tidemark.source.gate.ScriptedLog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,18 @@ class EditsTest {
     log.start(renamed);
 
     assertThat(log.write(renamed)).startsWith("refused").contains("old");
+  }
+
+  @Test
+  void soDoesOneThatNoGateHasKnownAsAfterAGapOrALostCatalog() {
+    log.configure(Map.of("cards", Set.of("pan")));
+    TableColumns found = table(7, "cards 1:id 2:old 3:pan");
+
+    log.gates.begin(++log.pos);
+    log.gates.define(found, new Occasion.Edit(7, List.of(3), List.of(), false, true, true));
+    assertThat(log.gates.commit()).isEmpty();
+
+    assertThat(log.write(found)).startsWith("refused").contains("old");
   }
 
   @Test

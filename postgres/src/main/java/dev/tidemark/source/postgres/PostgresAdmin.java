@@ -97,6 +97,13 @@ record PostgresAdmin(
   }
 
   @Override
+  public boolean isOfEarlierRelease() {
+    try (Database database = connector.openCommand()) {
+      return installation.isEarlier(database);
+    }
+  }
+
+  @Override
   public boolean hasNodes() {
     try (Database database = openToDestroy()) {
       return new Backends(database, names(), options.maxConnections()).hasNodes();

@@ -66,6 +66,7 @@ class ArrivalsIT {
           CREATE UNLOGGED TABLE t (n int); ALTER TABLE t SET LOGGED                   | t NONE!, t UNLOGGED
           CREATE TABLE tmp_a AS SELECT 0 AS n; ALTER TABLE tmp_a RENAME TO t          | t ELSEWHERE
           CREATE TABLE a (n int); ALTER TABLE a RENAME TO t                           | a NONE, t ELSEWHERE
+          CREATE TABLE a (n int); ALTER INDEX a RENAME TO t                           | a NONE, t ELSEWHERE
           CREATE SCHEMA hidden CREATE TABLE t (n int); ALTER TABLE hidden.t SET SCHEMA public | t ELSEWHERE
           CREATE SCHEMA hidden CREATE TABLE t (n int); GRANT USAGE ON SCHEMA hidden TO @; ALTER SCHEMA hidden RENAME TO shown; SET search_path = shown | t ELSEWHERE
           CREATE SCHEMA other CREATE TABLE t (n int); GRANT USAGE ON SCHEMA other TO @; SET search_path = other | t NONE!, t NONE
@@ -98,6 +99,28 @@ class ArrivalsIT {
 
     assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
     assertThat(arrivals(0)).isEqualTo(arrivals);
+  }
+
+  @Test
+  void aTableThatCannotBeAnnouncedIsLoggedWithoutItsName() {
+    database.execute(Names.of(database.name).sql("DROP FUNCTION @name@.wanted"));
+
+    run("BEGIN", "CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "DROP TABLE t", "COMMIT");
+
+    assertThat(log.events(session)).singleElement().asString().contains("could not follow");
+  }
+
+  /** Each costs time in proportion to the transaction's tables, and takes a transaction id. */
+  @Test
+  void aLargeMigrationBeginsNoSubtransactionForEachTable() {
+    String writers = "SELECT count(DISTINCT xmin::text) FROM pg_publication_rel";
+    run(BY_DEFAULT, "BEGIN");
+    IntStream.range(0, 150).forEach(n -> run("CREATE TABLE t%d (n int)".formatted(n)));
+    run("INSERT INTO t149 VALUES (1)", "ALTER TABLE t149 RENAME TO last", "COMMIT");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+    assertThat(arrivals(149)).isEqualTo("t149 NONE, last ELSEWHERE");
+    assertThat(database.query(writers)).isEqualTo("101");
   }
 
   @Test

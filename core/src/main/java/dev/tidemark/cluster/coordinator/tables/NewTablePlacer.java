@@ -11,8 +11,10 @@ import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Arrival;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +32,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
 
   @Override
   public Map<Arrival, Mark> admit(List<Arrival> tables) {
-    List<Arrival> included =
-        tables.stream()
-            .filter(table -> config.includes(table.shape().name()))
-            .filter(table -> config.table(table.shape().name()).partitions() <= shards)
-            .toList();
+    List<Arrival> included = tables.stream().filter(table -> takes(table.shape().name())).toList();
     List<Optional<String>> objections =
         included.stream()
             .map(table ->
@@ -49,7 +47,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
                     index -> route(included.get(index), families, objections.get(index).isEmpty()))
                 .toList());
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
-    long seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
+    long seqBase = seqBase();
     Map<Arrival, Mark> marks = new HashMap<>();
     for (int index = 0; index < included.size(); index++) {
       Arrival table = included.get(index);
@@ -60,6 +58,51 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     return marks;
   }
 
+  @Override
+  public Map<Naming, Mark> notice(List<Naming> tables) {
+    List<Naming> included = tables.stream().filter(table -> takes(table.name())).toList();
+    if (included.isEmpty()) {
+      return Map.of();
+    }
+    Collection<TableRecord> records = catalog.tables().values();
+    // A rename leaves a table's parents as they were.
+    Map<Long, List<TableName>> parents = new HashMap<>();
+    records.forEach(record -> record.relations().forEach(id -> parents.put(id, record.parents())));
+    Families families = new Families(config, shards, records);
+    List<Route> routes =
+        catalog.add(
+            included.stream()
+                .map(one ->
+                    place(one.name(), parents.getOrDefault(one.relation(), List.of()), families))
+                .map(placement -> new Route(0, placement))
+                .toList());
+    Map<TableName, Tombstone> tombstones = catalog.tombstones();
+    long seqBase = seqBase();
+    Map<Naming, Mark> marks = new HashMap<>();
+    for (int index = 0; index < included.size(); index++) {
+      Naming table = included.get(index);
+      Placement placement = routes.get(index).placement();
+      Tombstone namesake = namesake(placement, tombstones.get(table.name()), seqBase);
+      marks.put(table, new Mark.Named(placement, table.relation(), namesake));
+    }
+    return marks;
+  }
+
+  private boolean takes(TableName name) {
+    return config.includes(name) && config.table(name).partitions() <= shards;
+  }
+
+  private long seqBase() {
+    return catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
+  }
+
+  /** After a lost history, any name may have records in Kafka that the catalog does not know of. */
+  private static @Nullable Tombstone namesake(
+      Placement placement, @Nullable Tombstone buried, long seqBase) {
+    Tombstone last = buried == null ? Tombstone.of(placement, List.of()) : buried;
+    return buried == null && seqBase == 0 ? null : last.above(seqBase);
+  }
+
   private Mark mark(
       Arrival table,
       Placement placement,
@@ -67,9 +110,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
       @Nullable Tombstone buried,
       long seqBase) {
     Shape shape = table.shape();
-    // After a lost history, any name may have records in Kafka that the catalog does not know of.
-    Tombstone last = buried == null ? Tombstone.of(placement, List.of()) : buried;
-    Tombstone namesake = buried == null && seqBase == 0 ? null : last.above(seqBase);
+    Tombstone namesake = namesake(placement, buried, seqBase);
     boolean afterALoss = buried != null && !buried.equals(namesake);
     if (objection.isPresent()) {
       return new Mark.Blocked(placement, shape.relation(), objection.get(), afterALoss, namesake);
@@ -107,12 +148,15 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     return namesake != null && namesake.relations().contains(table.relation());
   }
 
-  /** A new table has no size to go by, so its name picks the shards. */
   private Route route(Arrival table, Families families, boolean followed) {
-    TableName name = table.shape().name();
-    List<Integer> lanes =
-        ShardChooser.byName(name.toString(), config.table(name).partitions(), shards);
+    Shape shape = table.shape();
     return new Route(
-        followed ? table.shape().relation() : 0, families.place(name, table.parents(), lanes));
+        followed ? shape.relation() : 0, place(shape.name(), table.parents(), families));
+  }
+
+  /** A new table has no size to go by, so its name picks the shards. */
+  private Placement place(TableName name, List<TableName> parents, Families families) {
+    int lanes = config.table(name).partitions();
+    return families.place(name, parents, ShardChooser.byName(name.toString(), lanes, shards));
   }
 }

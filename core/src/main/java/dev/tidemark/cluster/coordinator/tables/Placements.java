@@ -58,9 +58,10 @@ final class Placements {
     read.values().forEach(this::remember);
   }
 
-  /** Whether the pipeline has never had a table. */
+  /** Whether the pipeline has had no table but those whose arrivals the relay has just placed. */
   boolean isNew() {
-    return records.isEmpty();
+    return records.values().stream()
+        .noneMatch(one -> one.first() || one.admission() != null || one.tombstone() != null);
   }
 
   /** Whether the pipeline found this name when it was new, and has never forgotten it. */

@@ -46,6 +46,11 @@ final class StartMarkGuard {
     }
   }
 
+  /** The next starts are decided by a list that is made after this token was taken. */
+  void listsAfter(Token token) {
+    latest = token;
+  }
+
   /** Whether its start would only be held back again. Each try writes marks, so none is made. */
   boolean holds(TableName table, List<LaneProgress> lanes) {
     Logged since = waiting.get(table);
@@ -70,7 +75,7 @@ final class StartMarkGuard {
     }
     List<byte[]> marks = new ArrayList<>(revivals);
     starts.forEach(
-        start -> marks.add(new Mark.Watch(start.placement(), start.relation()).encode()));
+        start -> marks.add(new Mark.Watch(start.placement(), start.relation(), latest).encode()));
     session.mark(marks);
     // A mark's own position is unknown, but the result of the next one lies above it.
     long pos = session.heartbeat();

@@ -129,6 +129,7 @@ public final class TableReconciler implements AutoCloseable {
     placements.refresh();
     gateKeeper.refresh();
     CatalogSight sight = new CatalogSight(session);
+    starts.listsAfter(sight.token());
     List<Listing> listed = session.list();
     existing = listed.stream().collect(Collectors.toMap(Listing::relation, table -> table));
     names = listed.stream().map(Listing::name).toList();

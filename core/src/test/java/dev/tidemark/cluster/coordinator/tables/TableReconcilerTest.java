@@ -3,6 +3,7 @@ package dev.tidemark.cluster.coordinator.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -112,6 +113,18 @@ class TableReconcilerTest {
     keeper = keeper("");
 
     assertThat(only(Mark.Start.class).late()).isFalse();
+  }
+
+  @Test
+  void orThoughTheRelayHasPlacedANewTableBeforeTheFirstList() {
+    world.create("old", 1);
+    Placement born = new Placement(new TableName("public", "born"), "born", false, List.of(0));
+    world.add(List.of(new Catalog.Route(99, born)));
+
+    assertThat(settle())
+        .filteredOn(Mark.Start.class::isInstance)
+        .singleElement()
+        .matches(start -> !((Mark.Start) start).late());
   }
 
   @Test

@@ -19,10 +19,14 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
         : Optional.empty();
   }
 
+  public boolean isEarlier(Database database) {
+    long version = version(database);
+    return version > 0 && version < InstallationScript.VERSION;
+  }
+
   /** Why the script must be run, for a role that cannot run it itself. */
   public String lack(Database database) {
-    long version = version(database);
-    return version > 0 && version < InstallationScript.VERSION
+    return isEarlier(database)
         ? "Tidemark's objects in the database are those of an earlier release (run tidemark upgrade before you replace them)"
         : "Tidemark's event triggers or publication are missing";
   }

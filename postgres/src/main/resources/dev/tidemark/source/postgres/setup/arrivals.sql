@@ -1,7 +1,14 @@
 -- A table that takes a name which the patterns select is announced in that very transaction, and is
 -- logged from there on if Tidemark's role may read it. The command has its exclusive lock, so no
--- other transaction can have written to it unlogged and commit later. Whatever goes wrong here, the
--- command goes through: a node then finds the table, and announces a gap.
+-- other transaction can have written to it unlogged and commit later. If the table cannot be
+-- announced, the log says that some table is unaccounted for, which is a gap. If it cannot even say
+-- that, the command fails.
+
+-- Whether this transaction has taken in a hundred new tables. To end a subtransaction, PostgreSQL goes
+-- through all of its files, locks and relations, so the triggers then catch no more errors. Only other
+-- encodings have names that cannot be logged. A user who forges the note can only fail their own command.
+CREATE OR REPLACE FUNCTION @name@.in_bulk() RETURNS boolean LANGUAGE sql AS $$
+  SELECT length(concat(current_setting('@name@.made', true))) >= 200 AND getdatabaseencoding() = 'UTF8' $$;
 
 -- Whether the patterns select it, and it is a table of the user's.
 CREATE OR REPLACE FUNCTION @name@.wanted(relation oid) RETURNS boolean
@@ -45,35 +52,45 @@ BEGIN
 END $$;
 
 -- Has the table logged if it can be, and returns the cause with which to announce it. "reason" is
--- "new", "renamed", "attached" or "granted". Null if the table does not concern Tidemark.
-CREATE OR REPLACE FUNCTION @name@.adopt(relation regclass, reason text) RETURNS text
-LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
+-- "new", "renamed", "attached" or "granted". Null if there is nothing to tell.
+CREATE OR REPLACE FUNCTION @name@.take_in(relation regclass, reason text) RETURNS text
+LANGUAGE plpgsql AS $$
 DECLARE
   id CONSTANT text := relation::oid;
   steps text;
 BEGIN
-  IF NOT @name@.latest('@name@.wanted(%s)', id)::boolean THEN
+  -- These two keep their names, so a node knows of them already, and takes over where this gives up.
+  IF reason = 'granted' AND NOT @name@.latest('@name@.unused(%s)', id)::boolean
+     OR reason = 'attached' AND @name@.latest('@name@.grants_for(%s)', id) IS NULL THEN
     RETURN NULL;
   END IF;
+  steps := @name@.latest('@name@.preparation(%s)', id);
+  IF steps IS NOT NULL THEN
+    EXECUTE steps;
+    -- Asked again, as the lock may be new.
+    IF @name@.latest('@name@.may_read(@name@.capture_role(), %1$s) AND @name@.publishable(%1$s)', id)::boolean THEN
+      PERFORM @name@.publish_new(relation);
+    END IF;
+    PERFORM @name@.note('made', '{1}') WHERE reason = 'new' AND NOT @name@.in_bulk();
+  ELSIF reason IN ('granted', 'attached') THEN
+    RETURN NULL;
+  END IF;
+  RETURN CASE WHEN reason = 'renamed' THEN 'RENAMED'
+              WHEN @name@.latest('@name@.never_written(%s)', id)::boolean THEN 'CREATED'
+              ELSE 'ATTACHED' END;
+END $$;
+
+-- The same for any table. One that cannot be logged is announced all the same.
+CREATE OR REPLACE FUNCTION @name@.adopt(relation regclass, reason text) RETURNS text
+LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
+BEGIN
+  IF NOT @name@.latest('@name@.wanted(%s)', relation::oid::text)::boolean THEN
+    RETURN NULL;
+  ELSIF reason = 'new' AND @name@.in_bulk() THEN
+    RETURN @name@.take_in(relation, reason);
+  END IF;
   BEGIN
-    -- These two keep their names, so a node knows of them already, and takes over where this gives up.
-    IF reason = 'granted' AND NOT @name@.latest('@name@.unused(%s)', id)::boolean
-       OR reason = 'attached' AND @name@.latest('@name@.grants_for(%s)', id) IS NULL THEN
-      RETURN NULL;
-    END IF;
-    steps := @name@.latest('@name@.preparation(%s)', id);
-    IF steps IS NOT NULL THEN
-      EXECUTE steps;
-      -- Asked again, as the lock may be new.
-      IF @name@.latest('@name@.may_read(@name@.capture_role(), %1$s) AND @name@.publishable(%1$s)', id)::boolean THEN
-        PERFORM @name@.publish_new(relation);
-      END IF;
-    ELSIF reason IN ('granted', 'attached') THEN
-      RETURN NULL;
-    END IF;
-    RETURN CASE WHEN reason = 'renamed' THEN 'RENAMED'
-                WHEN @name@.latest('@name@.never_written(%s)', id)::boolean THEN 'CREATED'
-                ELSE 'ATTACHED' END;
+    RETURN @name@.take_in(relation, reason);
   EXCEPTION WHEN OTHERS THEN
     IF reason = 'granted' THEN
       RETURN NULL;
@@ -210,15 +227,18 @@ BEGIN
   INTO created, altered, namespaces, granted
   FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp';
   -- Ending a subtransaction is slow after a large command, so none is begun in vain.
-  IF granted OR coalesce(created, altered, namespaces) IS NOT NULL THEN
+  IF @name@.in_bulk() AND granted IS NOT TRUE THEN
+    PERFORM @name@.follow_arrivals(created, altered, namespaces);
+  ELSIF granted OR coalesce(created, altered, namespaces) IS NOT NULL THEN
     BEGIN
       PERFORM @name@.follow_arrivals(created, altered, namespaces);
       PERFORM @name@.adopt_granted() WHERE granted;
-    EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
-      -- A warning quotes the command, so it could not be sent either. tidemark check names the table.
-      NULL;
-    WHEN OTHERS THEN
-      RAISE WARNING 'Tidemark could not look for new tables in this command (%); run tidemark check', SQLERRM;
+    EXCEPTION WHEN OTHERS THEN
+      PERFORM @name@.announce_group('{0}', 'UNKNOWN') WHERE coalesce(created, altered, namespaces) IS NOT NULL;
+      -- A warning quotes the command, so with a bad character it could not be sent either.
+      IF SQLSTATE NOT IN ('22021', '22P05') THEN
+        RAISE WARNING 'Tidemark could not look for new tables in this command (%); run tidemark check', SQLERRM;
+      END IF;
     END;
   END IF;
 END $$;

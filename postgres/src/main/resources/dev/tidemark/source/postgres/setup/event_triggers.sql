@@ -19,7 +19,7 @@ BEGIN
     ('@name@_owned', 'ddl_command_end', 'DROP OWNED', 'on_drop_owned'),
     ('@name@_clash', 'ddl_command_end', 'CREATE PUBLICATION, ALTER PUBLICATION, ALTER TABLE', 'on_clash'),
     ('@name@_new', 'ddl_command_end', 'CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE SCHEMA, '
-       'ALTER TABLE, ALTER SCHEMA, GRANT', 'on_arrival'),
+       'ALTER TABLE, ALTER INDEX, ALTER SCHEMA, GRANT', 'on_arrival'),
     ('@name@_path', 'ddl_command_start', 'ALTER TABLE', 'note_path'),
     ('@name@_unlogged', 'ddl_command_start', 'ALTER TABLE', 'make_way')
   ) wanted (name, event, tags, handler)

@@ -157,14 +157,13 @@ CREATE OR REPLACE FUNCTION @name@.keeps_name(namespace oid) RETURNS boolean LANG
   SELECT EXISTS (SELECT FROM pg_namespace WHERE oid = namespace
     AND to_regnamespace(quote_ident(nspname)) = namespace AND (xmax = '0' OR @name@.running(xmax))) $$;
 
--- A command that can be neither followed nor announced as unknown must not commit. For the event
--- "commit" of deferred.sql, the tag has the arguments of announce_deferred().
-CREATE OR REPLACE FUNCTION @name@.follow(event text, tag text) RETURNS void
+-- For the event "commit" of deferred.sql, the tag has the arguments of announce_deferred().
+CREATE OR REPLACE FUNCTION @name@.handle(event text, tag text) RETURNS void
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   CASE event
   WHEN 'ddl_command_start' THEN
-    PERFORM @name@.note_first_oid();
+    PERFORM @name@.note_first_oid() WHERE CASE WHEN @name@.in_bulk() THEN @name@.first_oid() IS NULL ELSE true END;
     PERFORM set_config('@name@.own_labels', @name@.latest('@name@.own_labels()'), true)
     WHERE tag = 'ALTER TYPE';
   WHEN 'sql_drop' THEN
@@ -192,6 +191,13 @@ BEGIN
     WHERE classid IN ('pg_class'::regclass, 'pg_type'::regclass, 'pg_extension'::regclass)
       OR classid = 'pg_namespace'::regclass AND NOT @name@.keeps_name(objid);
   END CASE;
+END $$;
+
+-- A command that can be neither followed nor announced as unknown must not commit.
+CREATE OR REPLACE FUNCTION @name@.follow(event text, tag text) RETURNS void
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM @name@.handle(event, tag);
 EXCEPTION WHEN object_in_use OR transaction_rollback OR insufficient_resources THEN
   -- These pass, and the command can be tried again.
   RAISE;
@@ -210,7 +216,11 @@ CREATE OR REPLACE FUNCTION @name@.on_ddl() RETURNS event_trigger
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET lock_timeout = '500ms' AS $$
 BEGIN
-  PERFORM @name@.follow(TG_EVENT, TG_TAG);
+  IF @name@.in_bulk() THEN
+    PERFORM @name@.handle(TG_EVENT, TG_TAG);
+  ELSE
+    PERFORM @name@.follow(TG_EVENT, TG_TAG);
+  END IF;
 END $$;
 
 -- The same under another name, as a change to the triggers that guard() counts would cost a gap.
