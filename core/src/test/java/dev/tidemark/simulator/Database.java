@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogListener;
@@ -320,6 +321,10 @@ final class Database {
     nextTxid = backup.txid();
     confirmed = backup.confirmed();
     confirmedByTail = backup.confirmedByTail();
+    if (Catalog.isOfEarlierEpoch(backup.catalogReach(), Catalog.epochOf(catalogReach))) {
+      // It vouches for no position of the present epoch.
+      doubts.add(new Doubt(micros(), 0, doubts.getLast().toPos()));
+    }
     catalogReach = backup.catalogReach();
     seqBase = backup.seqBase();
     doubt();

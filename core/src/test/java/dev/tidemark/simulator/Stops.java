@@ -30,6 +30,10 @@ final class Stops {
 
   private long boundBase;
   private Halt standing;
+
+  /** What stood when Kafka was restored. A command that was under way may write it again. */
+  private Halt undone;
+
   private boolean hasLostCatalog;
   private boolean hasLostJournal;
 
@@ -65,7 +69,7 @@ final class Stops {
   /** Judges whatever this binding halts that was not halted before. */
   void bound(Catalog.Binding binding) {
     Halt halt = binding.history().halt();
-    if (halt != null && (standing == null || !standing.isOfAll())) {
+    if (halt != null && !halt.equals(undone) && (standing == null || !standing.isOfAll())) {
       boolean explained =
           halt.isOfAll()
               ? explainsAll(binding, halt)
@@ -91,8 +95,10 @@ final class Stops {
 
   private boolean explainsAll(Catalog.Binding binding, Halt halt) {
     boolean unproved =
-        halt.reason().startsWith("the source has restarted")
-            && (database.expiredMicros >= 0 || hasLostJournal);
+        binding.boot() != 1L + database.crashes
+            && (hasLostJournal
+                || (database.expiredMicros >= 0
+                    && halt.reason().startsWith("the source has restarted")));
     // A shard that is lost before its epoch has begun takes the epoch with it.
     boolean unbegun = binding.history().isNew() && standing != null;
     return hasLostCatalog || unproved || unbegun || database.partedBoot > epochBoot;
@@ -127,6 +133,7 @@ final class Stops {
     boolean lostThen = hasLostCatalog;
     return () -> {
       mendings.run();
+      undone = standing;
       standing = then;
       hasLostCatalog |= lostThen;
     };

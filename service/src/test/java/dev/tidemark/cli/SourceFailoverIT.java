@@ -132,13 +132,16 @@ class SourceFailoverIT {
     detachStandby();
     operator.ok("new-epoch", "--yes");
     operator.ok("status", "--wait-live=120");
-    int epoch = reader.pipeline().binding().orElseThrow().epoch();
+    var bound = reader.pipeline().binding().orElseThrow();
+    String keptBase = "SELECT tidemark_orders.seq_base(0)";
+    assertThat(pair.primary().query(keptBase)).asLong().isEqualTo(bound.history().seqBase());
+    assertThat(pair.standby().query(keptBase)).asLong().isZero();
 
     pair.primary().crash();
     promoteAndAwaitOutput();
 
     assertExact();
-    assertThat(reader.pipeline().binding().orElseThrow().epoch()).isEqualTo(epoch);
+    assertThat(reader.pipeline().binding().orElseThrow().epoch()).isEqualTo(bound.epoch());
   }
 
   @Test
