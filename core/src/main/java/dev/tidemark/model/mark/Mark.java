@@ -44,12 +44,9 @@ public sealed interface Mark {
           List<Fingerprint> fingerprints,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> absent)
       implements Mark {
-    public Heartbeat(Token token, long since, List<Fingerprint> fingerprints) {
-      this(token, since, fingerprints, null);
-    }
 
     public Heartbeat(Token token, long since) {
-      this(token, since, List.of());
+      this(token, since, List.of(), null);
     }
   }
 

@@ -68,7 +68,7 @@ class EarlierFingerprintTest {
 
   private void fingerprint(long file, Field column) {
     var now = Fixtures.fingerprint(1, file, 0, List.of(column), List.of());
-    shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now)));
+    shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now), null));
     shard.settle();
   }
 }

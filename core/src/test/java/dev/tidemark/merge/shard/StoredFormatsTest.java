@@ -160,7 +160,8 @@ class StoredFormatsTest {
                     100,
                     List.of(
                         Fixtures.fingerprint(
-                            7, 8, 9, List.of(new Fingerprint.Field(1, 2, true, 0)), List.of(3L)))),
+                            7, 8, 9, List.of(new Fingerprint.Field(1, 2, true, 0)), List.of(3L))),
+                    null),
                 new Mark.Scanned(
                     PLACEMENT, 100, 1, TOKEN, 2, List.of(new RunAddress(3, 4, 5)), true),
                 new Mark.Fold(PLACEMENT, 2, 1),

@@ -122,7 +122,7 @@ class UnannouncedRewriteTest {
   private void fingerprint(long relation, long file) {
     var column = new Fingerprint.Field(1, file, false, 0);
     var now = new Fingerprint(relation, file, 0, List.of(column), List.of(), List.of(), publishing);
-    shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now)));
+    shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now), null));
     shard.settle();
   }
 }

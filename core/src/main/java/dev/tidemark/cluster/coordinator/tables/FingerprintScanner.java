@@ -60,7 +60,7 @@ final class FingerprintScanner {
     Token token = session.token();
     return fingerprints.stream()
         .gather(Gatherers.windowFixed(MARK_TABLES))
-        .map(some -> new Mark.Heartbeat(token, 0, some).encode())
+        .map(some -> new Mark.Heartbeat(token, 0, some, null).encode())
         .toList();
   }
 }
