@@ -33,6 +33,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * report  pos state generation seq rows [gap-from gap-to]
  * partial ...                    a report that is not full
  * silent  pos                    a report that is not full, and leaves the table out
+ * blank                          the shard starts blank
  * skip                           Kafka says that reports were deleted unread
  * schema  seq                    a later schema; one from seq 1 is always there
  * compacted                      the topic was asked to be
@@ -125,6 +126,9 @@ final class Story {
       case "silent" ->
           progress.add(
               json("{'shard':0,'epoch':0,'pos':" + line.word(1) + ",'full':false,'lanes':[]}"));
+      case "blank" ->
+          progress.add(
+              json("{'shard':0,'epoch':0,'pos':0,'ts':0,'lanes':[{'table':'public.t','lane':0}]}"));
       case "skip" -> progress.skipped(line.lane());
       case "compacted" -> compacted = true;
       case "schema" -> schema(line);
@@ -179,7 +183,7 @@ final class Story {
   private void schema(Line line) {
     Schemas.add(
         json(
-            "{'table':'public.t','lane':%d,'partition':%1$d,'seq':%s,'topic':'%s','format':'%s','columns':[{'name':'%s','type':'text','kind':'%s'}],'key':[%s]}"
+            "{'table':'public.t','lane':%d,'partition':%1$d,'seq':%s,'topic':'%s','format':'%s','columns':[{'name':'%s','type':'text','kind':'%s'}],'key':[%s],'placement':%s,'pos':%s}"
                 .formatted(
                     line.lane(),
                     line.word(1),
@@ -187,7 +191,9 @@ final class Story {
                     line.field("format", "json"),
                     line.field("name", "v"),
                     line.field("kind", "text"),
-                    line.field("key", ""))),
+                    line.field("key", ""),
+                    line.field("placement", 0),
+                    line.field("pos", 0))),
         evidence);
   }
 
@@ -210,6 +216,8 @@ final class Story {
                     digest.low(),
                     line.field("events_to", Long.MAX_VALUE),
                     line.field("waiting", false))
+            + ",'format':'json','placement':"
+            + line.field("placement", 0)
             + (line.words().size() > 6
                 ? ",'gap':{'from':" + line.word(6) + ",'to':" + line.word(7) + "}"
                 : "");

@@ -27,6 +27,10 @@ class UndeclaredCausesTest {
           a needless gap | excuse LOST_LOG 55 65 | '' | a gap from 55 to 65 without
           a gap that begins too soon | LOST_LOG 55 65 | LOST_LOG 56 65 | a gap from 55 to 65 without
           a gap that ends too late | LOST_LOG 55 65 | LOST_LOG 55 64 | a gap from 55 to 65 without
+          a gap from zero in a lane that was never blank | report 100 live 95 10 1 55 65 | excuse LOST_TOPIC 90 200;report 100 live 95 10 1 0 99 | a gap from 0 to 99 without
+          a needless blank start | source 60 c - | blank;source 60 c - | starts blank without
+          a needless gap before a move | report 100 live 95 10 1 55 65 | report 100 live 95 10 1 96 99;schema 1 placement=1 pos=110;report 110 pending 110 0 0 placement=1 | a gap from 96 to 99 without
+          a needless gap after a move | report 100 live 95 10 1 55 65 | report 100 live 95 10 1 55 65;schema 1 placement=1 pos=110;report 120 pending 110 0 0 110 115 placement=1 | a gap from 110 to 115 without
           a needless repair | disturb 55 | disturb 95 | repairing at pos 70 without
           a needless failure | report 70 repairing | report 70 failed | failed at pos 70 without
           a needless truncate | source 95 - - | source 95 a -;source 95 a -;source 95 y -;source 95 z - | a truncate at seq 9 without
@@ -57,6 +61,19 @@ class UndeclaredCausesTest {
             .replace("record 10 95", "record 100 95")
             .replace("live 95 10", "live 95 100");
     assertThat(findings(LOST_TOPIC + jump)).isEmpty();
+  }
+
+  @Test
+  void aBlankLanesGapExcusesNoEventThatItHadVouchedFor() {
+    String story =
+        RIGHT
+            .replace("LOST_LOG 55 65", "LOST_TOPIC 55 200")
+            .replace(" 55 65", " 0 65")
+            .replace("source 60 c -", "blank\nsource 60 c -");
+
+    assertThat(findings(story)).isEmpty();
+    assertThat(findings(story.replace("early 3 35 insert 1 - y", "")))
+        .anyMatch(found -> found.contains("changes at pos 35 are in neither"));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tidemark.checker.consumer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidemark.checker.evidence.Columns;
 import dev.tidemark.checker.evidence.Deadline;
 import dev.tidemark.checker.evidence.Evidence;
@@ -10,13 +12,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * The checker's consumers: of progress, of schemas, and of the output under each isolation level.
+ * The checker's consumers: of progress, of schemas and blobs, and of the output under each
+ * isolation level.
  */
 public final class Consumers implements AutoCloseable {
   /** A check by digests may have gigabytes to read, and one consumer opens 200,000 records/s. */
@@ -54,8 +58,15 @@ public final class Consumers implements AutoCloseable {
           new Subscription(
               connection,
               true,
-              (name + ".schemas")::equals,
-              batch -> batch.forEach(record -> Schemas.add(record.value(), evidence))));
+              Set.of(name + ".schemas", name + "._blobs")::contains,
+              batch ->
+                  batch.forEach(record -> {
+                    if (record.topic().endsWith("._blobs")) {
+                      decoded.blobs.add(new String(record.key(), UTF_8), record.value());
+                    } else {
+                      Schemas.add(record.value(), evidence);
+                    }
+                  })));
     }
   }
 
@@ -98,6 +109,7 @@ public final class Consumers implements AutoCloseable {
         output.readToEnd(deadline);
         holds.push(output.hold());
       }
+      decoded.blobs.check();
       return action.get();
     } finally {
       holds.forEach(Hold::close);

@@ -31,11 +31,14 @@ public record Decoded(
   /** A table's format can change in the middle of its topic, so each value must tell its own. */
   public static Decoded of(
       ConsumerRecord<byte[], byte[]> record, Columns columns, boolean detailed) {
+    return of(record, columns, new Images(detailed, _ -> {}));
+  }
+
+  static Decoded of(ConsumerRecord<byte[], byte[]> record, Columns columns, Images images) {
     byte[] value = record.value();
     if (value == null) {
       return TOMBSTONE;
     }
-    Images images = new Images(detailed);
     if (value[0] == ARROW_OPENING) {
       return ArrowFormat.decode(record.key(), value, images);
     }

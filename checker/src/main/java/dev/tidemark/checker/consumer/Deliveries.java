@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what one consumer gets into evidence, and checks each record's headers, key and place. */
 public final class Deliveries {
+  final BlobPieces blobs;
   private final String earlyTopic;
 
   private final boolean committed;
@@ -54,6 +55,7 @@ public final class Deliveries {
     this.columns = columns;
     this.evidence = evidence;
     this.findings = findings;
+    blobs = new BlobPieces(findings);
   }
 
   /** Says which topics may hold several tables. Call it before {@link #add}. */
@@ -103,7 +105,10 @@ public final class Deliveries {
     String table = delivery.lane().table();
     Columns known = columns.get().get(table);
     Decoded decoded =
-        Decoded.of(delivery.record(), known == null ? Columns.UNKNOWN : known, evidence.detailed());
+        Decoded.of(
+            delivery.record(),
+            known == null ? Columns.UNKNOWN : known,
+            new Images(evidence.detailed(), blobs::referTo));
     if (decoded.records().isEmpty()) {
       Malformed.unless(
           delivery.record().value() == null && delivery.part() > 0,

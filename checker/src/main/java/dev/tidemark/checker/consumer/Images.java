@@ -10,6 +10,7 @@ import dev.tidemark.checker.evidence.RowIdentity;
 import java.io.ByteArrayOutputStream;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Builds the images of one Kafka record, cell by cell, in the order of their columns. */
 final class Images {
@@ -19,13 +20,15 @@ final class Images {
   }
 
   private final boolean detailed;
+  private final Consumer<String> references;
   private final Set<Appearance.Value> values = new HashSet<>();
   private final ByteArrayOutputStream encoded = new ByteArrayOutputStream();
   private int pendingNulls;
   private long cells;
 
   /** Unless {@code detailed}, it works out identities alone. */
-  Images(boolean detailed) {
+  Images(boolean detailed, Consumer<String> references) {
+    this.references = references;
     this.detailed = detailed;
   }
 
@@ -43,6 +46,9 @@ final class Images {
     if (detailed) {
       values.add(new Appearance.Value(column, kind));
       encode(utf8, offset, length);
+      if (length > 0 && utf8[offset] == 0) {
+        references.accept(new String(utf8, offset, length, UTF_8));
+      }
     }
     long cell = RowIdentity.cell(RowIdentity.column(column), utf8, offset, length);
     cells += cell;

@@ -57,7 +57,7 @@ final class JsonFormat {
   private static long key(byte[] key) {
     try (JsonParser in = PARSERS.createParser(key)) {
       in.nextToken();
-      return new JsonFormat(List.of(), new Images(false)).row(in).identity();
+      return new JsonFormat(List.of(), new Images(false, _ -> {})).row(in).identity();
     }
   }
 

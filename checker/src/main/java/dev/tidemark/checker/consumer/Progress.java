@@ -63,6 +63,9 @@ public final class Progress {
     Place previous = shards.get(shard);
     if (previous != null && report.path("ts").asLong(1) == 0) {
       // A shard that starts blank has no commit yet.
+      if (!causes.mayHaveLostATopicSince(previous.pos())) {
+        findings.add("progress", "shard " + shard + " starts blank without a cause");
+      }
       end(report);
       return;
     }
@@ -116,7 +119,7 @@ public final class Progress {
       Timeline timeline = timelineOf(lane);
       Report latest = timeline.latest();
       if (latest != null && ended.putIfAbsent(name, Math.max(pos, latest.pos())) == null) {
-        timeline.add(latest.ended(Math.max(pos, latest.pos())));
+        timeline.end(Math.max(pos, latest.pos()), causes.complete());
       }
     }
   }

@@ -90,7 +90,8 @@ public final class Causes {
     return false;
   }
 
-  public boolean mayHaveLostATopic() {
-    return !complete || excuses.stream().anyMatch(one -> one.kind == Kind.LOST_TOPIC);
+  public boolean mayHaveLostATopicSince(long pos) {
+    return !complete
+        || excuses.stream().anyMatch(one -> one.kind == Kind.LOST_TOPIC && pos <= one.toPos);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.checker.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +40,9 @@ public final class Timeline {
   private @Nullable Report firstOfEpoch;
   private int copies;
 
+  /** Where its events ended before it last started blank, which the lane itself cannot know. */
+  private long blankPos;
+
   public Timeline() {
     phases.add(new Phase(Long.MIN_VALUE, Promise.UNSURE, false));
   }
@@ -59,7 +64,7 @@ public final class Timeline {
       firstOfSpan = report;
     }
     if (report.gapTo() != 0) {
-      gaps.add(new Stretch(report.gapFrom(), report.gapTo()));
+      gaps.add(new Stretch(report.gapFrom() == 0 ? blankPos : report.gapFrom(), report.gapTo()));
     }
     boolean owed = phases.getLast().owesEvents() && !report.stopped();
     boolean running = report.live() || report.copying();
@@ -73,6 +78,18 @@ public final class Timeline {
     if (running) {
       Promise promise = report.live() ? Promise.LIVE : Promise.COPYING;
       begin(Math.max(report.pos(), report.generation()), promise, owed || !report.waiting());
+    }
+  }
+
+  /**
+   * Its shard starts blank, having come to this position. With {@code holdsToIt}, a gap from zero
+   * then excuses none of the events that the lane had vouched for.
+   */
+  public void end(long pos, boolean holdsToIt) {
+    Report last = requireNonNull(latest).ended(pos);
+    add(last);
+    if (holdsToIt && last.eventsTo() > 0) {
+      blankPos = last.eventsTo();
     }
   }
 

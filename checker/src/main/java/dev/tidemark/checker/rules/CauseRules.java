@@ -14,16 +14,16 @@ import java.util.function.Consumer;
 /**
  * A fault to a node costs only time. So where a test has declared all that it did, a lane has no
  * gap, failure, repair, truncate or jump without a cause.
+ *
+ * @param movedPos from here on the lane is emptied, as its table has another placement
  */
-record CauseRules(String table, Causes causes, Consumer<String> broken) {
+record CauseRules(String table, long movedPos, Causes causes, Consumer<String> broken) {
   private static final List<Causes.Kind> CAUSES_OF_GAPS =
       List.of(Causes.Kind.LOST_LOG, Causes.Kind.LOST_TOPIC, Causes.Kind.UNPUBLISHED);
 
   void checkReports(Timeline timeline, long reached) {
     for (Stretch gap : timeline.gaps()) {
-      // A lane that starts blank cannot know where its last event was.
-      boolean blank = gap.from() == 0 && causes.declares(Causes.Kind.LOST_TOPIC, table, gap.to());
-      if (!blank && CAUSES_OF_GAPS.stream().noneMatch(kind -> covers(kind, gap.from(), gap.to()))) {
+      if (CAUSES_OF_GAPS.stream().noneMatch(kind -> covers(kind, gap.from(), gap.to()))) {
         broken.accept("a gap from " + gap.from() + " to " + gap.to() + " without a cause");
       }
     }
@@ -34,7 +34,8 @@ record CauseRules(String table, Causes causes, Consumer<String> broken) {
       boolean unexcused =
           report.state().equals("failed")
               && !covers(Causes.Kind.UNPUBLISHED, report.pos(), Math.min(span.lastPos(), reached));
-      if (unexcused || (readAgain && report.pos() < causes.disturbedFrom(table))) {
+      if (unexcused
+          || (readAgain && report.pos() < Math.min(movedPos, causes.disturbedFrom(table)))) {
         broken.accept(report.state() + " at pos " + report.pos() + " without a cause");
       }
       wasLive |= report.live();
@@ -56,6 +57,10 @@ record CauseRules(String table, Causes causes, Consumer<String> broken) {
         boolean emptied = change.kind() == SourceChange.Kind.TRUNCATE;
         truncatesLeft += emptied ? 1 : 0;
         sourceLostARow |= emptied || change.before() != RowIdentity.NONE;
+      }
+      if (next.pos() >= movedPos && (previous == null || previous.pos() < movedPos)) {
+        truncatesLeft++;
+        sourceLostARow = true;
       }
       if (previous != null && next.pos() < previous.pos()) {
         broken.accept("pos falls at seq " + next.seq() + " without a cause");

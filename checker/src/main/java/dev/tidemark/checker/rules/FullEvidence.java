@@ -179,14 +179,14 @@ public final class FullEvidence implements Evidence {
     described.checkRecords(appearance(main));
     described.checkEarly(appearance(early));
     described.checkLast(table.left() ? null : table.columns(), context.outputs().get(table.name()));
-    if (causes.complete() && !table.left() && table.placement() == 0) {
-      CauseRules caused = new CauseRules(table.name(), causes, inMain);
+    if (causes.complete()) {
+      CauseRules caused = new CauseRules(table.name(), tenure(table).to(), causes, inMain);
       caused.checkReports(timeline, reached);
       caused.checkRecords(read(records, main), read(histories, table.name()));
     }
     // A record that was sent ahead stays uncommitted only while writes go on, or if a topic is
     // lost.
-    boolean mayRunAhead = causes.mayHaveLostATopic();
+    boolean mayRunAhead = causes.mayHaveLostATopicSince(0);
     return ResendRules.check(
             read(committed, main), read(uncommitted, main), skipped, mayRunAhead, inMain)
         + ResendRules.check(

@@ -6,11 +6,14 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** What the output has for the values of a row, by the manual's rule for rows over 32 MiB. */
+/** What the output has for the values of a row, by the manual's rule for the largest rows. */
 final class LargeValues {
   private static final long ROW_BYTES = 32 << 20;
+  private static final long JSON_BYTES = 94 << 20;
 
   private LargeValues() {}
 
@@ -19,11 +22,26 @@ final class LargeValues {
     for (String value : values) {
       characters += value == null ? 0 : value.length();
     }
-    if (characters < ROW_BYTES / 4 || size(values) <= ROW_BYTES) {
+    if (characters < ROW_BYTES / 4) {
       return values;
     }
-    List<@Nullable String> fewer = referring(values, 1 << 20);
-    return size(fewer) <= ROW_BYTES ? fewer : referring(values, 16 << 10);
+    return IntStream.of(Integer.MAX_VALUE, 1 << 20, 8 << 10)
+        .mapToObj(limit -> referring(values, limit))
+        .filter(row -> size(row) <= ROW_BYTES && sizeInJson(row) <= JSON_BYTES)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static long sizeInJson(List<@Nullable String> values) {
+    return values.stream()
+        .filter(Objects::nonNull)
+        .mapToLong(value ->
+            value.getBytes(UTF_8).length
+                + value
+                    .chars()
+                    .mapToLong(one -> "\"\\\n\r\t".indexOf(one) >= 0 ? 1 : one < ' ' ? 5 : 0)
+                    .sum())
+        .sum();
   }
 
   /** As the row is encoded for a digest. */
