@@ -124,7 +124,6 @@ public final class Appends {
           Errors error = Errors.forCode(result.errorCode());
           if (error == Errors.NONE) {
             write.stored(result.baseOffset());
-            brokerClient.acknowledged(requireNonNull(leaders.get(write.partition)));
             retries.progressed();
           } else if (write.answeredWith(error)) {
             passing = error;
@@ -178,6 +177,9 @@ public final class Appends {
     /** How many copies of the first part have been sent, and may have been stored. */
     private int inDoubt;
 
+    /** The smallest part that was too large. The next batch finds out anew, as limits change. */
+    private int refusedBytes = Integer.MAX_VALUE;
+
     Write(TopicPartition partition, MemoryRecords batch) {
       this.partition = partition;
       parts.add(batch);
@@ -192,10 +194,7 @@ public final class Appends {
         // The broker has hung up on it without reading it.
         inDoubt = 0;
       }
-      int refusedBytes =
-          Math.min(
-              requestBytes,
-              brokerClient.refusedBytes().getOrDefault(partition.topic(), Integer.MAX_VALUE));
+      refusedBytes = Math.min(refusedBytes, requestBytes);
       while (parts.getFirst().sizeInBytes() >= refusedBytes
           && BatchSplitter.records(parts.getFirst()) > 1) {
         cutFirst(parts.getFirst().sizeInBytes() / refusedBytes + 1);
@@ -225,9 +224,7 @@ public final class Appends {
         return true;
       } else if (OBJECTIONS.contains(error) && BatchSplitter.records(parts.getFirst()) > 1) {
         if (error != Errors.INVALID_RECORD) {
-          brokerClient
-              .refusedBytes()
-              .merge(partition.topic(), parts.getFirst().sizeInBytes(), Math::min);
+          refusedBytes = parts.getFirst().sizeInBytes();
         }
         cutFirst(2);
       } else if (OBJECTIONS.contains(error) || error == Errors.TOPIC_AUTHORIZATION_FAILED) {

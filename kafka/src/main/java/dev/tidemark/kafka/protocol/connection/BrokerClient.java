@@ -52,7 +52,6 @@ public final class BrokerClient implements AutoCloseable {
       Set.of(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.TOPIC_AUTHORIZATION_FAILED);
 
   private final Set<Node> used = new HashSet<>();
-  private final Map<String, Integer> refusedBytes = new HashMap<>();
   private final SizeLimits sizeLimits = new SizeLimits(this);
   private final Metrics metrics = new Metrics();
   private final BrokerMonitor brokerMonitor;
@@ -113,14 +112,14 @@ public final class BrokerClient implements AutoCloseable {
 
   /**
    * A broker that has been cut off still claims what it led, and answers reads from its old copy.
-   * Kafka's client keeps the later of two leaders, so a second broker's word exposes it.
+   * Kafka's client keeps the later of two leaders, so another replica's word exposes it.
    */
   public void confirmLeaders(Collection<TopicPartition> partitions) {
-    askTwo(partitions);
+    askReplicas(partitions);
   }
 
   /**
-   * As {@link #confirmLeaders}, and returns the partitions less those that both brokers now call
+   * As {@link #confirmLeaders}, and returns the partitions less those that all brokers now call
    * missing or denied.
    */
   public Set<TopicPartition> existing(Collection<TopicPartition> partitions) {
@@ -132,7 +131,7 @@ public final class BrokerClient implements AutoCloseable {
       Collection<TopicPartition> partitions, Consumer<TopicPartition> denied) {
     Set<TopicPartition> found = new HashSet<>();
     Set<String> hidden = new HashSet<>();
-    for (MetadataResponse answer : askTwo(partitions)) {
+    for (MetadataResponse answer : askReplicas(partitions)) {
       hidden.addAll(answer.topicsByError(Errors.TOPIC_AUTHORIZATION_FAILED));
       Map<String, Errors> errors = answer.errors();
       Cluster cluster = answer.buildCluster();
@@ -148,17 +147,13 @@ public final class BrokerClient implements AutoCloseable {
     return found;
   }
 
-  private List<MetadataResponse> askTwo(Collection<TopicPartition> partitions) {
+  private List<MetadataResponse> askReplicas(Collection<TopicPartition> partitions) {
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
     metadata.want(names);
-    List<MetadataResponse> answers = names.isEmpty() ? List.of() : TopicMetadata.ofTwo(this, names);
+    List<MetadataResponse> answers =
+        names.isEmpty() ? List.of() : TopicMetadata.confirmed(this, names);
     answers.forEach(answer -> metadata.updateWithCurrentRequestVersion(answer, true, now()));
     return answers;
-  }
-
-  /** The smallest batch that each topic has refused as too large on this client. */
-  Map<String, Integer> refusedBytes() {
-    return refusedBytes;
   }
 
   SizeLimits sizeLimits() {
@@ -182,17 +177,6 @@ public final class BrokerClient implements AutoCloseable {
   public @Nullable Node anyBroker() {
     heedBrokerMonitor();
     return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
-  }
-
-  /** As {@link BrokerMonitor#witness}; null if there is none, or Kafka has given it up. */
-  @Nullable Node witness() {
-    heedBrokerMonitor();
-    int id = brokerMonitor.witness();
-    return id < 0 ? null : metadata.fetch().nodeById(id);
-  }
-
-  void acknowledged(Node broker) {
-    brokerMonitor.acknowledged(broker.id());
   }
 
   /** Whether any broker answers this new client within a few seconds. */

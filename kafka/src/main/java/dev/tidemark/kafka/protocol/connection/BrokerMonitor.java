@@ -37,22 +37,12 @@ final class BrokerMonitor implements AutoCloseable {
   private long watchUntilMillis;
   private boolean closed;
   private volatile @Nullable Loss loss;
-  private volatile int witness = -1;
 
   /** The first answer that lacked a broker, less its topics, and when it came. */
   record Loss(MetadataResponse brokersOnly, long millis) {}
 
   BrokerMonitor(Supplier<BrokerClient> connect) {
     this.connect = connect;
-  }
-
-  /** The id of the broker that has last acknowledged a write of this process, or -1. */
-  int witness() {
-    return witness;
-  }
-
-  void acknowledged(int broker) {
-    witness = broker;
   }
 
   /** Takes note of any broker's list of brokers. */

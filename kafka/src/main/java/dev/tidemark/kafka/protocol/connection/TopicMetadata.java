@@ -1,8 +1,12 @@
 package dev.tidemark.kafka.protocol.connection;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -40,40 +44,35 @@ public final class TopicMetadata {
         || missing(brokerClient, List.of(topic)).isEmpty();
   }
 
-  /** Those of these topics that neither of two brokers knows. */
+  /** Those of these topics that no broker knows. */
   public static Set<String> missing(BrokerClient brokerClient, List<String> topics) {
     Set<String> missing = new HashSet<>(topics);
     if (!missing.isEmpty()) {
-      for (MetadataResponse answer : ofTwo(brokerClient, topics)) {
+      for (MetadataResponse answer : confirmed(brokerClient, topics)) {
         missing.retainAll(answer.topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
       }
     }
     return missing;
   }
 
-  /** The brokers that two of them agree on. One that is cut off still lists itself. */
+  /** The brokers that a topic's replicas agree on. One that is cut off still lists itself. */
   public static List<Node> brokers(BrokerClient brokerClient, String anyTopic) {
-    List<MetadataResponse> answers = ofTwo(brokerClient, List.of(anyTopic));
+    List<MetadataResponse> answers = confirmed(brokerClient, List.of(anyTopic));
     return answers.getFirst().brokers().stream()
         .filter(broker -> answers.stream().allMatch(answer -> answer.brokers().contains(broker)))
         .toList();
   }
 
   /**
-   * At least two brokers', or the only one's, as one that is cut off with this node is not enough.
-   * They include all but one of each partition's replicas. A write takes two replicas, so one that
-   * is asked knows the leader that took the last. They are also most of the brokers, as a few that
-   * are cut off do not know that a partition has been moved off them.
-   *
-   * <p>Even most brokers can be cut off, and only a write shows that: theirs wait for the replica
-   * that has replaced them. So the first to be asked is the one that has acknowledged the last.
+   * Answers of which one is up to date. A broker that is cut off from the controllers goes on with
+   * its old view, and no count of brokers outvotes it, as most may be cut off. But only a replica
+   * that is alive in that view can have taken a partition over. So all of those are heard, and one
+   * that is silent is waited for until Kafka gives it up, as a write would wait for it.
    */
-  static List<MetadataResponse> ofTwo(BrokerClient brokerClient, List<String> topics) {
-    Retries retries = brokerClient.retries("ask two brokers about " + topics.getFirst());
-    Node witness = brokerClient.witness();
-    for (Node first = witness != null ? witness : brokerClient.anyBroker();
-        ;
-        first = brokerClient.anyBroker()) {
+  static List<MetadataResponse> confirmed(BrokerClient brokerClient, List<String> topics) {
+    Retries retries = brokerClient.retries("ask the replicas of " + topics.getFirst());
+    while (true) {
+      Node first = brokerClient.anyBroker();
       // An address to bootstrap from has no id, and may stand for any broker.
       if (first != null && first.id() >= 0) {
         List<MetadataResponse> answers =
@@ -86,45 +85,42 @@ public final class TopicMetadata {
     }
   }
 
-  /** Empty if too few answer. */
+  /** Empty unless all the {@link #witnesses} of some answer have answered. */
   static List<MetadataResponse> askAround(
       Node first, Function<Node, @Nullable MetadataResponse> ask) {
-    MetadataResponse one = ask.apply(first);
-    if (one == null) {
-      return List.of();
-    }
-    List<MetadataResponse> answers = new ArrayList<>(List.of(one));
-    List<Node> unheard = new ArrayList<>(one.brokers());
-    unheard.removeIf(broker -> broker.id() == first.id());
-    List<Node> untried = new ArrayList<>(unheard);
-    for (List<Node> wanted = unheard; !wanted.isEmpty(); ) {
-      Node next = untried.stream().filter(wanted::contains).findFirst().orElse(null);
+    Map<Integer, MetadataResponse> answers = new LinkedHashMap<>();
+    List<List<Integer>> witnessIds = new ArrayList<>();
+    Set<Integer> asked = new HashSet<>();
+    Deque<Node> wanted = new ArrayDeque<>(List.of(first));
+    Deque<Node> others = new ArrayDeque<>();
+    while (!wanted.isEmpty() || witnessIds.stream().noneMatch(answers.keySet()::containsAll)) {
+      Node next = wanted.isEmpty() ? others.poll() : wanted.poll();
       if (next == null) {
         return List.of();
       }
-      untried.remove(next);
-      MetadataResponse answer = ask.apply(next);
+      MetadataResponse answer = asked.add(next.id()) ? ask.apply(next) : null;
       if (answer != null) {
-        answers.add(answer);
-        unheard.remove(next);
-        wanted = unheardReplicas(one, unheard);
-        if (wanted.isEmpty() && answers.size() <= unheard.size()) {
-          wanted = unheard;
-        }
+        List<Node> witnesses = witnesses(answer);
+        answers.put(next.id(), answer);
+        witnessIds.add(witnesses.stream().map(Node::id).toList());
+        wanted.addAll(witnesses);
+        others.addAll(answer.brokers());
       }
     }
-    return answers;
+    return List.copyOf(answers.values());
   }
 
-  /** Of a partition that has two such, which could have taken a write together. */
-  private static List<Node> unheardReplicas(MetadataResponse answer, List<Node> unheard) {
-    return answer.topicMetadata().stream()
-        .flatMap(topic -> topic.partitionMetadata().stream())
-        .map(partition ->
-            unheard.stream().filter(one -> partition.replicaIds.contains(one.id())).toList())
-        .filter(replicas -> replicas.size() > 1)
-        .findFirst()
-        .orElse(List.of());
+  /** The living replicas in this view. Any broker may know a topic for which it has none. */
+  private static List<Node> witnesses(MetadataResponse answer) {
+    Set<Integer> replicas = new HashSet<>();
+    for (MetadataResponse.TopicMetadata topic : answer.topicMetadata()) {
+      List<MetadataResponse.PartitionMetadata> partitions = topic.partitionMetadata();
+      if (partitions.isEmpty()) {
+        return List.copyOf(answer.brokers());
+      }
+      partitions.forEach(partition -> replicas.addAll(partition.replicaIds));
+    }
+    return answer.brokers().stream().filter(broker -> replicas.contains(broker.id())).toList();
   }
 
   private static MetadataRequest.Builder about(List<String> topics) {

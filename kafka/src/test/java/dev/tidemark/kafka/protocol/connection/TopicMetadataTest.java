@@ -19,12 +19,23 @@ import org.junit.jupiter.api.Test;
 class TopicMetadataTest {
   @Test
   void twoBrokersThatAreOutOfDateDoNotSettleWhoLeads() {
-    assertThat(leadersHeard(Set.of(0, 1, 2, 3, 4))).containsExactly(0, 0, 3);
+    assertThat(leadersHeard(Set.of(0, 1, 2, 3, 4))).containsExactly(0, 3, 3);
   }
 
   @Test
-  void oneReplicaMayBeSilent() {
-    assertThat(leadersHeard(Set.of(0, 1, 4))).containsExactly(0, 0, 3);
+  void aReplicaMayBeSilentOnceKafkaHasGivenItUp() {
+    assertThat(leadersHeard(Set.of(0, 1, 3))).isEmpty();
+
+    List<MetadataResponse> answers =
+        TopicMetadata.askAround(
+            new Node(0, "b0", 9092),
+            broker ->
+                switch (broker.id()) {
+                  case 0, 1 -> ledBy(0, List.of(0, 3, 4), 5);
+                  case 3 -> ledBy(3, List.of(0, 3, 4), 4);
+                  default -> null;
+                });
+    assertThat(leaders(answers)).containsExactly(0, 3);
   }
 
   @Test
@@ -37,16 +48,24 @@ class TopicMetadataTest {
     assertThat(leadersHeard(Set.of(0, 1, 2, 3, 4), List.of(0, 1, 2), List.of(2, 3, 4))).contains(3);
   }
 
-  /** Those two could acknowledge no write, as their in-sync replicas include the third. */
   @Test
-  void norDoTwoThatKnowOfOnlyOneOtherOnceThatHasAcknowledgedAWrite() {
+  void norDoTwoThatKnowOfOnlyOneOther() {
     List<MetadataResponse> answers =
         TopicMetadata.askAround(
-            new Node(2, "b2", 9092),
+            new Node(0, "b0", 9092),
             broker ->
                 broker.id() < 2 ? ledBy(0, List.of(0, 1, 2), 3) : ledBy(3, List.of(2, 3, 4), 5));
 
     assertThat(leaders(answers)).contains(3);
+  }
+
+  @Test
+  void evenIfThatOtherIsOutOfReach() {
+    assertThat(
+            TopicMetadata.askAround(
+                new Node(0, "b0", 9092),
+                broker -> broker.id() < 2 ? ledBy(0, List.of(0, 1, 2), 3) : null))
+        .isEmpty();
   }
 
   private static List<Integer> leadersHeard(Set<Integer> reachable) {
