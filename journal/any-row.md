@@ -17,8 +17,8 @@ Each had a marked test. PostgreSQL sends rows of up to 1 GB, and a stock broker 
 The reference begins with a zero byte, which no text of PostgreSQL has. So it needs no flag in any format, and a PostgreSQL sink that gets one in a text column fails loudly.
 `LargeRow` is the one function for the log and for `COPY`. It works on disk, in pieces of 512 KiB. The checker has its own copy of the rule.
 
-The first limit is 1 MiB because no B-tree entry can hold more (2,704 bytes, at LZ4's best of 255 to 1), so a key or a chunk column is never replaced. The second, 16 KiB, applies only to a row with over 32 values near 1 MiB.
-An indexed value of over 16 KiB that compresses to 2,704 bytes, in such a row, would be ordered by its reference. That is not handled, and `verify` would show it.
+The first limit is 1 MiB because no B-tree entry can hold more (2,704 bytes, at LZ4's best of 255 to 1), so a key or a chunk column is never replaced. The second, 8 KiB, applies only to a row with dozens of values near 1 MiB, and lets 1,600 columns of control characters fit.
+An indexed value in such a row would be ordered by its reference. So a copy that has to place one stops, keeps the change as an early event, and asks for another `chunk_column`. Replacing the largest values first would only have made that rarer.
 
 Pieces are events of the transaction's buffer, and are stored at its commit. My first plan stored them while decoding, which would have leaked a column whose grant the same transaction takes away.
 
@@ -46,7 +46,17 @@ Beyond the limit the relay stops and names the heap that it needs, where it made
 | Refuse to start under 400 MB | Most pipelines have no such row, and the trials of 1,000 nodes use less. |
 | Blobs for whatever this heap cannot hold | Images would differ from node to node. |
 
+## Rows that grow as JSON
+
+A control character takes six bytes, so a row or an update of over 94 MiB as JSON still failed its table.
+
+| option | why not |
+|---|---|
+| Count on compression, and park what is refused | One update could take 384 MiB in the encoder and in every consumer. |
+| Blobs from 47 MiB, so that any update fits | 0.5.0 has emitted rows between 47 and 94 MiB, whose deletes would then have other images. |
+| **Blobs from 94 MiB, and a larger update in two halves (chosen)** | No release has emitted either, so no record changes. |
+
 ## What remains
 
-A row under 32 MiB that would take over 94 MiB as JSON, as one full of control characters, still fails its table. A relay does not hand its role to a node with a larger heap.
+`debezium` spells arrays out, which the rule for rows cannot know. Such a record goes out compressed, or is parked. It was not tried. A relay does not hand its role to a node with a larger heap.
 The simulator has no rows of this size.

@@ -3,12 +3,15 @@ package dev.tidemark.endtoend;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.checker.Verdict;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.blob.Blob;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,13 +38,7 @@ class LargeRowsIT {
   void anUpdateThatIsTooLargeForTheHeapWaitsForALargerOne() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).build()) {
       copyAndUpdate(rig, 32);
-      rig.watch()
-          .await(
-              "status names the cure", () -> rig.run("status").out().contains("a heap of 512 MB"));
-
-      rig.killNodes();
-      rig.nodes().getFirst().setEnvironment(Map.of("_JAVA_OPTIONS", "-Xmx512m"));
-      rig.startNodes();
+      awaitALargerHeap(rig);
 
       assertThat(rig.assertExact().recopies()).isZero();
     }
@@ -94,6 +91,51 @@ class LargeRowsIT {
     }
   }
 
+  /** With two lanes, the checker takes a delete and an insert for an update. */
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "debezium"})
+  void rowsThatGrowAsJsonAreEventsToo(String format) {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .heapMegabytes(512)
+            .set("output.format", format)
+            .set("tables.\"public.t\".partitions", 2)
+            .build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      rig.checker()
+          .rebase(() ->
+              server.execute(
+                  "CREATE TABLE t (id int PRIMARY KEY, note text); ALTER TABLE t REPLICA IDENTITY FULL",
+                  "INSERT INTO t VALUES (1, repeat(chr(1), 16 << 20))"));
+      rig.startNodes();
+      rig.assertExact();
+      server.execute(
+          "INSERT INTO t VALUES (2, repeat(chr(1), 15 << 20))", "UPDATE t SET note = note || id");
+
+      Verdict verdict = rig.assertExact();
+      assertThat(List.of(verdict.recopies(), verdict.gaps())).containsOnly(0);
+    }
+  }
+
+  @Test
+  void theLargestUpdateIsParkedAndDeliveredOnTheSameHeap() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(512).build()) {
+      TopicAccess topics = new TopicAccess(rig);
+      copyAndUpdate(rig, 32);
+      rig.assertExact();
+      topics.refuseWrites("rig.public.t", true);
+      ((TestPostgres) rig.source()).server().execute("UPDATE t SET id = 3", "UPDATE t SET id = 4");
+      rig.watch().await("it is parked", () -> rig.run("status").out().contains("records are kept"));
+      topics.refuseWrites("rig.public.t", false);
+
+      rig.watch().await("it is exact", () -> rig.run("verify").code() == 0);
+      List<String> ops = new ArrayList<>();
+      topics.forEachRecord("rig.public.t", record -> ops.add(record.value().split("\"", 9)[7]));
+      assertThat(ops).containsExactly("read", "update", "update", "update");
+    }
+  }
+
   @Test
   void purgeDeletesTheBlobsOfAColumnThatIsExcludedLater() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
@@ -138,12 +180,21 @@ class LargeRowsIT {
     "json, 256, 3",
     "arrow, 256, 20",
     "debezium, 256, 20",
+    "json, 256, 32",
     "json, 512, 32",
     "arrow, 512, 32",
     "debezium, 512, 32"
   })
   void soDoTheyUpToTheLimitInEveryFormat(String format, int heapMegabytes, int rowMegabytes) {
     manyLargeRows(format, heapMegabytes, rowMegabytes);
+  }
+
+  private static void awaitALargerHeap(Rig rig) {
+    rig.watch()
+        .await("status names the cure", () -> rig.run("status").out().contains("a heap of 512 MB"));
+    rig.killNodes();
+    rig.nodes().getFirst().setEnvironment(Map.of("_JAVA_OPTIONS", "-Xmx512m"));
+    rig.startNodes();
   }
 
   private static void manyLargeRows(String format, int heapMegabytes, int rowMegabytes) {
@@ -170,6 +221,9 @@ class LargeRowsIT {
       rig.startNodes();
       rig.assertExact();
       server.execute(forEachTable("UPDATE t# SET id = 3 WHERE id = 1;"));
+      if (2 * rowMegabytes > heapMegabytes / 6) {
+        awaitALargerHeap(rig);
+      }
       assertThat(rig.assertExact().recopies()).isZero();
     }
   }

@@ -30,13 +30,12 @@ final class LaneMerger {
       if (lane.work().active()) {
         lane.freeze();
       }
-    } else if (!RecordLimit.admits(capture, row.before(), row.after())) {
-      // The change has no event of its own, so consumers are told of a gap.
-      lane.unfollow();
-      throw RecordLimit.exceeded();
     } else if (RawCharacters.occurIn(row.before()) || RawCharacters.occurIn(row.after())) {
       lane.unfollow();
       throw RawCharacters.found();
+    } else if (!RecordLimit.admits(capture, row.before(), row.after())) {
+      halves(lane, new Entry.Row(row.number(), row.relation(), row.layout(), row.before(), null));
+      halves(lane, new Entry.Row(row.number(), row.relation(), row.layout(), null, row.after()));
     } else if (lane.isLive() && lane.placement.lanes() == 1) {
       lane.output.emitter.change(lane.output.lane(), row.before(), row.after(), null, null);
     } else {
@@ -85,10 +84,14 @@ final class LaneMerger {
     try {
       before = half(lane, row.before());
       after = half(lane, row.after());
-    } catch (UnorderedValueException e) {
+    } catch (UnorderedValueException | TableException e) {
       // The value has no place in its column's order, so we cannot tell whether it is covered. A
-      // frozen lane covers nothing, so after freezing the change goes to early.
-      lane.freeze();
+      // lane that is frozen or stopped covers nothing, so the change then goes to early.
+      if (e instanceof TableException) {
+        lane.stop(String.valueOf(e.getMessage()));
+      } else {
+        lane.freeze();
+      }
       before = half(lane, row.before());
       after = half(lane, row.after());
     }
@@ -189,7 +192,6 @@ final class LaneMerger {
             throw new TableException(
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
-          RecordLimit.check(copy.capture(), segment);
           if (copy.abandoned().isEmpty()) {
             // Abandoned rows are in the topic already, and the table could never start afresh.
             RawCharacters.check(segment);

@@ -13,12 +13,19 @@ public record Blob(String sha256, long bytes) {
   /** Every piece but the last has this size. Part of the format. */
   public static final int PIECE_BYTES = 512 << 10;
 
+  private static final Slice PREFIX = Slice.utf8("\0blob:");
+
   /** A part of a blob's text, whose bytes are valid only during the call that is given it. */
   public record Piece(TableName table, Blob blob, int index, Slice bytes) {}
 
   /** No text of the source has a zero byte, so no value can pass for a reference. */
   public Slice reference() {
-    return Slice.utf8("\0blob:" + sha256 + ":" + bytes);
+    return Slice.utf8(PREFIX.text() + sha256 + ":" + bytes);
+  }
+
+  public static boolean isReference(Slice text) {
+    return text.length() > PREFIX.length()
+        && new Slice(text.array(), text.offset(), PREFIX.length()).equals(PREFIX);
   }
 
   public int pieces() {

@@ -11,24 +11,28 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers on disk a row that may be over {@link Image#MAX_BYTES}, and makes its image. In such a
- * row the large values become {@link Blob}s. That depends on nothing but the row, so the log and a
- * read give the same image.
+ * Gathers on disk a row that may be too large, as an image or as JSON, and makes its image. In such
+ * a row the large values become {@link Blob}s. That depends on nothing but the row, so the log and
+ * a read give the same image.
  */
 public final class LargeRow implements AutoCloseable {
   /**
    * Values above the first of these that lets the row fit become blobs. No index can hold a value
    * above the first, and a row's 1,600 columns fit under the second. Part of the format.
    */
-  private static final List<Long> LIMITS = List.of(Long.MAX_VALUE, 1L << 20, 16L << 10);
+  private static final List<Long> LIMITS = List.of(Long.MAX_VALUE, 1L << 20, 8L << 10);
+
+  /** An image of this size needs no blob, whatever it holds. */
+  public static final int SAFE_BYTES = (int) (JsonSize.MAX_BYTES / JsonSize.ESCAPE_BYTES);
 
   /** Its text is in the file, in the pieces of a blob. */
-  private record Cell(SpillFile file, long offset, Blob blob) {
+  private record Cell(SpillFile file, long offset, Blob blob, long jsonBytes) {
     void forEachPiece(ObjIntConsumer<Slice> pieces) {
       SpillFile.Blocks blocks = file.blocksFrom(offset);
       for (int index = 0; index < blob.pieces(); index++) {
@@ -43,6 +47,7 @@ public final class LargeRow implements AutoCloseable {
   private final ByteWriter piece = new ByteWriter(Blob.PIECE_BYTES);
   private long cellOffset;
   private long cellBytes;
+  private long cellJsonBytes;
 
   /** It begins with the cells of this image, trailing NULLs included. */
   public LargeRow(Path spillDirectory, Slice firstCells) {
@@ -67,6 +72,7 @@ public final class LargeRow implements AutoCloseable {
   /** Adds to the text of the next cell, until {@link #endCell}. */
   public void append(Slice text) {
     cellBytes += text.length();
+    cellJsonBytes += JsonSize.of(text);
     sha256.update(text.array(), text.offset(), text.length());
     for (int at = text.offset(); at < text.end(); ) {
       int step = Math.min(text.end() - at, Blob.PIECE_BYTES - piece.length());
@@ -81,9 +87,10 @@ public final class LargeRow implements AutoCloseable {
   public void endCell() {
     endPiece();
     Blob blob = new Blob(HexFormat.of().formatHex(sha256.digest()), cellBytes);
-    cells.add(new Cell(file, cellOffset, blob));
+    cells.add(new Cell(file, cellOffset, blob, cellJsonBytes));
     cellOffset = file.size();
     cellBytes = 0;
+    cellJsonBytes = 0;
   }
 
   /** First hands over the pieces of the blobs that the image refers to. */
@@ -93,8 +100,7 @@ public final class LargeRow implements AutoCloseable {
       kept--;
     }
     List<@Nullable Cell> row = cells.subList(0, kept);
-    long limit =
-        LIMITS.stream().filter(one -> bytes(row, one) <= Image.MAX_BYTES).findFirst().orElseThrow();
+    long limit = LIMITS.stream().filter(one -> fits(row, one)).findFirst().orElseThrow();
     ByteWriter image = new ByteWriter((int) bytes(row, limit) + Long.SIZE);
     for (Cell cell : row) {
       if (cell == null) {
@@ -121,6 +127,18 @@ public final class LargeRow implements AutoCloseable {
       file.append(piece.slice());
       piece.setLength(0);
     }
+  }
+
+  private static boolean fits(List<@Nullable Cell> row, long limit) {
+    long jsonBytes =
+        row.stream()
+            .filter(Objects::nonNull)
+            .mapToLong(cell ->
+                cell.blob().bytes() > limit
+                    ? JsonSize.of(cell.blob().reference())
+                    : cell.jsonBytes())
+            .sum();
+    return bytes(row, limit) <= Image.MAX_BYTES && jsonBytes <= JsonSize.MAX_BYTES;
   }
 
   /** Of the image in which the values above this limit are blobs. */

@@ -1,7 +1,9 @@
 package dev.tidemark.model.chunk;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.source.TableException;
 import java.math.BigDecimal;
 
 /**
@@ -14,6 +16,11 @@ record Value(int band, BigDecimal number, Slice bytes) implements Comparable<Val
 
   /** Throws {@link UnorderedValueException} for text that has no place in the column's order. */
   static Value of(Column column, Slice text) {
+    if (Blob.isReference(text)) {
+      throw new TableException(
+          "its copy is cut by %s, and one row is so large that this value is a blob; set another chunk_column, and run tidemark resnapshot"
+              .formatted(column.name()));
+    }
     try {
       return switch (column.order()) {
         case BYTES -> new Value(0, BigDecimal.ZERO, text);

@@ -7,6 +7,7 @@ import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -30,6 +31,7 @@ import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.MutedOutput;
+import dev.tidemark.output.Op;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
@@ -95,13 +97,19 @@ class MergerTest {
     merger =
         new Merger(
             0, MergerState.EMPTY, reader, new MemoryWindowStore(), mirror, BUDGET_BYTES, spills);
+    startCutBy(0);
+  }
+
+  private void startCutBy(int chunkColumn) {
     Column column =
         new Column("c", "int", Column.Kind.INTEGER, Column.Order.NUMBER, true, List.of());
     Shape shape =
         new Shape(
             PLACEMENT.table(), RELATION, LAYOUT, List.of(column, column), List.of(), List.of());
     Settings settings = Fixtures.settings(Format.JSON, false, false, false, false);
-    mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, 0, false, 0, 0));
+    mark(
+        new Mark.Start(
+            new Capture(shape, PLACEMENT, settings, List.of(chunkColumn)), 0, txid, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));
     mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
@@ -150,26 +158,40 @@ class MergerTest {
   }
 
   @Test
-  void aChangeThatKafkaCouldRefuseFailsItsTableAndIsNotEmitted() {
+  void anUpdateThatFitsNoRecordIsADeleteAndAnInsert() {
     high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
     Slice plain = Image.of(List.of("1", "x".repeat(Image.MAX_BYTES - 16)));
+    Slice escaped = Image.of(List.of("1", "\1".repeat(12 << 20)));
     change(null, plain);
     change(plain, plain);
-    change(plain, Image.of(List.of("1", "\1".repeat(12 << 20))));
+    change(plain, escaped);
 
-    assertThat(mirror.changes).hasSize(2);
-    assertThat(merger.report(txid, true).lanes().getFirst().error()).contains("94 MiB");
+    assertThat(mirror.changes)
+        .map(Op::of)
+        .containsExactly(Op.INSERT, Op.UPDATE, Op.DELETE, Op.INSERT);
+    assertThat(plain.equals(mirror.changes.get(2).before())).isTrue();
+    assertThat(escaped.equals(mirror.changes.get(3).after())).isTrue();
+    assertThat(mirror.ending).isEqualTo(RecordFlags.EXACT);
   }
 
+  /** The source orders the row by its value, and not by the reference. */
   @Test
-  void aCopiedRowThatKafkaCouldRefuseFailsItsTableAndIsNotEmitted() {
-    high(
-        seeingAll(),
-        Chunk.of(Range.ALL),
-        Map.of(Image.of(List.of("1", "\1".repeat(16 << 20))), 1L));
+  void aBlobInTheChunkColumnStopsTheCopyUntilItIsCutByAnother() {
+    Slice large = Image.of(List.of(new Blob("00", 20_000).reference().text(), "5"));
+    high(seeingAll(), Chunk.of(new Range(List.of(), List.of("5"))), Map.of());
+    change(null, large);
+    change(null, row(1, 0));
+    assertThat(merger.report(txid, true).lanes().getFirst().error()).contains("chunk_column");
+    assertThat(mirror.early).isEqualTo(2);
 
-    assertThat(mirror.segments).isEmpty();
-    assertThat(merger.report(txid, true).lanes().getFirst().error()).contains("94 MiB");
+    mark(new Mark.Resnapshot(PLACEMENT));
+    startCutBy(1);
+    Token token = seeingAll();
+    change(null, large);
+    high(token, Chunk.of(Range.ALL), Map.of(large, 1L, row(1, 0), 1L));
+
+    assertThat(mirror.counts).isEqualTo(Map.of(large, 2L, row(1, 0), 1L));
+    assertThat(mirror.ending).isEqualTo(RecordFlags.EXACT);
   }
 
   @Test
@@ -361,7 +383,8 @@ class MergerTest {
     builder.flush();
     staging.add(segments);
     List<Staged> staged = List.of(new Staged(staging.size() - 1, 1));
-    mark(new Mark.High(PLACEMENT, generation, 1, token, chunk, staged, false, false));
+    boolean isRepair = merger.copies().stream().anyMatch(CopyView::repair);
+    mark(new Mark.High(PLACEMENT, generation, 1, token, chunk, staged, isRepair, false));
   }
 
   private Token seeingAll() {

@@ -122,7 +122,7 @@ final class TupleImage implements AutoCloseable {
   }
 
   private boolean fits(int length) {
-    return large == null && length <= Image.MAX_BYTES - LENGTH_BYTES - image.length();
+    return large == null && length <= LargeRow.SAFE_BYTES - LENGTH_BYTES - image.length();
   }
 
   private int endCell() {

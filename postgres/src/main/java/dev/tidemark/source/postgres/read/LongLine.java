@@ -3,13 +3,12 @@ package dev.tidemark.source.postgres.read;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.blob.LargeRow;
-import dev.tidemark.model.row.Image;
 import dev.tidemark.source.postgres.connection.Wire;
 
 /** As {@link CopyText}, for a line that is not held in memory. */
 final class LongLine {
   /** The image of a shorter line fits, though a cell's length takes more bytes than a tab. */
-  static final int LEAST_BYTES = Image.MAX_BYTES - (16 << 10);
+  static final int LEAST_BYTES = LargeRow.SAFE_BYTES - (16 << 10);
 
   private LongLine() {}
 
