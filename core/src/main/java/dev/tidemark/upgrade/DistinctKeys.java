@@ -76,10 +76,13 @@ final class DistinctKeys implements Step {
     return movesRows
         || !DebeziumCodec.haveSameKeySchemas(plain, distinct)
         || !textTypes.stream().allMatch(MOSTLY_ALIKE.asMatchPredicate())
-        || (!textTypes.isEmpty() && hasRareKey(old, plain, lane));
+        || (!textTypes.isEmpty() && mayHaveRareKey(old, plain, lane));
   }
 
-  private boolean hasRareKey(OldData old, Capture table, int lane) {
+  private boolean mayHaveRareKey(OldData old, Capture table, int lane) {
+    if (old.outputKeys().hasExpired(table.placement().topic(), table.placement().partition(lane))) {
+      return true;
+    }
     return withRareKeys
         .computeIfAbsent(
             new Partition(table.placement().topic(), table.placement().partition(lane)),

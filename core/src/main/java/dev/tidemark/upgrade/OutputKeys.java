@@ -6,4 +6,9 @@ import java.util.function.BiConsumer;
 public interface OutputKeys {
   /** Gives the table and the key of each committed record that has one. */
   void read(String topic, int partition, BiConsumer<String, String> tableAndKey);
+
+  /** Whether the partition has had records before those. */
+  default boolean hasExpired(String topic, int partition) {
+    return false;
+  }
 }

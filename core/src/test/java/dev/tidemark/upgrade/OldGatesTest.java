@@ -2,16 +2,23 @@ package dev.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.Gate.State;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.gate.TableColumns;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class OldGatesTest {
@@ -41,6 +48,22 @@ class OldGatesTest {
     assertThat(gate.logged()).containsExactly("id", "old", "note", "pan");
     assertThat(gate.cell(2).orElseThrow().state()).isEqualTo(State.UNLISTED);
     assertThat(gate.cell(4).orElseThrow().state()).isEqualTo(State.DENIED);
+  }
+
+  @Test
+  void aSavedCatalogKeepsARenamedColumnOut() throws IOException {
+    Map<Long, Slice> records = new TreeMap<>();
+    records.put(
+        0L, Slice.of(Files.readAllBytes(Path.of("src/test/resources/formats/catalog-4.bin"))));
+
+    JsonNode withheld = OldCatalog.fold(records).get("withholdings");
+
+    assertThat(withheld.valueStream()).map(one -> one.get("relation").asLong()).containsExactly(7L);
+    Gate gate = OldGates.recorded(withheld.get(0), null);
+    assertThat(gate.name()).isEqualTo(CARDS);
+    Gate.Cell renamed = gate.cell(3).orElseThrow();
+    assertThat(renamed.name()).isEqualTo("pan_old");
+    assertThat(renamed.captured()).isFalse();
   }
 
   @Test

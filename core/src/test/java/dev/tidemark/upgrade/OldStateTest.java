@@ -15,6 +15,7 @@ import dev.tidemark.output.debezium.DebeziumCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,6 +136,34 @@ class OldStateTest {
     assertThat(key(upgraded, value)).isEqualTo(oldKey);
     assertThat(upgraded.settings().plainKeys()).isEqualTo(differs);
     assertThat(old.risks()).hasSize(upgraded.settings().plainKeys() ? 1 : 0);
+  }
+
+  @Test
+  void soItDoesIfSuchAKeyMayHaveExpired() {
+    Capture plain =
+        capture(Fixtures.settings(Format.DEBEZIUM, false, false, false, false), "numeric");
+    ObjectNode lane = tree("{" + PLACEMENT + "}").set("capture", Trees.of(plain));
+    lane.withObject("/capture/settings").remove(List.of("pipeline", "plainKeys"));
+    OldData old =
+        new OldData(
+            CONFIG,
+            Trees.object(),
+            List.of(shard(lane)),
+            List.of(),
+            new OutputKeys() {
+              @Override
+              public void read(String topic, int partition, BiConsumer<String, String> keys) {}
+
+              @Override
+              public boolean hasExpired(String topic, int partition) {
+                return true;
+              }
+            });
+
+    new DistinctKeys().apply(old);
+
+    assertThat(Trees.as(lane.get("capture"), Capture.class).settings().plainKeys()).isTrue();
+    assertThat(old.risks()).hasSize(1);
   }
 
   private static Capture capture(Settings settings, String type) {

@@ -141,6 +141,11 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
   }
 
   @Override
+  public boolean hasExpired(String topic, int partition) {
+    return topics.exists(topic) && topics.extent(new TopicPartition(topic, partition)).start() > 0;
+  }
+
+  @Override
   public void close() {
     clients.close();
   }
