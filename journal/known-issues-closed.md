@@ -8,13 +8,13 @@ Rows marked † were not judged here: they repeat what their authors reported.
 
 | outcome | meaning | count |
 |---|---|---|
-| gone | The trigger does no harm any more. | 28 |
+| gone | The trigger does no harm any more. | 31 |
 | stop | A table, a command or the pipeline stops and says why. | 13 |
-| remainder | A narrower case is left. | 10 |
+| remainder | A narrower case is left. | 8 |
 | limit | It stays, and the manual says so. | 6 |
-| not shown | No test has the claimed outcome for the original trigger. | 1 |
+| not shown | No test has the claimed outcome for the original trigger. | 0 |
 
-Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 5, 15, 30, 40 and 46 fall short of the plan.
+Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 5 and 15 fall short of the plan.
 The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` or the parent names. Testers have since seen [wrong rows](#wrong-rows-that-testers-saw) outside that.
 
 ## The 58
@@ -50,7 +50,7 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 | 27 | Source and Kafka are both restored | gone | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. It needs a right clock. |
 | 28 | A `"stop"` table is altered during a loss | stop | As 23, which replaces the source where the trigger is a loss in Kafka. `new-epoch` names the table, and `--yes` copies it with its new columns. |
 | 29 | The slot is dropped, and Kafka restored | limit | `SlotPositionIT.theLastConfirmationOutlastsTheSlot`, still marked |
-| 30 | Most brokers are cut off and replaced | not shown | `ClaimTest.checkpointsWithoutTheOwnersClaimAreNotBelieved` covers checkpoints. For an old end, the marked test was given another premise. |
+| 30 | Most brokers are cut off and replaced | gone | `TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOther` as in 0.5.0, and `evenIfThatOtherIsOutOfReach`. Only one real broker has been cut off (`MovedLeaderIT`). |
 | 31 | Another pipeline makes a running one's topic again | stop | `TopicsIT.soDoesARunningNode`, `RemadeTopicIT.oneThatHasRecordsIsTakenOnlyAtTheOperatorsWord` |
 | 32 | The client of 0.3.0 misses a forgotten table | limit | none. The option that avoided it is gone. |
 | 33 | A refilled hole expires before a takeover | stop | `RefilledHoleTest.soIsOneThatNoOwnerHasSeen` |
@@ -60,13 +60,13 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 | 37 | A new table is written before it is published | remainder | `OpenBugsOfOutputIT.aNewTableHasEventsFromItsFirstRow`, `ArrivalsIT` |
 | 38† | `exclude_columns` is edited with several lanes | gone | `EditedExclusionsTest.severalLanesGoOnWithOrWithoutAKey`, `EditedExclusionsTest.aColumnThatIsLetInAndThenRenamedCostsNoEvent` |
 | 39† | A column is added and listed in one stop | gone | `LogGatesTest.rowsFromBeforeAListedColumnWasAddedPass`, `LogGatesTest.soDoThoseFromBeforeAnExcludedOneWasRenamed` |
-| 40 | A topic refuses a record | remainder | `PassingDenialIT.aRecordThatWasTooLargeArrivesOnceTheLimitIsRaised`, `DeniedTopicsIT.deniedTopicsHoldUpNoOtherAndLoseNothing`. Both are stricter than before. |
+| 40 | A topic refuses a record | gone | `PassingDenialIT.aRecordThatWasTooLargeArrivesOnceTheLimitIsRaised`, `DeniedTopicsIT.deniedTopicsHoldUpNoOtherAndLoseNothing`. Both are stricter than before. Also `ParkedTablesIT.overAGibibyteCostsNoEvent`. |
 | 41 | New partitions after a loss | gone | `LostShardTest.aTableThatIsMadeLaterHasEventsFromItsFirstRow`, and as 23 |
 | 42 | A new pipeline's coordinator is replaced | gone | `TableReconcilerTest.aFirstTableIsOnTimeThoughAPredecessorStartedAnother` |
 | 43† | An excluded column is replaced and unlisted | gone | `LogGatesTest.aNewColumnThatTakesAnUnlistedNameIsCapturedAtOnce` |
 | 44† | A standby syncs beside overlapping writes | gone | `CopiedSlotIT.theSlotCatchesUpWithANewCopyBesideOverlappingWrites`, which now allows 20 s |
 | 45 | A failover undoes a forgotten table's drop | gone | `UndoneDropTest.soDoesAForgottenOne`, `EventsTest.aForgottenTableHasItsShardsLaterGapsAndNoEarlierOne`. Consumers must read the report's own `gap`. |
-| 46 | A row of over 32 MiB | remainder | `LargeWritesIT.aRowOfAnySizeIsAnEvent`, `LargeRowsIT.aRowOverTheLimitHasBlobsThatVerifyLooksFor` |
+| 46 | A row of over 32 MiB | gone | `LargeRowsIT.rowsThatGrowAsJsonAreEventsToo`, `LargeWritesIT.aRowOfAnySizeIsAnEvent`, `LargeRowsIT.aRowOverTheLimitHasBlobsThatVerifyLooksFor` |
 | 47 | A change is too large for the relay's heap | stop | `LargeRowsIT.anUpdateOfALargeRowIsAnEvent`, `LargeRowsIT.anUpdateThatIsTooLargeForTheHeapWaitsForALargerOne`. Below 512 MB, all tables can wait. |
 | 48 | PostgreSQL cannot send a change | limit | `LargeWritesIT.aChangeThatCannotBeSentCostsOtherTablesNoEvent`, still marked |
 | 49 | Kafka loses a chunk that was sent in part | stop | `LostChunkTest.theSeqsOfOneThatWasSentInPartAreNotGivenToOtherRows` |
@@ -86,10 +86,7 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 - **5.** A tester saw that after an upgrade, keys that only the leaves have do not gain the identifier, so such leaves still delete each other's keys.
 - **7.** In a topic of unrelated tables nothing is promised across tables, because two may hold one key at once.
 - **15.** A table that is attached and dropped between two of the coordinator's lists takes its own `on_drop`, and so can be emptied under a parent that keeps.
-- **30.** With most brokers cut off, a node that has yet to write can still read an old end, which its author expects to cause only a false stop.
 - **37.** The rows of `CREATE TABLE AS` come in the copy, as PostgreSQL writes them before any trigger runs, and a table that waits for a grant or behind an exclusion has a gap.
-- **40.** Once a lane has parked 1 GiB, its further changes are an announced gap and a repair.
-- **46.** A row or update that takes over 94 MiB as JSON still fails its table, and stock sinks do not fetch blobs.
 - **50†.** A secret that takes a captured column's name, with all names left as they were, in a restore from a dump or the stop for an upgrade from 0.4.0, is emitted, because the catalog then looks as if the values had been copied.
 - **53†.** A role that can read the source's secret can announce false DDL, which costs a gap or a copy or stops the relay, because the triggers must sign while no node runs.
 - **54†.** A renamed secret that the config still lacks is emitted if Kafka loses the catalog and the operator confirms `new-epoch`, because only the catalog knew it.
@@ -101,7 +98,7 @@ These guard less than their predecessors, and the fault model does not ask for t
 1. **`SharedKeysIT` (deleted) → `FamiliesIT`, `FamilySimulation`: it hid a regression.** The old class also named topics by a pattern, as in `tables."public.scans_*".topic`, which 0.5.0's manual advised. The new ones use only `{root}`.
    Under a pattern, `Families.place` leaves a detached table in its root's topic, outside the family and on other shards (seen in a scratch call). Its drop then deletes its successor's keys in a sink, as a tester confirmed on real processes.
    0.5.0 passed that case as `aKeyThatAnAttachedTableHasTakenSurvivesTheDropOfTheDetachedOne`, and `upgrade` asks no consent for it. The manual and the changelog now warn of it. Keys under `debezium_schemas` are no longer tested there either.
-2. **`TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOtherOnceThatHasAcknowledgedAWrite`** is the marked test of 30, made to pass by starting at another broker. The original case should come back, marked.
+2. Mended: the marked test of 30 is back as it was, and passes.
 3. **`FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired`** gives the two partitions no key in common, which was the trigger of 5.
 4. **`RenamedAndUnpublishedTest.orIfItsTriggersLogNoArrival`** passed in 0.5.0 as `itsOldNameHasAGap`, and is now marked. A rename in the stop for the upgrade can lose events with no gap.
 5. **`Excuses.allowsDamage`** lets any table of a shard fail, with any error, for the rest of a run in which that shard lost output or staging. The operator then copies it afresh, which hides the cause. Before, no lasting failure passed.
@@ -110,10 +107,8 @@ These guard less than their predecessors, and the fault model does not ask for t
 7. **`Oracle`** lets `pos` fall at every jump once the source has had a second history. Before, each restore excused one fall. `Excuses.bound` accepts any halt once a history has parted.
 8. **The simulator's faults.** `debezium` seeds no longer lose the catalog, so no new epoch is simulated in that format. Seeds that restore Kafka get right clocks, where they were up to 2 h off: the design now depends on the operator's clock.
 9. **`FreshCopyIT.aTableThatWasDroppedMeanwhileGetsNoRecord`** expected an empty sink, and now accepts all the old rows. `Simulation.endedWithItsHistory` does the same. That is the design, but it is not "exact after one command" under `on_drop = "delete"`.
-10. **The checker.** `CauseRules` accepts any gap from 0 that ends under a lost topic, and `FullEvidence` skips the rules of causes for a table that has moved.
-    `Progress` takes any later report with `ts` 0 for a blank start, without asking whether a loss was declared.
-11. **Deleted with no replacement:** two cases of `HolesTest` (a forgotten table is no longer told of a hole in `early`), the case of `KeptRowsTest` that showed 17's `error` after a drop during a copy,
-    the repairs of 32 MiB rows at 256 MB in `LargeRowsIT`, and the reading of a saved catalog of 0.5.0 with exclusions in `CatalogStateTest`. Switching partitions to `debezium` has lost its test on real processes.
+10. Mended: the checker holds a blank lane to the events that it had reported, asks for the cause of a blank start, and judges the causes of a table that has moved.
+11. Mended: the cases of `HolesTest` and `KeptRowsTest` are back, and `OldGatesTest` reads the saved catalog. Rows of 32 MiB at 256 MB now stop the relay instead of being repaired, which `LargeRowsIT` tests with one table and with eight. Switching partitions to `debezium` has lost its test on real processes.
 
 ## Tests that are looser by a decision, or as strict
 
@@ -151,14 +146,11 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 - `LongTrialsIT.withLostTopics` has not passed: 208 findings in each trial, of which those printed were gaps from 0. The checker was then loosened (10 above), and the trial not run again.
 - A crash of the source just after `new-epoch` can halt the pipeline needlessly (seed 15600).
 - From reading: after a loss every later `debezium` table begins at the base, and so has `fresh_seq` and no `exact`. If catalog, progress, journal and checkpoints are all lost, tables fail as another program's.
-- From reading: a forgotten table under `"keep"` that a rename emptied is not emptied again after its topic loses those records.
 - Issue 79 stays, as that search is the only detector of a catalog that goes back with its receipts.
 
 ### Delivery and parking
 
-- **A partition that loses its last record while its lane is parked gets the rest on top of the hole** (seed 16221). It is akin to 33, and has no scripted test.
-- The parked records of a placement that a table has left cannot be given up, and `new-epoch` drops all parked records.
-- Parking holds a refused record several times in memory, and nothing above 1.4 MB was tried. The bound of 1 GiB has only the simulator and one scratch run.
+- Parking holds a refused record several times in memory, outside `LargeRowLock`. One shard with records of 64 MiB fits in 512 MB. Several at once were not tried.
 - A remade topic that is still empty is adopted unasked, though its live tables fail.
 - With `REFUSE_WRITES` in every seed, 17 of 1,500 failed at f5dd51f0. Most had several lanes and nothing parked. In one, a pending lane had neither an event nor a gap after a swap. That sweep was not repeated after the [later fixes](simulator-sweep.md), after most of which 10 of 18,000 ordinary seeds still failed.
 - Not run by its author: the copy's benchmark (a shard now has one sender, not two), 30 with most real brokers cut off, and giving up parked `debezium` records in the simulator. The outside scripts on a reused topic and on a stop that outlasts retention gave no result.
@@ -176,7 +168,7 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 - Bounds are not compared, so a departed leaf that has failed holds back all new leaves of its family.
 - Without the triggers, a detached table can delete a sibling's key before the next list. DDL between a move's `Watch` and its `Created` costs a gap.
 - After a loss, `"keep"` in `debezium` replaces rows without passing the barrier.
-- An archived tombstone keeps only the latest placement, and `KafkaShardLog.forgottenIn` sees only one of a table's two. `Placement.partitions` is stored and unused.
+- An archived tombstone keeps only the latest placement. `Placement.partitions` is stored and unused.
 - The simulator does not catch the removal of the wait for a lagging catch-all, or of `Departures.exposed`. A new epoch with families is not simulated.
 
 ### New tables
@@ -191,10 +183,8 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 
 - Running the set-up script before `upgrade` locks old nodes out, and a refusal then has no remedy. Only the messages and the manual guard the order.
 - An old release's aborted records can come again with other headers. A shard that used `"auto"` does not notice a loss in a partition until its next write there.
-- An indexed value of over 16 KiB, in a row with over 32 values near 1 MiB, would be ordered by its reference.
-- The rekeying of issue 84 misses an infinite key whose records have all expired.
 - At b81225ac only 0.4.0 with `debezium` was upgraded under load. 0.4.0 with `json` and 0.5.0 with `arrow` never were. A refusal after late DDL was not provoked, and several brokers under ACLs have only `ReplicasIT`.
-- The simulator models neither the upgrade nor blobs, and the checker checks references but not their pieces. The client's smaller polls for blobs were only compiled.
+- The simulator models neither the upgrade nor blobs. The client's smaller polls for blobs were only compiled.
 
 ### Gates
 

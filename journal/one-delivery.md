@@ -37,8 +37,20 @@ so aborted records that expire later are no hole. A false alarm needs an aborted
 **A deposed leader (30).** The harm was an old checkpoint: a successor that reads one makes committed records again. A takeover now commits a record of its own to the checkpoints, and believes only a read that has this record.
 A cut-off leader cannot acknowledge it, as its in-sync replicas include the one that has replaced it. The catalog's verdicts already wrote first.
 
-The review also wanted the vote in `TopicMetadata` deleted. It stays, for want of a write: commands only read, and nothing of Tidemark's can be put into a table's partition to test its leader. A marker can, but markers fill holes, which is what the check is looking for.
-Without the vote, one cut-off broker would show old ends and stop tables, and that fault must heal. So the vote now only prevents false stops, and it begins at the broker that has acknowledged the process's last write.
+The vote in `TopicMetadata` first stayed, and began at the broker that had acknowledged the process's last write. That left whoever had yet to write, such as a command, and the marked test passed only with another premise.
+
+| option | why not |
+|---|---|
+| Believe an end only after a write of one's own | Commands only read, and a marker in a table's partition would fill the hole that the check looks for. |
+| A request that the broker must forward to the controller | It shows a connection, not that the broker has caught up. |
+| Ask all brokers, and go on with most | The one that knows may be the one that is out of reach. |
+| **Hear every replica that the view itself calls alive (chosen)** | Only such a replica can have taken the partition over, so no count is needed, and no write. |
+
+A read now waits for a dead replica until Kafka has given it up, as every write there does. A node that is cut off from one living broker cannot confirm a partition that has a replica on it. In a large cluster three brokers are asked, where it was half of them.
+Two groups that were cut off one after the other, with only those in reach, could still agree on an old view.
+
+**An orderly stop.** The rule for 33 cost more than we thought: a stop under writes left aborted records, and after an outage longer than the retention, one of four tables failed. So the commit at an orderly stop is back. A death still has that cost.
+A producer's sequence numbers could have shown how many records were aborted, but the abort clears them (read, not run).
 
 The script `history/history-run` set `"auto"` by default. Its copy has `"always"`, and judges the same.
 

@@ -22,16 +22,21 @@ The table lost every event from there on though the journal had them, and needed
 The merger knows nothing of it, and its output stays a function of the journal.
 
 - A *track* is one table's records in one partition. Its first refused record, and all after it, go to the shard's partition of `_parked`, in the transaction that would have delivered them. They are cut into pieces, as `_parked` may have the same limit.
-- A commit saves each track's *backlog*: two offsets, its bytes and the reason. Each transaction begins by sending what it can of the backlogs, so a record moves in the transaction that moves the backlog on. A track that is refused rests for a second, or ten times as long as the try took.
+- A commit saves each track's *backlog*: two offsets, its bytes and the reason. Each transaction begins by sending what it can of the backlogs, so a record moves in the transaction that moves the backlog on. A track that is refused rests for a second, or longer for a record of over 16 MiB.
 - A refused batch has taken sequence numbers that the broker never saw, so they are used again. That is right only if no copy of the batch can have been stored. If an earlier try got no answer, the run ends, and the next meets the refusal afresh.
 - A report is written after its output, and corrected. A lane with a backlog is `failed`, with the `seq` and `digest` of its last report from before, and that report's position as `events_to`.
   Showing the merger's figures would have been less code. But the coordinator decides by `digest` whether a departed leaf still has rows, and a consumer waits for `seq`. Nothing needs saving for this, as the last report is in `progress`.
-- A shard's planner leaves a parked table out. Otherwise a denial of ten seconds in a fast copy would reach the bound.
+- A shard's planner leaves a parked table out. Otherwise a denial of ten seconds in a fast copy would park gigabytes.
 
-## The bound, and giving up
+## No bound, and giving up
 
-Past 1 GiB in a lane the coordinator writes an `Overflow` mark. An ordinary refusal mark would not do, as a refused lane's changes still go to `early`, which may be the topic that refuses. The lane then makes no more records and announces a gap, what is parked still drains, and the table is repaired afterwards with no `truncate` and no operator.
-Dropping the backlog at the bound was the first plan. It would have lost events that were safe, and left a hole in `seq`.
+The first version stopped a lane at 1 GiB with a mark from the coordinator, announced a gap, and repaired the table afterwards.
+
+| option | why not |
+|---|---|
+| That gap | The fault model allows one only where the source has discarded its log. A denied topic is a passing fault. |
+| Stop the shard at the bound | The journal grows instead, and every table of the shard waits. |
+| **No bound (chosen)** | Parked records take the room that they would have taken in their topic, whose retention is unlimited by default. The planner leaves a parked table out, so only its changes add up. |
 
 Some records never fit, as under a hosted Kafka's cap. `resnapshot --fresh` writes a mark that gives the backlog up, and carries the position from which that is a gap.
 
@@ -49,3 +54,14 @@ On one broker and a node of 512 MB, on a loaded machine, a denied table parked 1
 - The first version drained parked records on top of a hole that the takeover had just found. They are dropped with it now.
 - Topics were looked at after a partition's first record. With the rule for topics that were made again, that record made an empty topic look like another pipeline's. The look now comes first.
 - Claims and pieces had neither an envelope nor a `pos` header, so `destroy` would have taken `_checkpoints` and `_parked` for another program's.
+- A partition joins the transaction before it refuses a record, so Kafka gives it a commit's marker at each try. We saw that on a real broker: its end rose with no record. After a loss, two such markers filled the hole, and even put a commit's marker just before the saved offset (seed 16221).
+  Comparing with `seen` instead of `offset` was the first idea. It ends the run, but the takeover then finds that marker and no hole. So a refused write now counts as an empty one at the partition's end, and `Ledger` checks it like any other, before any marker is committed.
+- `_parked` was trimmed to the first backlog, which can begin inside a batch ([deposed-leaders.md](deposed-leaders.md)). It is now trimmed only when no backlog is left.
+- A client remembered for good the smallest batch that a topic had refused. After the limit was raised, that topic still got one record for each round trip, and a tester saw its whole shard lag by 38 s. Each batch now finds the limit anew, by halving.
+- The rest was ten times as long as the try, so a try that waited for a paused broker delayed the records by over 30 s. It now goes by bytes.
+
+## Lanes that have ended
+
+A lane that was emptied and retired can lose those very deletes. Under `"keep"` it was left alone, as its rows might be the only copy. But its last report says which it is: a digest of nothing means that the rows were taken back, so they are owed again. It is then retired with the error of an incomplete table, which is needless.
+
+`new-epoch` does not deliver parked records, as they may be of a history that no longer exists. The last report has `events_to` below them, and an error. `ParkedTablesIT` shows that, and that `resnapshot --fresh` reaches a placement that its table is leaving.

@@ -160,7 +160,7 @@ final class RoleSupervisor {
               this::leased,
               () -> {
                 ShardRunner runner = merger(shard);
-                return new Run(runner::step, runner::close);
+                return new Run(runner::step, () -> runner.finish(Clock::nowMillis), runner::close);
               },
               () -> {}));
     }

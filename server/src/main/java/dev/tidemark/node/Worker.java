@@ -30,8 +30,12 @@ final class Worker {
   private volatile @Nullable Trouble trouble;
   private long loggedMillis;
 
-  /** One attempt at a role. */
-  record Run(LongConsumer step, Runnable close) {}
+  /** One attempt at a role. {@code finish} comes before {@code close} unless a step has failed. */
+  record Run(LongConsumer step, Runnable finish, Runnable close) {
+    Run(LongConsumer step, Runnable close) {
+      this(step, () -> {}, close);
+    }
+  }
 
   /**
    * @param intervalMillis from the start of one step to the next; zero if a step does the waiting
@@ -77,6 +81,10 @@ final class Worker {
       Run run = LargeRowLock.step(role.start());
       try {
         stepUntilStopped(run);
+        LargeRowLock.step(() -> {
+          run.finish().run();
+          return run;
+        });
       } finally {
         run.close().run();
       }

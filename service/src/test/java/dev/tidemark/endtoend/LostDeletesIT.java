@@ -44,7 +44,9 @@ class LostDeletesIT {
     rig.startNodes();
     rig.run("status", "--wait-live=120").succeeded();
     withBrokerDown(one -> Programs.copy(disk.resolve(one), rig.directory().resolve(one)));
-    server.execute("DROP TABLE cards, notes", "ALTER TABLE kept RENAME TO renamed");
+    server.execute("ALTER TABLE kept RENAME TO renamed");
+    Programs.await("its former name is emptied", () -> downstream("kept").isEmpty());
+    server.execute("DROP TABLE cards, notes, renamed");
     Programs.await("all are forgotten", () -> lastReports().size() == 4);
     assertThat(downstream("cards")).isEmpty();
 
@@ -60,7 +62,9 @@ class LostDeletesIT {
     assertThat(downstream("kept")).hasSize(20);
 
     rig.run("resnapshot", "--fresh", "public.cards", "public.notes", "public.kept").succeeded();
-    Programs.await("all are forgotten again", () -> lastReports().size() >= 7);
+    Programs.await(
+        "all are forgotten again",
+        () -> lastReports().stream().filter(record -> record.has("fresh_seq")).count() >= 3);
     assertThat(downstream("kept")).isEmpty();
 
     assertThat(downstream("cards")).isEmpty();
@@ -87,7 +91,10 @@ class LostDeletesIT {
   }
 
   private List<JsonNode> lastReports() {
-    return topics.read("rig.schemas").stream().filter(one -> one.has("last_report")).toList();
+    return topics.read("rig.schemas").stream()
+        .filter(one -> one.has("last_report"))
+        .filter(one -> !one.get("name").asString().equals("renamed"))
+        .toList();
   }
 
   private Set<Integer> downstream(String table) {

@@ -29,8 +29,8 @@ final class Parking<R> {
 
   private static final long REST_MILLIS = 1000;
 
-  /** A refused record may be very large, so trying it takes about a tenth of the time at most. */
-  private static final int REST_PER_TRY = 10;
+  /** A refused record may be very large, and is then tried less often. */
+  private static final int TRIED_BYTES_PER_MILLI = 16 << 10;
 
   /** A trim may fail in silence, so it is repeated. */
   private static final long TRIM_MILLIS = 10_000;
@@ -146,9 +146,12 @@ final class Parking<R> {
     backlogs.remove(track);
   }
 
-  /** Call after a commit. Until then a successor needs what has been drained. */
+  /**
+   * Call after a commit. Until then a successor needs what has been drained. A backlog may begin
+   * inside a batch, and a trim there can keep a former leader out of sync, so none must be left.
+   */
   void trim() {
-    long needed = backlogs.values().stream().mapToLong(Backlog::from).min().orElse(end);
+    long needed = backlogs.isEmpty() ? end : trimmed;
     if (needed > trimmed || (needed > 0 && outlet.nowMillis() >= trimMillis + TRIM_MILLIS)) {
       trimMillis = outlet.nowMillis();
       trimmed = needed;
@@ -159,7 +162,6 @@ final class Parking<R> {
   /** A refusal stops its own track, and the partition's other tracks go on in another round. */
   private Refused<R> send(List<Item<R>> items) {
     Refused<R> refused = new Refused<>(new ArrayList<>(), new TreeMap<>());
-    long startMillis = outlet.nowMillis();
     for (List<Item<R>> left = items; !left.isEmpty(); ) {
       Map<Destination, List<Item<R>>> round =
           left.stream().collect(groupingBy(item -> item.track().to(), TreeMap::new, toList()));
@@ -170,7 +172,8 @@ final class Parking<R> {
       left = again;
     }
     long nowMillis = outlet.nowMillis();
-    long restMillis = Math.max(REST_MILLIS, REST_PER_TRY * (nowMillis - startMillis));
+    long largest = refused.items().stream().mapToLong(Item::bytes).max().orElse(0);
+    long restMillis = Math.max(REST_MILLIS, largest / TRIED_BYTES_PER_MILLI);
     refused.reasons().keySet().forEach(track -> dueMillis.put(track, nowMillis + restMillis));
     return refused;
   }

@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** One owner's run of a shard, from taking it over until a call throws. */
@@ -23,6 +25,9 @@ public final class ShardRunner implements AutoCloseable {
   private static final int COMMIT_MILLIS = 20;
   private static final int PROGRESS_MILLIS = 200;
   private static final int PLAN_MILLIS = 20;
+
+  /** Within the second that a node gives its roles to end. */
+  private static final int FINISH_MILLIS = 800;
 
   /**
    * The journal arrives in lumps. Taking one for a backlog would cut every gap short, and more
@@ -153,6 +158,28 @@ public final class ShardRunner implements AutoCloseable {
     }
   }
 
+  /**
+   * Call before an orderly close. It commits what has been sent, and waits a moment for that.
+   * Aborted records that expire before a successor has seen them would pass for a hole.
+   */
+  public void finish(LongSupplier millis) {
+    long nowMillis = millis.getAsLong();
+    AtomicBoolean committed = new AtomicBoolean();
+    log.afterNextCommit(() -> committed.set(true));
+    if (replayer.isAtRest()) {
+      commitIsOwed = true;
+      commit(replayer.here(), nowMillis);
+    } else if (replayer.isInsideTransaction() && hasState && merger.isReplayable()) {
+      commitPart(nowMillis);
+    } else {
+      return;
+    }
+    while (!committed.get() && millis.getAsLong() < nowMillis + FINISH_MILLIS) {
+      // This throws if the commit has failed, as when a successor has come.
+      var _ = log.poll(COMMIT_MILLIS);
+    }
+  }
+
   /** What a successor has trimmed or committed looks just like a loss. */
   private RuntimeException answer(JournalLostException loss) {
     log.checkOwner();
@@ -209,20 +236,23 @@ public final class ShardRunner implements AutoCloseable {
       uncommittedMillis = nowMillis;
     } else if (nowMillis - uncommittedMillis >= log.patienceMillis()
         && (hasState || !merger.isReplayable())) {
-      // A state from inside a transaction cannot be continued. Saving one, with a place that fits
-      // no replay, makes a successor halt.
-      stateIsPartial |= !merger.isReplayable();
-      hasState = true;
-      JournalPosition here = replayer.here();
-      log.commitPart(
-          new Checkpoint.Place(
-                  here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave(), false)
-              .encode(),
-          stateIsPartial ? replayer.deadEnd().encode() : null);
-      committedEmitted = merger.emitted();
-      uncommittedMillis = nowMillis;
-      commitIsOwed = true;
+      commitPart(nowMillis);
     }
+  }
+
+  private void commitPart(long nowMillis) {
+    // A state from inside a transaction cannot be continued. Saving one, with a place that fits
+    // no replay, makes a successor halt.
+    stateIsPartial |= !merger.isReplayable();
+    hasState = true;
+    JournalPosition here = replayer.here();
+    log.commitPart(
+        new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave(), false)
+            .encode(),
+        stateIsPartial ? replayer.deadEnd().encode() : null);
+    committedEmitted = merger.emitted();
+    uncommittedMillis = nowMillis;
+    commitIsOwed = true;
   }
 
   private void commit(JournalPosition here, long nowMillis) {

@@ -2,6 +2,7 @@ package dev.tidemark.merge.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +48,15 @@ class RefilledHoleTest {
   void abortedRecordsThatAreDeletedAreNoHole() {
     kafka.abort(5);
     assertThat(takeOver()).isEqualTo(Holes.NONE);
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  @KnownIssue("aborted records that expire unseen cannot be told from a hole that they have filled")
+  void evenIfNoOwnerHasSeenThem() {
+    kafka.abort(5);
     kafka.deleteAll();
 
     assertThat(takeOver()).isEqualTo(Holes.NONE);

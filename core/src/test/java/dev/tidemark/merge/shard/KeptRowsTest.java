@@ -389,6 +389,28 @@ class KeptRowsTest {
     assertThat(table.values()).containsExactly("kept", "early");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"copy", "gap"})
+  void aTableThatWasNotLiveAtItsDropIsReportedAsIncomplete(String cause) {
+    if (cause.equals("copy")) {
+      dropWithAnEarlyRow();
+    } else {
+      goLiveKeepingRows();
+      shard.cursor = Cursor.after(shard.cursor.pos() + 10);
+      retireAsDropped();
+    }
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error()).contains("may be incomplete");
+
+    table.beginRead();
+    shard.settle();
+    assertThat(shard.lane().error()).isNull();
+  }
+
   private void dropWithAnEarlyRow() {
     goLiveKeepingRows();
     shard.rewrite(table.capture.shape());

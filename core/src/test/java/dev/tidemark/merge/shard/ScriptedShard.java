@@ -264,6 +264,10 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
             spills);
   }
 
+  void finish() {
+    owner.finish(() -> ++nowMillis);
+  }
+
   /** Merges what waits. The commit comes with the next step. */
   void step() {
     owner.step(nowMillis += 3000);
