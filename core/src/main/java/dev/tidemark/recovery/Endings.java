@@ -2,6 +2,7 @@ package dev.tidemark.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -20,10 +21,11 @@ import java.util.stream.Stream;
 /**
  * What is recorded of the lanes of shards that start blank.
  *
- * @param present the tables that will start again
+ * @param present the tables that will start again, or have debts
  * @param shapes as consumers were last told
  */
-record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shape> shapes) {
+record Endings(
+    List<Integer> shards, Set<TableName> present, Map<TableName, Shape> shapes, List<Debt> debts) {
   /** A present table has it too, as that may be dropped before it starts. */
   private static final String ERROR =
       "its history was lost, so unless it is copied again, its topic may lack its last changes";
@@ -38,17 +40,23 @@ record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shap
             .filter(table -> table.placement().shards().stream().anyMatch(shards::contains))
             .map(table ->
                 Tombstone.of(table.placement(), ends(table) ? table.relations() : List.of()));
-    Stream<Tombstone> left = lanes.stream().map(this::tombstone);
-    return Stream.concat(all, left).toList();
+    Stream<Tombstone> left =
+        lanes.stream().map(lane -> lane.raise(Tombstone.of(lane.placement(), List.of())));
+    return Stream.of(all, debts.stream().map(Endings::tombstone), left)
+        .flatMap(each -> each)
+        .toList();
   }
 
-  /** Reports go on from its counts. Rows that a fresh copy is to delete must not pass for kept. */
-  private Tombstone tombstone(LaneProgress lane) {
-    Tombstone none = Tombstone.of(lane.placement(), List.of());
-    boolean deletes = lane.settings() != null && !lane.settings().format().hasTruncate();
-    return deletes && present.contains(lane.placement().table())
-        ? none.raised(lane.lane(), lane.seq(), lane.earlySeq(), false)
-        : lane.raise(none);
+  /** It says where the debt begins, in case another history is lost before that is paid. */
+  private static Tombstone tombstone(Debt debt) {
+    LaneProgress last = debt.last();
+    Tombstone none = Tombstone.of(debt.capture().placement(), List.of());
+    return last == null
+        ? none
+        : none.raised(last.lane(), last.seq(), last.earlySeq(), false)
+            .keeping(
+                new Tombstone.Kept(
+                    last.lane(), debt.records().fromSeq(), last.seq(), last.digest()));
   }
 
   private boolean ends(TableRecord table) {
@@ -56,7 +64,7 @@ record Endings(List<Integer> shards, Set<TableName> present, Map<TableName, Shap
   }
 
   /**
-   * They tell a consumer that is behind how far each lane had come. An absent table gets nothing
+   * They tell a consumer that is behind how far each lane had come. Any other table gets nothing
    * else, not even a record in its topic.
    */
   List<Lane> lastReports(ShardProgress report) {

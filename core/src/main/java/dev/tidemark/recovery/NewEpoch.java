@@ -6,15 +6,19 @@ import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.relay.WrongSourceException;
+import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.shard.BlankShard;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -77,8 +81,15 @@ public final class NewEpoch {
     long seqBase = Bases.choose(session::noteSeqBase, lanes, stored, wallMillis.getAsLong());
     Binding based = bind(halted.with(new History(seqBase, whole, history.halt())));
 
-    Set<TableName> present = survey.included().keySet();
-    Endings endings = new Endings(shards, present, remains.lastShapes());
+    Map<TableName, Shape> shapes = remains.lastShapes();
+    Debts debts = new Debts(survey.config(), catalog.tables(), survey.included().keySet(), shapes);
+    List<Debt> owed = reports.stream().flatMap(report -> debts.of(report).stream()).toList();
+    Set<TableName> present = new HashSet<>(debts.present());
+    owed.forEach(debt -> present.add(debt.capture().name()));
+    // A rebuilt catalog takes any table with a last report for buried.
+    catalog.add(
+        owed.stream().map(debt -> new Catalog.Route(0, debt.capture().placement())).toList());
+    Endings endings = new Endings(shards, present, shapes, owed);
     if (!shown.absent().isEmpty()) {
       var _ = session.release(shown.absent());
     }
@@ -93,7 +104,12 @@ public final class NewEpoch {
         // This writes, so no replica that is behind can answer.
         bind(based);
         BlankShard.commit(
-            report, log, based, () -> whole ? 0 : session.heartbeat(), endings.lastReports(report));
+            report,
+            log,
+            based,
+            () -> whole ? 0 : session.heartbeat(),
+            endings.lastReports(report),
+            debts.of(report));
       }
     }
     bind(based.with(based.history().with(null)));

@@ -10,15 +10,27 @@ import java.util.Optional;
  *
  * @param halt empty if the pipeline is running
  * @param shards those that would start blank; empty if all would, and the epoch would rise
- * @param absent those that are gone or no longer included, whose topics stay as they are
+ * @param dropped those that are gone, and are emptied downstream
+ * @param replaced those of the {@code copied} that keep their rows at a drop, and may have had one
+ * @param absent those that are kept or no longer included, whose topics stay as they are
  * @param reshaped those of the {@code copied} that are to stop at a change of schema, and have one
  */
 public record Prospect(
     Optional<Halt> halt,
     List<Integer> shards,
     List<TableName> copied,
+    List<TableName> dropped,
+    List<TableName> replaced,
     List<TableName> absent,
     List<TableName> reshaped) {
+  /**
+   * Whether only an operator may begin it. A database that is empty or half restored looks as if
+   * its tables had been dropped, and a table that is to stop has an owner who lets new columns in.
+   */
+  boolean needsOperator() {
+    return !dropped.isEmpty() || !replaced.isEmpty() || !reshaped.isEmpty();
+  }
+
   /** Throws unless a gap would do instead. */
   public Halt.Unproved unproved() {
     return halt.map(Halt::unproved)

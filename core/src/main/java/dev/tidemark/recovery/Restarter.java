@@ -34,8 +34,8 @@ public final class Restarter {
       }
     } else if (seen.isPresent() && (seen.get().isOfAll() || seen.equals(before))) {
       Prospect prospect = epoch.prospect();
-      // Such a table's owner has asked to be the one who lets its new columns in.
-      if (prospect.halt().isPresent() && prospect.reshaped().isEmpty()) {
+
+      if (prospect.halt().isPresent() && !prospect.needsOperator()) {
         LOG.warn(
             "As {}, {} tables are copied again", seen.get().reason(), prospect.copied().size());
         epoch.begin(prospect);

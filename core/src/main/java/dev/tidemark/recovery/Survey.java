@@ -11,8 +11,10 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,23 +28,53 @@ public record Survey(Config config, Remains remains, Session session) {
     Optional<Halt> halt = halt();
     List<Integer> shards = halt.map(_ -> scope()).orElse(List.of());
     Map<TableName, Listing> included = included();
-    List<LaneProgress> lanes =
-        reports().stream()
-            .filter(report -> shards.isEmpty() || shards.contains(report.shard()))
-            .flatMap(report -> report.lanes().stream())
-            .filter(lane -> lane.state() != TableState.RETIRED)
-            .toList();
-    List<TableName> known =
-        lanes.stream().map(lane -> lane.placement().table()).distinct().sorted().toList();
+    Map<TableName, List<LaneProgress>> lanes = new TreeMap<>();
+    Map<TableName, TableRecord> records =
+        remains.isCatalogLost() ? Map.of() : remains.catalog().tables();
+    records.values().stream()
+        .filter(table -> !table.isBuried())
+        .filter(table ->
+            shards.isEmpty() || table.placement().shards().stream().anyMatch(shards::contains))
+        .forEach(table -> lanes.put(table.name(), new ArrayList<>()));
+    reports().stream()
+        .filter(report -> shards.isEmpty() || shards.contains(report.shard()))
+        .flatMap(report -> report.lanes().stream())
+        .forEach(lane ->
+            lanes.computeIfAbsent(lane.placement().table(), _ -> new ArrayList<>()).add(lane));
+    lanes
+        .values()
+        .removeIf(own ->
+            !own.isEmpty() && own.stream().allMatch(lane -> lane.state() == TableState.RETIRED));
+    List<TableName> dropped = new ArrayList<>();
+    List<TableName> replaced = new ArrayList<>();
+    List<TableName> absent = new ArrayList<>();
+    lanes.forEach((name, own) -> {
+      Listing now = included.get(name);
+      TableRecord record = records.get(name);
+      if (now == null) {
+        List<TableName> parents =
+            record == null ? own.getFirst().placement().parents() : record.parents();
+        (Debts.goWithTheirTable(config, name, parents, own) ? dropped : absent).add(name);
+      } else if (own.stream()
+          .anyMatch(lane ->
+              lane.keepsOnDrop()
+                  && lane.digest().rows() > 0
+                  && lane.relation() != 0
+                  && lane.relation() != now.relation())) {
+        replaced.add(name);
+      }
+    });
     List<TableName> copied =
         shards.isEmpty()
             ? List.copyOf(included.keySet())
-            : known.stream().filter(included::containsKey).toList();
+            : lanes.keySet().stream().filter(included::containsKey).toList();
     return new Prospect(
         halt,
         shards,
         copied,
-        known.stream().filter(name -> !included.containsKey(name)).toList(),
+        dropped,
+        replaced,
+        absent,
         reshaped(copied.stream().map(included::get).toList()));
   }
 

@@ -6,9 +6,9 @@
  * </pre>
  *
  * <p>Whoever finds a loss only records a halt, so nothing is ever worked out from damaged evidence.
- * {@link dev.tidemark.recovery.NewEpoch} then forgets every lane of the halted shards, and the
- * coordinator starts their tables as it starts any other. All that they need of the past is a seq
- * above it, and that is the one number that is taken from a clock.
+ * {@link dev.tidemark.recovery.NewEpoch} then keeps of each lane of the halted shards only its
+ * debt, and the coordinator starts, moves or retires their tables as it does any other. They also
+ * need a seq above the past, and that is the one number that is taken from a clock.
  */
 @NullMarked
 package dev.tidemark.recovery;

@@ -96,6 +96,10 @@ final class EventOracle {
         shardGaps.computeIfAbsent(
             List.of(report.shard(), report.epoch()), _ -> new LinkedHashSet<>());
     Optional.ofNullable(report.gap()).ifPresent(ownGaps::add);
+    if (report.pos() == 0) {
+      // Its shard has yet to meet the log, so it is of no history.
+      return;
+    }
     for (LaneProgress lane : report.lanes()) {
       Oracle.LaneId id = new Oracle.LaneId(lane.placement().table(), lane.lane());
       Account account = account(id);

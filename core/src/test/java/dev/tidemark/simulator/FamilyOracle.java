@@ -205,7 +205,15 @@ final class FamilyOracle implements Judge {
   }
 
   private static Slot slotOf(String topic, Slice row) {
-    return new Slot(topic, Image.values(row, 2).get(1));
+    // The delete of a table whose columns are not known has only the Kafka key.
+    return new Slot(
+        topic,
+        Image.cells(row).stream()
+            .map(Slice::text)
+            .filter(cell -> cell.startsWith("{"))
+            .findFirst()
+            .map(key -> key.replaceAll(".*:|}", ""))
+            .orElse(Image.values(row, 2).get(1)));
   }
 
   private static List<List<String>> text(Set<Slice> rows) {

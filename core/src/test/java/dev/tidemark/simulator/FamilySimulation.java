@@ -28,6 +28,7 @@ final class FamilySimulation {
   private final PartitionTrees trees;
   private final Path spills;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final LostHistories losses;
   private final boolean losesLog;
   private int started;
 
@@ -49,6 +50,7 @@ final class FamilySimulation {
             name ->
                 Optional.ofNullable(broker.tables.of(name)).map(TableRecord::leaving).isPresent());
     losesLog = world.chance(0.2);
+    losses = new LostHistories(setup, database, broker);
   }
 
   static Map<String, Long> run(long seed, Path spills) {
@@ -77,14 +79,17 @@ final class FamilySimulation {
     repeat(world.pick(List.of(150, 600, 2000)), this::alter);
     repeat(world.pick(List.of(400, 1500, 20_000)), this::fail);
     repeat(world.pick(List.of(300, 20_000)), this::holdUp);
+    repeat(2000, losses::lose);
     world.runUntil(() -> false, 4000 + world.random.nextInt(8000));
     world.stormy = false;
     resume();
     settle();
     oracle.settled();
     // A pending table's truncate is a gap, as is a mark that meets DDL. A move by itself is none.
-    oracle.checkEvents(
-        livePos, name -> database.expiredMicros >= 0 || trees.disturbed.contains(name));
+    if (!losses.hasLost) {
+      oracle.checkEvents(
+          livePos, name -> database.expiredMicros >= 0 || trees.disturbed.contains(name));
+    }
   }
 
   private void alter() {
@@ -175,7 +180,8 @@ final class FamilySimulation {
   }
 
   private boolean isLive(long pos) {
-    if (broker.shards.stream().anyMatch(one -> one.report == null || one.report.pos() <= pos)) {
+    if (losses.isHalted()
+        || broker.shards.stream().anyMatch(one -> one.report == null || one.report.pos() <= pos)) {
       return false;
     }
     List<LaneProgress> active =

@@ -89,7 +89,11 @@ final class NewEpochCommand implements Runnable {
       terminal.say("Only the tables of the shards " + prospect.shards() + " are concerned.");
     }
     list("Emptied downstream, and copied again:", prospect.copied());
-    list("Gone or no longer included, and left as they are:", prospect.absent());
+    list("Gone from the source, and emptied downstream:", prospect.dropped());
+    list(
+        "Set to keep their rows, and emptied although another table may have taken the name:",
+        prospect.replaced());
+    list("Kept or no longer included, and left as they are:", prospect.absent());
     list("Set to stop at a change of schema, and copied with other columns:", prospect.reshaped());
   }
 

@@ -80,13 +80,10 @@ class FreshCopyIT {
   }
 
   @Test
-  void aTableThatWasDroppedMeanwhileGetsNoRecord() {
-    List<JsonNode> before = records();
-
+  void aTableThatWasDroppedMeanwhileIsEmptied() {
     copyAfreshAfterALoss("DROP TABLE cards");
 
-    awaitLive();
-    assertThat(records()).isEqualTo(before);
+    assertSinkHas();
   }
 
   private void deleteUnseenAndCopyAfresh() {

@@ -2,7 +2,6 @@ package dev.tidemark.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
@@ -19,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** DDL after which a sink that goes by Kafka key ends with the wrong rows. */
+/** DDL after which a sink that goes by Kafka key must still equal the source. */
 class OpenBugsOfKeyedSinksIT {
   private static Rig rig;
   private static PostgresServer source;
@@ -71,19 +70,16 @@ class OpenBugsOfKeyedSinksIT {
   }
 
   @Test
-  @KnownIssue("A partition that leaves during a lost history keeps its rows in its root's topic")
   void aPartitionThatWasDetachedInALostHistoryLeavesItsRootsTopic() {
     assertThat(sink("ghosts")).containsExactly("2 old");
   }
 
   @Test
-  @KnownIssue("A primary key that changes during a lost history leaves the old keys standing")
   void aTableThatGotAnotherKeyInALostHistoryLosesItsOldKeys() {
     assertThat(sink("rekeyed")).containsExactlyInAnyOrder("1 one", "2 two");
   }
 
   @Test
-  @KnownIssue("A table that is dropped during a lost history leaves its rows to its namesake")
   void theNamesakeOfATableThatWasDroppedInALostHistoryHasOnlyItsOwnRows() {
     source.execute(
         "CREATE TABLE reused (id int PRIMARY KEY, note text)",
@@ -93,7 +89,6 @@ class OpenBugsOfKeyedSinksIT {
   }
 
   @Test
-  @KnownIssue("A detached partition that stays in its topic deletes its successor's keys")
   void aDetachedPartitionWhoseTopicAPatternGivesDeletesNoOthersKeys() {
     source.execute(
         "ALTER TABLE scans DETACH PARTITION scans_a",

@@ -130,7 +130,9 @@ final class OwnedRows implements AutoCloseable {
 
   /** Rows with no key can only be added up, and only from a seq at which there were none. */
   private void count(long seq, Slice value, @Nullable Long neededSeq) {
-    if (neededSeq != null && (neededSeq == 0 || seq < neededSeq)) {
+    if (neededSeq != null
+        && neededSeq != Repair.Abandoned.UNREPORTED
+        && (neededSeq == 0 || seq < neededSeq)) {
       return;
     }
     OutputRow row = decode(value);

@@ -23,9 +23,12 @@ public record Repair(
    * The records that a fresh copy has given up.
    *
    * @param neededSeq consumers hold rows of the records from this one on, so the topic must reach
-   *     back to it. Zero if they hold none, and null if that is not known.
+   *     back to it. Zero if they hold none, null if that is not known, and {@link #UNREPORTED} if
+   *     they hold only those of any records that follow the last report.
    */
   public record Abandoned(long fromSeq, @Nullable Long neededSeq) {
+    public static final long UNREPORTED = Long.MAX_VALUE;
+
     public Abandoned needingNone() {
       return new Abandoned(fromSeq, 0L);
     }

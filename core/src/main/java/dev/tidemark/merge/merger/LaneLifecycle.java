@@ -145,6 +145,7 @@ final class LaneLifecycle {
         lane.move(Work.Step.REOPEN);
       }
       lane.follow(created.capture(), new Events.Birth(relation, created.late(), created.renamed()));
+      lane.output.jumpEarly();
       lane.output.describe(created.capture());
     }
   }
@@ -223,6 +224,15 @@ final class LaneLifecycle {
         || (!retire.empties() && (retired || isFinishing(lane)))) {
       return;
     }
+    // Across a lost history, nothing tells a kept table's new name from its drop.
+    if (output.isInherited() && (!retire.empties() || (output.keepsOnDrop() && !retire.moves()))) {
+      if (retire.moves() || retire.listedAfter() != null) {
+        output.forgive();
+      }
+      lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
+      lane.move(new Work.Retired(retire.listedAfter() != null));
+      return;
+    }
     agreeOnRows(lane, retire.written());
     if (retire.empties() && output.isStarted()) {
       output.note(Rows.Fact.DISOWNED);
@@ -242,7 +252,7 @@ final class LaneLifecycle {
     Optional<String> obstacle = output.obstacle().filter(_ -> empties);
     if (obstacle.isPresent()) {
       lane.stop(obstacle.get());
-    } else if (empties && !output.empty(new LaneOutput.Cause.Retire())) {
+    } else if (empties && !emptyForGood(lane)) {
       lane.dropCopies();
       lane.beginRetraction();
     } else {
@@ -259,6 +269,16 @@ final class LaneLifecycle {
       }
       lane.move(new Work.Retired(kept && !whole));
     }
+  }
+
+  /** A lane that has only inherited its rows takes their table as its own. */
+  private static boolean emptyForGood(LaneState lane) {
+    boolean isEmpty = lane.output.empty(new LaneOutput.Cause.Retire());
+    if (lane.output.isStarted() && !lane.hasTable()) {
+      lane.setTable(lane.output.capture());
+      lane.shard.mustSave = true;
+    }
+    return isEmpty;
   }
 
   /** A commit is in the log before a list shows it. An id beyond this mark's says nothing. */

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
@@ -33,17 +34,24 @@ final class LaneOutput {
   /**
    * @param capture of the topic's latest records; null until the lane has been started
    * @param freshSeq where it last began to count afresh, with earlier rows left standing; or zero
+   * @param inherited the capture of its {@link Debt}, until a mark has settled that
    */
   record Saved(
-      @Nullable Capture capture, Rows rows, Count count, long freshSeq, LaneEmitter.Saved emitter) {
+      @Nullable Capture capture,
+      Rows rows,
+      Count count,
+      long freshSeq,
+      LaneEmitter.Saved emitter,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capture inherited) {
     static final Saved NEW =
-        new Saved(null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW);
+        new Saved(null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null);
   }
 
   final LaneEmitter emitter;
 
   private final int index;
   private @Nullable Lane lane;
+  private @Nullable Capture inherited;
   private Rows rows;
   private Count count;
   private long freshSeq;
@@ -51,6 +59,7 @@ final class LaneOutput {
   LaneOutput(ShardContext shard, int index, Saved saved) {
     this.index = index;
     emitter = new LaneEmitter(shard, saved.emitter());
+    inherited = saved.inherited();
     rows = saved.rows();
     count = saved.count();
     freshSeq = saved.freshSeq();
@@ -58,12 +67,30 @@ final class LaneOutput {
   }
 
   Saved save() {
-    return new Saved(lane == null ? null : lane.capture(), rows, count, freshSeq, emitter.save());
+    return new Saved(
+        lane == null ? null : lane.capture(), rows, count, freshSeq, emitter.save(), inherited);
   }
 
   /** Until then it may not own its topic. */
   boolean isStarted() {
     return lane != null;
+  }
+
+  boolean isInherited() {
+    return inherited != null;
+  }
+
+  /** Whether the latest records were written under {@code on_drop = "keep"}. */
+  boolean keepsOnDrop() {
+    Capture last = lane == null ? inherited : capture();
+    return last != null && last.settings().keepOnDrop();
+  }
+
+  /** The rows of its debt are to stay, as those of a dropped table. */
+  void forgive() {
+    inherited = null;
+    rows = Rows.DROPPED_IN_DOUBT;
+    count = count instanceof Count.GivenUp ? new Count.Exact() : count;
   }
 
   Lane lane() {
@@ -112,10 +139,14 @@ final class LaneOutput {
     }
     LaneEmitter.Saved emitted = emitter.save();
     // What a fresh copy has left lies below the first seq, but so do a kept namesake's rows.
-    long fromSeq = isStarted() && capture().settings().keepOnDrop() ? emitted.firstSeq() : 1;
+    long fromSeq = keepsOnDrop() ? emitted.firstSeq() : 1;
     Long neededSeq = emitted.digest().equals(Digest.EMPTY) ? 0 : emitted.firstSeq();
     Abandoned records = new Abandoned(fromSeq, isStarted() ? neededSeq : null);
     note(new Count.Fresh(seqBase > emitted.seq() ? seqBase : 0, records, emptied));
+    jumpEarly();
+  }
+
+  void jumpEarly() {
     if (count instanceof Count.GivenUp given) {
       emitter.raiseEarlySeq(given.seqBase());
     }
@@ -141,8 +172,9 @@ final class LaneOutput {
    */
   boolean empty(Cause cause) {
     boolean clear = rows == Rows.NONE && count instanceof Count.Exact;
-    if (cause instanceof Cause.Start(Capture next)
-        && (!isStarted() || (clear && owesTruncate(next)))) {
+    Capture next = cause instanceof Cause.Start start ? start.next() : inherited;
+    if (next != null && (!isStarted() || (clear && owesTruncate(next)))) {
+      jumpEarly();
       // A truncate must have a schema, and the lane has none in a format with truncates.
       setCapture(next);
       if (hasTruncate()) {
@@ -165,7 +197,9 @@ final class LaneOutput {
     if (count instanceof Count.GivenUp given) {
       leave();
       emitter.schema(lane(), null);
-      if (capture().shape().key().isEmpty()) {
+
+      if (capture().shape().key().isEmpty()
+          && given.records().equals(given.records().needingNone())) {
         return empty(cause);
       }
       // A consumer that goes by key would keep the rows that the copy does not bring again.
@@ -210,6 +244,7 @@ final class LaneOutput {
 
   /** Records from here on have this capture. The caller tells consumers of any new schema. */
   void setCapture(Capture capture) {
+    inherited = null;
     lane = new Lane(capture, index, capture.settings().format().hasTruncate() ? 0 : freshSeq);
   }
 

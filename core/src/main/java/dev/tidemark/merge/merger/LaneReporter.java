@@ -47,7 +47,7 @@ final class LaneReporter {
         failure == null ? 0 : failure.relation(),
         lane.alteredBy(),
         lane.output.freshSeq(),
-        lane.owesDeletes(),
+        lane.owesDeletes() || (lane.output.isInherited() && !(lane.work() instanceof Work.Retired)),
         null,
         droppedFrom(lane));
   }

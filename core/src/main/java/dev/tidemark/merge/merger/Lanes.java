@@ -37,7 +37,8 @@ final class Lanes {
     LaneState lane = byId.get(placement.id());
     // Until a table is started, its lane may have been made from a mark of a lost catalog, or from
     // one that names a single lane.
-    return lane != null && (lane.hasTable() || lane.placement.equals(placement));
+    return lane != null
+        && (lane.hasTable() || lane.output.isInherited() || lane.placement.equals(placement));
   }
 
   LaneState of(Placement placement) {

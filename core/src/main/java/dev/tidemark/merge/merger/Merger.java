@@ -145,10 +145,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.mustSave = true;
   }
 
-  /** Only for a merger with no lanes. */
+  /** Only for a merger whose lanes are all debts. */
   @Override
   public void restart(int epoch, long pos) {
-    if (!lanes.all().isEmpty()) {
+    if (!lanes.all().stream().allMatch(lane -> lane.output.isInherited())) {
       throw new IllegalStateException("no lane may cross into epoch " + epoch);
     }
     shard.epoch = epoch;

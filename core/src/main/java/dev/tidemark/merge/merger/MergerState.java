@@ -21,12 +21,28 @@ public record MergerState(
     LaneProgress.@Nullable Gap gap,
     List<SavedLane> lanes) {
 
-  public static final MergerState EMPTY = blank(0, false);
+  public static final MergerState EMPTY = blank(0, false, List.of(), 0);
 
-  /** No lane crosses an epoch. */
-  public static MergerState blank(int epoch, boolean paused) {
+  /** Of the lanes, only their debts cross a lost history. */
+  public static MergerState blank(int epoch, boolean paused, List<Debt> debts, long seqBase) {
     LaneProgress.Gap gap = epoch == 0 ? null : new LaneProgress.Gap(0, ShardGap.OPEN);
-    return new MergerState(epoch, new Entry.Begin(0, 0, 0), 0, 0, paused, gap, List.of());
+    return new MergerState(
+        epoch,
+        new Entry.Begin(0, 0, 0),
+        0,
+        0,
+        paused,
+        gap,
+        debts.stream().map(debt -> debt.lane(seqBase)).toList());
+  }
+
+  /** Whether a mark has made or moved any of its lanes. */
+  public boolean hasMarkedLanes() {
+    return lanes.stream()
+        .anyMatch(lane ->
+            lane.output().inherited() == null
+                || lane.generation() != 0
+                || !(lane.events() instanceof Events.Unseen));
   }
 
   /** The tables that may have records in their topics. */

@@ -27,9 +27,13 @@ record SavedLane(
     boolean paused) {
 
   static SavedLane blank(Placement placement) {
+    return blank(placement, LaneOutput.Saved.NEW);
+  }
+
+  static SavedLane blank(Placement placement, LaneOutput.Saved output) {
     Work work = new Work.Pending(false);
     Events events = new Events.Unseen();
-    LaneOutput.Saved output = LaneOutput.Saved.NEW;
+
     return new SavedLane(
         placement, work, 0, events, null, null, output, null, null, null, null, 0, false);
   }

@@ -25,7 +25,8 @@ final class Tombstones {
    */
   static void forget(LaneState lane, Tombstone tombstone) {
     LaneEmitter.Saved emitted = lane.output.emitter.save();
-    boolean idle = lane.state() == TableState.RETIRED || !lane.hasTable();
+    boolean idle =
+        lane.state() == TableState.RETIRED || !(lane.hasTable() || lane.output.isInherited());
     boolean hasRows = !emitted.digest().equals(Digest.EMPTY);
     if (!idle
         || lane.output.count() instanceof Count.Lost
@@ -100,6 +101,11 @@ final class Tombstones {
       LaneEmitter emitter = lane.output.emitter;
       long seq = Math.max(emitter.save().seq(), tombstone.seqs().get(lane.index));
       long earlySeq = Math.max(emitter.save().earlySeq(), tombstone.earlySeqs().get(lane.index));
+      if (lane.output.isInherited()) {
+        // Its seq jumps as its debt is settled, which no tombstone does.
+        emitter.raiseEarlySeq(earlySeq);
+        return;
+      }
       // Kept rows stand until this table starts, which it may never do.
       emitter.restore(
           tombstone

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -15,9 +16,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
- * Commits a shard's beginning after a loss: a checkpoint with no lane, and a report that ends them
- * all. Its next owner goes on from those as from any other, so no merger needs to know that there
- * was a loss.
+ * Commits a shard's beginning after a loss: a checkpoint with only its debts, and a report that
+ * ends all its lanes. Its next owner goes on from those as from any other, so no merger needs to
+ * know that there was a loss.
  */
 public final class BlankShard {
   private static final int WAIT_MILLIS = 10;
@@ -38,13 +39,15 @@ public final class BlankShard {
       ShardLog log,
       Catalog.Binding binding,
       LongSupplier present,
-      List<Lane> ended) {
+      List<Lane> ended,
+      List<Debt> debts) {
     // The journal's end comes first, so that no batch below it has anything above the position.
     long offset = log.takeOver(List.of()).journalEnd();
     long pos = present.getAsLong();
     long boot = pos == 0 ? Sequencer.UNKNOWN_BOOT : binding.boot();
     JournalPosition at = new JournalPosition(offset, binding.epoch(), boot, Cursor.after(pos));
-    MergerState state = MergerState.blank(binding.epoch(), last.paused());
+    MergerState state =
+        MergerState.blank(binding.epoch(), last.paused(), debts, binding.history().seqBase());
     List<LaneProgress> lanes = new ArrayList<>();
     for (Lane lane : ended) {
       ShardProgress own = requireNonNull(lane.lastReport());

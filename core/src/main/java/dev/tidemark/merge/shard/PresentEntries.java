@@ -14,7 +14,7 @@ final class PresentEntries implements Sequencer.Listener {
   PresentEntries(Merger merger, Checkpoint saved) {
     this.merger = merger;
     seqBase = saved.seqBase();
-    hasLanes = !saved.merger().lanes().isEmpty();
+    hasLanes = saved.merger().hasMarkedLanes();
   }
 
   @Override

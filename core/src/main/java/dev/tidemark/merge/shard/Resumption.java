@@ -24,7 +24,7 @@ record Resumption(
       return new Resumption(Checkpoint.FIRST, start, log.takeOver(List.of()), false);
     }
     Checkpoint checkpoint = Checkpoint.decode(saved.get().state());
-    if (checkpoint.at().epoch() < epoch && !checkpoint.merger().lanes().isEmpty()) {
+    if (checkpoint.at().epoch() < epoch && checkpoint.merger().hasMarkedLanes()) {
       throw JournalLostException.ofEarlierEpoch();
     }
     Findings findings = log.takeOver(checkpoint.merger().started());

@@ -104,7 +104,7 @@ public record LaneProgress(
         refusedRelation,
         alteredBy,
         freshSeq,
-        false,
+        disowned && last != TableState.RETIRED,
         null,
         droppedFrom);
   }
@@ -151,6 +151,18 @@ public record LaneProgress(
   /** Whether it is known to have failed for this relation, and not for a namesake. */
   public boolean hasFailedFor(long table) {
     return state == TableState.FAILED && (relation == table || refusedRelation == table);
+  }
+
+  /** Whether it has rows from before a lost history, and no mark has said what becomes of them. */
+  public boolean inherited() {
+    return disowned && layout == 0;
+  }
+
+  /**
+   * Whether it may have yet to delete keys that only its topic knows, which can lie in any range.
+   */
+  public boolean owesOldKeys() {
+    return inherited() || (disowned && freshSeq != 0);
   }
 
   /** Whether the lane is deleting what it has emitted, row by row. */

@@ -75,7 +75,7 @@ class ConsumerFactsTest extends MutedOutput {
   @Test
   void recordsNameTheirEpochAndEarlyOnesTheirPlace(@TempDir Path spills) {
     insert();
-    merger = resume(MergerState.blank(2, false), spills);
+    merger = resume(MergerState.blank(2, false, List.of(), 0), spills);
     mark(Fixtures.withSeqBase(new Mark.Start(CAPTURE, 2, pos, false, 0, 0), 1000));
     insert();
     assertThat(told)

@@ -9,7 +9,6 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session.Listing;
 import java.util.HashMap;
 import java.util.List;
@@ -32,20 +31,23 @@ import java.util.stream.Stream;
  *       log, so the new leaf waits until it has been current at a later position.
  * </ul>
  *
- * A leaf that has been admitted under its present bounds need not wait again. After a loss, each
- * leaf first deletes the keys that the topic shows of it, and none is copied until all have. Bounds
- * are not compared, so a new leaf waits for all that have departed. An instance serves one look.
+ * A leaf that has been admitted under its present bounds waits for no failed one. After a loss,
+ * each leaf first deletes the keys that the topic shows of it, and none is copied until all have.
+ * Bounds are not compared, so a new leaf waits for all that have departed. An instance serves one
+ * look.
  */
 final class FamilyBarrier {
   /**
    * What a topic's lanes may owe.
    *
    * @param departed whether a leaf that has left has rows, or the list may lack such a departure
+   * @param deleting whether such a leaf has not failed. It looks only once whose its keys are.
    * @param lagging the catch-alls that have rows, and are not current
    * @param forgetful the leaves that have yet to delete the keys which they emitted before a loss.
    *     Those may lie in any range.
    */
-  private record Debts(boolean departed, Set<TableName> lagging, Set<TableName> forgetful) {}
+  private record Debts(
+      boolean departed, boolean deleting, Set<TableName> lagging, Set<TableName> forgetful) {}
 
   private static final long REST_MILLIS = 300;
 
@@ -92,8 +94,8 @@ final class FamilyBarrier {
             && !placements.hadOtherName(table.relation(), table.name());
     if (!placement.family()
         || pending.record().leaving() != null
-        || pending.record().awaitsItsEpoch()
-        || (ownsItsKeys && !afresh)) {
+        || (!pending.lanes().isEmpty()
+            && pending.lanes().stream().allMatch(LaneProgress::inherited))) {
       return false;
     }
     if (!sightings.isReported(table, placement.shards())) {
@@ -103,9 +105,11 @@ final class FamilyBarrier {
     Debts owed =
         debts.computeIfAbsent(List.of(placement.topic(), positions), _ -> debts(placement));
     Predicate<TableName> isOther = other -> !other.equals(table.name());
-    return (!ownsItsKeys && owed.departed())
+    return (ownsItsKeys ? owed.deleting() : owed.departed())
         || (!admitted && owed.lagging().stream().anyMatch(isOther))
-        || ((!admitted || afresh) && owed.forgetful().stream().anyMatch(isOther));
+        || ((!admitted || afresh)
+            && pending.lanes().stream().noneMatch(LaneProgress::owesOldKeys)
+            && owed.forgetful().stream().anyMatch(isOther));
   }
 
   private Debts debts(Placement family) {
@@ -117,26 +121,21 @@ final class FamilyBarrier {
             .filter(lane -> lane.placement().topic().equals(family.topic()))
             .toList();
     List<LaneProgress> owing = lanes.stream().filter(Departures::mayDelete).toList();
-    Stream<TableName> unstarted =
-        placements.records().stream()
-            .filter(record ->
-                record.awaitsItsEpoch() && record.placement().topic().equals(family.topic()))
-            .filter(record -> sightings.isIncluded(record.name()))
-            .filter(record ->
-                progress.lanes(record.placement()).stream()
-                    .noneMatch(lane -> lane.state() == TableState.FAILED))
-            .map(TableRecord::name);
+
     return new Debts(
         sight.isBehind(lanes)
             || owing.stream().anyMatch(lane -> !departures.stays(lane.placement())),
+        owing.stream()
+            .anyMatch(
+                lane -> lane.state() != TableState.FAILED && !departures.stays(lane.placement())),
         names(
                 owing.stream()
                     .filter(lane ->
                         !isCurrent(lane) && departures.isCatchAll(lane.placement().table())))
             .collect(toSet()),
-        Stream.concat(
-                unstarted,
-                names(owing.stream().filter(lane -> lane.retracting() && lane.freshSeq() != 0)))
+        names(
+                owing.stream()
+                    .filter(lane -> lane.owesOldKeys() && lane.state() != TableState.FAILED))
             .collect(toSet()));
   }
 

@@ -1,0 +1,113 @@
+package dev.tidemark.recovery;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the lanes whose rows a lost history leaves unsettled. The coordinator then deals with them
+ * as with any others: it starts a table that is there, moves one that belongs elsewhere, and
+ * retires one that is gone.
+ *
+ * @param present the tables that will start again
+ */
+record Debts(
+    Config config,
+    Map<TableName, TableRecord> records,
+    Set<TableName> present,
+    Map<TableName, Shape> shapes) {
+  /** Whether a table that is not present was dropped or renamed, and its rows go with it. */
+  static boolean goWithTheirTable(
+      Config config, TableName table, List<TableName> parents, List<LaneProgress> lanes) {
+    return config.includes(table)
+        && !config.keepsOnDrop(table, parents, lanes)
+        && lanes.stream().noneMatch(LaneProgress::keepsOnDrop);
+  }
+
+  List<Debt> of(ShardProgress report) {
+    Map<Placement.Id, Optional<Debt>> debts = new TreeMap<>();
+    report
+        .lanes()
+        .forEach(lane -> debts.put(lane.placement().id(), of(lane.placement(), lane.lane(), lane)));
+    records.values().stream()
+        .filter(record -> !record.isBuried())
+        .flatMap(record -> record.placements().stream())
+        .filter(table -> table.shards().contains(report.shard()))
+        .forEach(table ->
+            debts.computeIfAbsent(
+                table.id(), _ -> of(table, table.shards().indexOf(report.shard()), null)));
+    return debts.values().stream().flatMap(Optional::stream).toList();
+  }
+
+  private Optional<Debt> of(Placement table, int lane, @Nullable LaneProgress last) {
+    TableName name = table.table();
+    TableRecord record = records.getOrDefault(name, TableRecord.of(table, false));
+    List<LaneProgress> lanes = Stream.ofNullable(last).toList();
+    boolean retired = last != null && last.state() == TableState.RETIRED;
+    Settings settings =
+        last == null || last.settings() == null
+            ? config.settings(name, record.parents(), lanes)
+            : last.settings();
+    boolean owes;
+    if (table.version() < record.placement().version()) {
+      owes = !retired && (record.leaving() != null || !settings.keepOnDrop());
+    } else if (present.contains(name)) {
+      owes = !(retired && settings.keepOnDrop());
+    } else if (!config.includes(name)) {
+      // It may be included again.
+      owes = !settings.keepOnDrop();
+    } else {
+      owes = !retired && goWithTheirTable(config, name, record.parents(), lanes);
+    }
+    Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
+    Tombstone earlier = requireNonNullElse(record.tombstone(), Tombstone.of(table, List.of()));
+    if (!earlier.placement().id().equals(table.id()) || lane >= earlier.seqs().size()) {
+      earlier = Tombstone.of(table, List.of());
+    }
+    Abandoned owed =
+        owed(last, earlier.keptIn(lane), settings.keepOnDrop() ? earlier.seqs().get(lane) + 1 : 1);
+    boolean arriving =
+        table.version() > 0
+            && table.version() >= record.placement().version()
+            && (last == null || last.settings() == null);
+    return Optional.of(
+            new Debt(new Capture(shape, table, settings, List.of()), last, owed, arriving))
+        .filter(_ -> owes);
+  }
+
+  /**
+   * Records below a lane's first seq add up to nothing, or are a kept namesake's.
+   *
+   * @param unpaid what the last lost history has left on record
+   * @param leastSeq where to begin if nothing else says
+   */
+  private static Abandoned owed(
+      @Nullable LaneProgress last, Optional<Tombstone.Kept> unpaid, long leastSeq) {
+    if (last == null || (last.owesOldKeys() && last.digest().rows() <= 0)) {
+      return new Abandoned(unpaid.map(Tombstone.Kept::firstSeq).orElse(leastSeq), null);
+    }
+    return new Abandoned(
+        last.firstSeq(),
+        last.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : last.firstSeq());
+  }
+}
