@@ -1,4 +1,6 @@
-# What 30,000 seeds found after the redesign
+# What the simulator found after the redesign
+
+## The first 30,000 seeds
 
 13 of the first 12,000 seeds failed, for seven causes. Each was read from its trace. With those fixed, 10 of the next 18,000 failed, one of them for the table's last cause.
 
@@ -13,16 +15,49 @@
 Three causes were the oracle's. It now allows an overflow mark that a report called for to arrive after the topic has taken the records,
 a `debezium` lane with no records to begin above an operator's base, and an unstarted lane to count early records that a restore of Kafka undid while `new-epoch` ran.
 
+## Its speed
+
+A seed takes 57 ms of CPU once the code is compiled (18,000 seeds in 1,033 s, on a machine with a load of 100), so 100,000 need about 3 minutes on 32 cores.
+The profile is flat: JSON for marks and checkpoints has 24%, scheduling 13%, the source's model 9% and the oracles 9%. So no code was changed.
+A short run is mostly the optimizing compiler: 1,200 seeds took 159 s of CPU with the parallel collector, and 169 s with G1 under the profiler. One process for each core would pay for that 32 times, and was not run.
+
+`-Dfaults` puts chosen kinds of faults into every seed. It found the first leak below in 8,000 seeds.
+
+## Narrower excuses
+
+`Stops` now judges each halt and each lasting failure when it begins. A fault excuses a stop only of what it has touched, and only until that has been started afresh.
+
+| stop | needs |
+|---|---|
+| A table, for lost records | Its own partition has lost offsets since its last fresh copy, or the partition of parked records has, with records of it. |
+| A table, for a lost chunk | Its shard has lost staging since the table was last live. |
+| A shard | It has lost its journal or its checkpoints since it last started blank. For other losses, see "What remains". |
+| The pipeline | A lost catalog, a restore since the epoch began, or a restart that a lost slot or journal leaves unproved. No failover is enough. |
+
+Giving up parked records is no longer a loss of the shard. `pos` may fall once for each restore, at a lane's first record of a new epoch. Operators' clocks are up to 2 h off in every seed.
+
+## What that found
+
+| cause | how it showed | fix | test |
+|---|---|---|---|
+| **A new epoch met a gap.** The relay wrote a blank, shut gate for a routed table that had none, and that replaced the last epoch's gate. | A renamed secret in the journal, in 2 of 30,000 seeds | Such a table gets no blank gate. A gate's record also names its epoch, as versions begin anew in each and so did not refuse a held-up writer. | `LogGatesTest` |
+| The coordinator told the source how far the catalog had come, and only then read that the epoch had begun. | After a restore of Kafka to just there, `seq`s were used twice, in 1 seed | It reads the binding once, and first. | `TableReconcilerTest` |
+| A held-up relay's old batches lay on top of a shard's true head. | A needless halt after a crash, if they were of the last epoch. Otherwise shut gates and a needless gap. | A head below the slot's confirmation is looked for further back, and mergers do not trim it. | `RestoreDetectorTest`, `LateBatchesTest` |
+| A promoted standby had not heard of the last epoch. | A halt for a fault that must heal | It is a failover whose gap is the whole epoch. The relay also tells the source of an epoch before its first entry. | `RestoreDetectorTest`, `SourceFailoverIT` |
+| Only the clock put a base above those that a restored Kafka had forgotten. | Hidden by right clocks | The source keeps the highest base. | `BasesTest` |
+| Giving up parked records counted as damage that no replay can repeat, though it is a mark. | The whole shard halted at a takeover inside a transaction, in 2 of 6,000 seeds | It is replayed. | `LateMarksTest` |
+| A start that was decided before a gap passed the gate that the gap had shut. | A live table failed at its next row, in 1 seed | The relay drops it, and the coordinator tries again. | `LogGatesTest` |
+
+For the late batches, the slot's confirmation alone could have vouched for the stretch. But after an unnoticed restore of Kafka the shut gate is what prevents a leak, and a batch that is found proves that there was none.
+For the base, the source's clock would only have moved the assumption, and a counter in the source would not outlast a restore of both.
+
+Seed 7667 of b2e96e2a ("the log deletes a row that the copy did not find") had the first table's last cause. It fails at that commit, and passes with only that fix applied.
+
+Four causes were the oracle's. It took a lane that was parked before its start for a refused one, and an arrival of a later history for one of the history that a slow shard was still reporting.
+It let a start's gap grow to its barrier only if the gap began at 0. And it had to learn that the gap after the promotion above begins at 1.
+
 ## What remains
 
-None of these has a scripted test yet.
-
-- A partition loses its last record while its lane is parked for a record that is too large. The rest is later delivered on top of the hole.
-  The likely cause is that the markers of the refused tries fill the lost offsets, and `Ledger` compares with `offset`, not `seen`. Whether real Kafka always writes those markers has to be run first.
-- A crash of the source just after `new-epoch` can halt the pipeline as unproved, though its slot is there.
-- If a held-up relay's late batches are the last of every shard when the next relay starts, that one takes the slot's lead for a gap, and shuts the gates.
-  Tables with excluded columns then get a needless gap and a repair. The slot's confirmation could vouch for the stretch, but after an unnoticed restore of Kafka the shut gate is what prevents a leak.
-- A table whose trigger failed at its creation, and that leaves its name before any list shows it, has no events and no gap. Nothing in the log names it.
-- A `pause` must make a lane, as its table may be yet to start. One that races the end of a move can still bring the old lane back, with a false gap.
-- The simulator of partition trees has no operator, so it takes the question about a kept `debezium` table's rows for a failure (3 seeds).
-- Two seeds were not run to ground: a first table that is parked before its start seems to be held to changes from before it, and a gate's refusal after log expiry came later than the oracle allows.
+- Real damage to a table cannot be replayed. If its shard then commits inside a transaction, which takes one of minutes, and is taken over before that ends, the shard halts. The cure would be to save the damage with the place.
+- The search for a head ends after 1,000 batches, as a Kafka that has gone back has none to be found. More late batches than that still cost a halt or a gap.
+- If both Kafka and the source are restored, only the operator's clock puts the base above the lost `seq`s. The bench's store keeps no base.

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Injects the kinds of trouble that the seed has switched on. */
 final class Faults {
@@ -242,8 +243,10 @@ final class Faults {
   }
 
   private static Set<TableName> tablesIn(OutputPartition partition) {
-    return LongStream.range(partition.log.start(), partition.log.end())
-        .mapToObj(offset -> partition.log.get(offset).orElseThrow().record())
+    Stream<Oracle.Sent> stored =
+        LongStream.range(partition.log.start(), partition.log.end())
+            .mapToObj(offset -> partition.log.get(offset).orElseThrow().record());
+    return Stream.concat(stored, partition.uncommitted.stream())
         .filter(Objects::nonNull)
         .map(record -> record.id().table())
         .collect(Collectors.toSet());
