@@ -55,9 +55,12 @@ final class RecordedLanes implements Step {
     for (ObjectNode record : records) {
       Capture capture = captures.get(Trees.table(record));
       if (capture != null && !record.path("relations").isEmpty()) {
+        boolean bareKeys =
+            isLeaf(old, capture.placement(), captures) && !capture.shape().key().isEmpty();
         record.set(
             "admission",
-            Trees.of(new TableRecord.Admission(capture.shape().relation(), null, List.of())));
+            Trees.of(
+                new TableRecord.Admission(capture.shape().relation(), null, List.of(), bareKeys)));
       }
     }
     warnOfMisfits(

@@ -13,7 +13,6 @@ final class Steps {
         new DistinctKeys(),
         new OneRecordEach(),
         new RecordedLanes(),
-        new KeyedFamilies(),
         new LaneMachines());
   }
 }

@@ -71,12 +71,11 @@ class RecordedLanesTest {
   }
 
   @Test
-  void soDoesEachKeyedFamilyWhoseDetachedLeavesMayMoveOut() {
+  void aKeyedLeafNeedsNoConsentAndItsKeysAreOnRecord() {
     OldData old = upgrade(leaf("one", List.of(0), "text", false));
 
-    new KeyedFamilies().apply(old);
-
-    assertThat(old.risks()).singleElement().asString().contains("p.public.root", "--fresh");
+    assertThat(old.risks()).isEmpty();
+    assertThat(old.catalog().at("/tables/0/admission/bareKeys").asBoolean()).isTrue();
   }
 
   private static OldData upgrade(Capture... captures) {

@@ -1,34 +1,25 @@
 package dev.tidemark.endtoend;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.kafka.Observe;
-import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Keys pass between partitions, and a sink that goes by Kafka key reads each root's topic. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FamiliesIT {
   private static Rig rig;
+  private static RootSinks sinks;
   private static PostgresServer server;
 
   @BeforeAll
@@ -41,11 +32,14 @@ class FamiliesIT {
             .set("output.tombstones", true)
             .set("tables.\"public.split*\".partitions", 2)
             .set("tables.\"public.kept\".on_drop", "keep")
+            .set("tables.\"public.old\".on_drop", "keep")
+            .set("tables.\"public.old*\".on_drop", "delete")
             .build();
     server = ((TestPostgres) rig.source()).server();
+    sinks = new RootSinks(rig);
     rig.startNodes();
-    awaitLive();
-    for (String root : List.of("split", "heir", "late", "one", "other", "kept", "aged", "bounds")) {
+    sinks.awaitLive();
+    for (String root : List.of("split", "heir", "late", "one", "other", "kept", "old", "bounds")) {
       server.execute(
           """
           CREATE TABLE %1$s (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
@@ -63,9 +57,14 @@ class FamiliesIT {
         CREATE TABLE leafy (id int, note text) PARTITION BY LIST (note);
         CREATE TABLE leafy_a PARTITION OF leafy (PRIMARY KEY (id)) FOR VALUES IN ('a');
         CREATE TABLE leafy_b PARTITION OF leafy (PRIMARY KEY (id)) FOR VALUES IN ('b');
-        INSERT INTO leafy VALUES (1, 'a')
+        INSERT INTO leafy VALUES (1, 'a');
+        CREATE TABLE aged (id int, note text) PARTITION BY LIST (note);
+        CREATE TABLE aged_a PARTITION OF aged (PRIMARY KEY (id)) FOR VALUES IN ('a'); INSERT INTO aged VALUES (1, 'a');
+        CREATE TABLE old_b PARTITION OF old FOR VALUES IN (3); CREATE TABLE old_c PARTITION OF old FOR VALUES IN (4);
+        INSERT INTO old VALUES (3, 'b'), (4, 'c');
+        CREATE TABLE old_d (LIKE old INCLUDING ALL); INSERT INTO old_d VALUES (5, 'd')
         """);
-    awaitLive();
+    sinks.awaitLive();
   }
 
   @AfterAll
@@ -80,24 +79,24 @@ class FamiliesIT {
         CREATE TABLE split_b (LIKE split INCLUDING ALL); INSERT INTO split_b VALUES (3, 'b');
         DELETE FROM split_rest WHERE id = 3; ALTER TABLE split ATTACH PARTITION split_b FOR VALUES IN (3)
         """);
-    assertSinkHas("split", "1split", "2split", "3b", "4x");
+    sinks.assertHas("split", "1split", "2split", "3b", "4x");
   }
 
   @Test
   void theDefaultPartitionKeepsItsRowsAndGetsADroppedOnesKeys() {
     server.execute("DROP TABLE heir_a; INSERT INTO heir VALUES (1, 'new')");
-    assertSinkHas("heir", "1new", "3x");
-    assertThat(records("heir").filter(record -> record.value() == null).map(FamiliesIT::key))
+    sinks.assertHas("heir", "1new", "3x");
+    assertThat(sinks.records("heir").filter(record -> record.value() == null).map(RootSinks::key))
         .containsExactlyInAnyOrder("{\"id\":1}", "{\"id\":2}");
   }
 
   @Test
   void aTableThatWasFilledFirstMovesInWhenItIsAttached() {
     server.execute("DROP TABLE late_a");
-    awaitLive();
+    sinks.awaitLive();
     server.execute("ALTER TABLE late ATTACH PARTITION late_b FOR VALUES IN (1)");
-    assertSinkHas("late", "1b");
-    assertSinkHas("late_b");
+    sinks.assertHas("late", "1b");
+    sinks.assertHas("late_b");
   }
 
   @Test
@@ -107,8 +106,8 @@ class FamiliesIT {
         ALTER TABLE bounds DETACH PARTITION bounds_a; INSERT INTO bounds_a VALUES (3, 'detached');
         CREATE TABLE bounds_c PARTITION OF bounds FOR VALUES IN (1); INSERT INTO bounds VALUES (1, 'c')
         """);
-    assertSinkHas("bounds", "1c", "3x");
-    assertSinkHas("bounds_a", "1bounds", "2bounds", "3detached");
+    sinks.assertHas("bounds", "1c", "3x");
+    sinks.assertHas("bounds_a", "1bounds", "2bounds", "3detached");
 
     server.execute(
         """
@@ -116,7 +115,7 @@ class FamiliesIT {
         UPDATE bounds_b SET id = 2; ALTER TABLE bounds ATTACH PARTITION bounds_b FOR VALUES IN (2);
         ALTER TABLE bounds ATTACH PARTITION bounds_a FOR VALUES IN (3)
         """);
-    assertSinkHas("bounds", "1c", "2x", "3detached");
+    sinks.assertHas("bounds", "1c", "2x", "3detached");
   }
 
   @Test
@@ -126,23 +125,44 @@ class FamiliesIT {
         ALTER TABLE one RENAME TO aside; ALTER TABLE other RENAME TO one; ALTER TABLE aside RENAME TO other;
         CREATE TABLE one_new PARTITION OF one FOR VALUES IN (3); INSERT INTO one VALUES (3, 'new')
         """);
-    assertSinkHas("one", "1other", "2other", "3new");
-    assertSinkHas("other", "1one", "2one");
+    sinks.assertHas("one", "1other", "2other", "3new");
+    sinks.assertHas("other", "1one", "2one");
   }
 
   @Test
   void aPartitionThatIsDetachedConcurrentlyAndDroppedLeavesItsRowsIfTheyAreToBeKept() {
     server.execute("ALTER TABLE kept DETACH PARTITION kept_a CONCURRENTLY");
-    assertSinkHas("kept", "1kept", "2kept");
+    sinks.assertHas("kept", "1kept", "2kept");
     server.execute("DROP TABLE kept_a");
-    assertSinkHas("kept", "1kept", "2kept");
+    sinks.assertHas("kept", "1kept", "2kept");
+  }
+
+  @Test
+  void keptRowsStayAsTheyWereAtTheDetach() {
+    server.execute(
+        """
+        ALTER TABLE old DETACH PARTITION old_a; DELETE FROM old_a WHERE id = 1;
+        ALTER TABLE old DETACH PARTITION old_b; TRUNCATE old_b;
+        ALTER TABLE old DETACH PARTITION old_c; ALTER TABLE old_c RENAME TO archived
+        """);
+
+    sinks.assertHas("old", "1old", "2old", "3b", "4c");
+    sinks.assertHas("old_a", "2old");
+    sinks.assertHas("archived", "4c");
+  }
+
+  @Test
+  void aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep() {
+    server.execute("ALTER TABLE old ATTACH PARTITION old_d FOR VALUES IN (5); DROP TABLE old_d");
+
+    sinks.assertHas("old_d", "5d");
   }
 
   @Test
   void keysThatOnlyTheLeavesHaveNameTheirTable() {
     server.execute("INSERT INTO leafy VALUES (1, 'b')", "DELETE FROM leafy_a");
-    assertSinkHas("leafy", "1b");
-    assertThat(records("leafy").map(FamiliesIT::key))
+    sinks.assertHas("leafy", "1b");
+    assertThat(sinks.records("leafy").map(RootSinks::key))
         .contains("{\"id\":1,\"__dbz__physicalTableIdentifier\":\"rig.public.leafy_b\"}");
   }
 
@@ -152,57 +172,12 @@ class FamiliesIT {
   void aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired() {
     new TopicAccess(rig).empty("rig.public.aged");
     server.execute(
-        "CREATE TABLE aged_b PARTITION OF aged FOR VALUES IN (3); INSERT INTO aged VALUES (3, 'b')");
-    awaitLive();
+        "CREATE TABLE aged_b PARTITION OF aged (PRIMARY KEY (id)) FOR VALUES IN ('b'); INSERT INTO aged VALUES (1, 'b')");
+    sinks.awaitLive();
     server.execute("DROP TABLE aged_b");
-    awaitLive();
-    assertThat(records("aged").map(FamiliesIT::key)).containsOnly("{\"id\":3}");
-    assertThat(records("aged").toList().getLast().value()).isNull();
-  }
-
-  private static void awaitLive() {
-    rig.run("status", "--wait-live=120").succeeded();
-  }
-
-  /** No key may be in two Kafka partitions, so any order between those gives the same rows. */
-  private static void assertSinkHas(String topic, String... rows) {
-    awaitLive();
-    Map<String, String> sink = new HashMap<>();
-    Map<String, Integer> partitions = new HashMap<>();
-    records(topic)
-        .forEach(record -> {
-          assertThat(partitions.computeIfAbsent(key(record), _ -> record.partition()))
-              .isEqualTo(record.partition());
-          JsonNode after =
-              JsonMapper.shared()
-                  .readTree(record.value() == null ? new byte[0] : record.value())
-                  .path("after");
-          sink.compute(
-              key(record),
-              (_, _) -> after.isObject() ? after.get("id") + after.get("note").asString() : null);
-        });
-    assertThat(sink.values()).containsExactlyInAnyOrder(rows);
-    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
-  }
-
-  private static String key(ConsumerRecord<byte[], byte[]> record) {
-    return new String(record.key(), UTF_8);
-  }
-
-  private static Stream<ConsumerRecord<byte[], byte[]>> records(String topic) {
-    try (Pipeline pipeline = Pipeline.open(rig.config())) {
-      List<Integer> partitions =
-          pipeline.catalog().history().stream()
-              .map(route -> route.placement())
-              .filter(table -> table.topic().equals("rig.public." + topic))
-              .flatMap(table -> IntStream.range(0, table.lanes()).mapToObj(table::partition))
-              .distinct()
-              .toList();
-      return partitions.stream()
-          .flatMap(
-              partition -> Observe.committed(pipeline, "rig.public." + topic, partition).stream())
-          .toList()
-          .stream();
-    }
+    sinks.awaitLive();
+    assertThat(sinks.records("aged").map(RootSinks::key))
+        .containsOnly("{\"id\":1,\"__dbz__physicalTableIdentifier\":\"rig.public.aged_b\"}");
+    assertThat(sinks.records("aged").toList().getLast().value()).isNull();
   }
 }

@@ -39,9 +39,18 @@ public record TableRecord(
    * @param attachment null if it is not known
    * @param laneColumns the columns that pick the lane of a table with several and no key. They are
    *     kept by name, as a table that is swapped in has other ids.
+   * @param bareKeys whether an earlier release gave its rows Kafka keys that do not name it, which
+   *     are right only under a root with a primary key
    */
   public record Admission(
-      long relation, @Nullable Attachment attachment, List<String> laneColumns) {}
+      long relation,
+      @Nullable Attachment attachment,
+      List<String> laneColumns,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bareKeys) {
+    public Admission(long relation, @Nullable Attachment attachment, List<String> laneColumns) {
+      this(relation, attachment, laneColumns, false);
+    }
+  }
 
   /** What a table that moves does with the rows in its old topic. */
   public enum Leaving {
@@ -78,6 +87,7 @@ public record TableRecord(
     return admission != null
         && admission.relation() != 0
         && (admission.relation() != relation
+            || (admission.bareKeys() && !attachment.keyed())
             || (admission.attachment() != null && !attachment.equals(admission.attachment())));
   }
 

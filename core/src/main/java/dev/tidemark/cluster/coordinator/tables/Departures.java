@@ -46,6 +46,7 @@ final class Departures {
     Map<Placement.Id, Long> earlier = seen;
     seen = new HashMap<>();
     Set<String> owing = new HashSet<>();
+    Set<String> unlogged = new HashSet<>();
     for (Placement leaf : departed()) {
       long pos = earlier.containsKey(leaf.id()) ? earlier.get(leaf.id()) : sightings.mark();
       seen.put(leaf.id(), pos);
@@ -53,6 +54,9 @@ final class Departures {
         unreported.add(leaf.id());
       } else if (progress.lanes(leaf).stream().anyMatch(Departures::mayDelete)) {
         owing.add(leaf.topic());
+        if (progress.lanes(leaf).stream().anyMatch(Departures::missedItsDeparture)) {
+          unlogged.add(leaf.topic());
+        }
       }
     }
     exposed.clear();
@@ -61,7 +65,11 @@ final class Departures {
       if (leaf != null
           && leaf.family()
           && owing.contains(leaf.topic())
-          && progress.lanes(leaf).stream().anyMatch(Departures::isEmitting)) {
+          && progress.lanes(leaf).stream()
+              .anyMatch(
+                  unlogged.contains(leaf.topic())
+                      ? Departures::mayDelete
+                      : Departures::isEmitting)) {
         exposed.put(table.name(), leaf);
       }
     }
@@ -117,6 +125,11 @@ final class Departures {
     return isEmitting(lane)
         || lane.parked() != null
         || (lane.state() != TableState.RETIRED && (lane.digest().rows() != 0 || lane.disowned()));
+  }
+
+  /** Then a catch-all that stands still now may have taken its keys before. */
+  private static boolean missedItsDeparture(LaneProgress lane) {
+    return (isEmitting(lane) && !lane.retracting()) || lane.retry();
   }
 
   private static boolean isEmitting(LaneProgress lane) {

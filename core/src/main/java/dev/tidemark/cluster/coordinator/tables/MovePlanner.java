@@ -100,7 +100,9 @@ record MovePlanner(
     boolean gone =
         (admission != null && admission.relation() != table.relation())
             ? Retirements.hasGone(record, existing.get(admission.relation()))
-            : (was == null || was.root() != table.attachment().root());
+            : was == null
+                ? !table.parents().equals(record.parents())
+                : was.root() != table.attachment().root();
     return gone && Retirements.keeps(config, record, lanes) ? Leaving.KEEP : Leaving.DELETE;
   }
 

@@ -79,6 +79,21 @@ class MovePlannerTest {
   }
 
   @Test
+  void anEarlierReleasesLeafGetsOtherKeysOnlyIfItsRootHasNone() {
+    TableRecord leaf =
+        started(leaf("one", 1).inFamily(List.of(1), null))
+            .with(new Admission(7, null, List.of(), true));
+    Listing keyless = listing(leaf, leaf.parents(), new Attachment(100, "a", false, false));
+    MovePlanner planner = planner("tables.'public.orders'.on_drop = 'keep'");
+
+    Placement again = planner.destination(leaf, keyless, false).orElseThrow();
+
+    assertThat(again).isEqualTo(leaf.placement());
+    assertThat(planner.moved(leaf, keyless, again, 0).leaving()).isEqualTo(Leaving.DELETE);
+    assertThat(destination("", leaf)).isEmpty();
+  }
+
+  @Test
   void theConfigAloneMovesNoOtherTable() {
     assertThat(destination(NEW_TOPIC, started(leaf("one", 1).inFamily(List.of(1), null))))
         .isEmpty();
