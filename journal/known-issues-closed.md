@@ -24,18 +24,18 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 | 1† | Promotion soon after a slot's first sync | gone | `CopiedSlotIT.soItIsIfTheAdministratorMayNotListSnapshots`. It is an announced gap. |
 | 2 | A superuser hides DDL | limit | `SourceHazardsIT.aHiddenRewriteIsAnnouncedBeforeTheNextChange`, still marked |
 | 3 | A row enters one partition before it leaves another | remainder | `FamiliesIT.rowsThatAreCopiedOutOfTheDefaultPartitionSurviveTheirDelete`, `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` |
-| 4 | A drop precedes its successor's attach | gone | `FamiliesIT.aTableThatWasFilledFirstMovesInWhenItIsAttached`. Only under `{root}`: the old test named the topic by a pattern. |
-| 5 | A drop deletes a key whose other record has expired | remainder | `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` shows that the two keys now differ. No test has both the shared id and the expiry. |
-| 6 | Partitions that 0.4.0 placed apart | stop | `MovePlannerTest.leavesWithRowsOnDifferentShardsStopUntilTheConfigGivesThemAnotherTopic`, `RecordedLanesTest.leavesOnDifferentShardsNeedConsent`. The remedy has never run. |
+| 4 | A drop precedes its successor's attach | gone | `FamiliesIT.aTableThatWasFilledFirstMovesInWhenItIsAttached`, and under a pattern `PatternFamiliesIT.aTableThatIsFilledFirstEntersTheTopicOnlyWhenItIsAttached` |
+| 5† | A drop deletes a key whose other record has expired | gone | `FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired`, and for 0.5.0's topics `upgrade-partitions.sh keys` |
+| 6 | Partitions that 0.4.0 placed apart | stop | `MovePlannerTest.leavesWithRowsOnDifferentShardsStopUntilTheConfigGivesThemAnotherTopic`, `RecordedLanesTest.leavesOnDifferentShardsNeedConsent`. The remedy passed on 0.4.0's topics, in `upgrade-partitions.sh apart`. |
 | 7 | A table placed apart from later siblings | remainder | none |
 | 8 | Partitions are switched to `debezium` | gone | `MovePlannerTest.leavesThatAreSwitchedToDebeziumMoveToTheSameShards`. It shows the plan, and no output. |
 | 9 | A table comes back with its key reordered | gone | `RowHashesTest.theOrderOfAKeysColumnsDoesNotCount` |
 | 10 | A key is reordered while one partition is empty | gone | the same, and `MovePlannerTest.aNewLeafJoinsThoseThatHaveRowsAndTakesTheirKey` |
 | 11 | `decimal_strings` is changed | gone | `RowHashesTest.norDoTrailingZerosWhateverTheTypeAndTheSettings` |
-| 12 | An old table's key gains trailing zeros | stop | `MovePlannerTest.soDoesATableWhoseEqualNumbersAreInDifferentLanes`. With one lane it is gone. The remedy has never run. |
+| 12 | An old table's key gains trailing zeros | stop | `MovePlannerTest.soDoesATableWhoseEqualNumbersAreInDifferentLanes`. With one lane it is gone. The remedy passed on 0.4.0's topics, in `upgrade-partitions.sh apart`. |
 | 13 | A kept table is swapped in a gap | stop | `KeptRowsTest.aSwapInAGapIsRepairedThoughTheOldTableIsGone`, `EmptyingIT.aKeptNameThatIsTakenInAGapAsksWhatBecomesOfItsRows` |
 | 14 | A kept table's drop meets a loss in Kafka | stop | In two parts: `LostShardTest.itStopsAndThenGoesOnAboveTheBase`, `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord`. The last report's figures may still be off, but it has an `error`. |
-| 15 | A drop just after the parent got `"keep"` | remainder | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`. The test supplies the parents, so their recording at a late attach is not shown. |
+| 15† | A drop just after the parent got `"keep"` | gone | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`, `FamiliesIT.aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep` |
 | 16 | A drop just after the parent got `"delete"` | gone | `RetirementsTest.itTakesItsParentsDelete` |
 | 17 | A kept table is dropped while not live | limit | `KeptRowsTest.earlyChangesReachTheTopicOfADroppedTable`, still marked |
 | 18 | A kept table is dropped in its new copy | gone | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. |
@@ -83,9 +83,7 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 ## The remainders
 
 - **3.** If only the leaves have a key and a sink strips `__dbz__physicalTableIdentifier`, it can lose a row, because two rows then have one slot.
-- **5.** A tester saw that after an upgrade, keys that only the leaves have do not gain the identifier, so such leaves still delete each other's keys.
 - **7.** In a topic of unrelated tables nothing is promised across tables, because two may hold one key at once.
-- **15.** A table that is attached and dropped between two of the coordinator's lists takes its own `on_drop`, and so can be emptied under a parent that keeps.
 - **37.** The rows of `CREATE TABLE AS` come in the copy, as PostgreSQL writes them before any trigger runs, and a table that waits for a grant or behind an exclusion has a gap.
 - **50†.** A secret that takes a captured column's name, with all names left as they were, in a restore from a dump or the stop for an upgrade from 0.4.0, is emitted, because the catalog then looks as if the values had been copied.
 - **53†.** A role that can read the source's secret can announce false DDL, which costs a gap or a copy or stops the relay, because the triggers must sign while no node runs.
@@ -95,11 +93,9 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 
 These guard less than their predecessors, and the fault model does not ask for that.
 
-1. **`SharedKeysIT` (deleted) → `FamiliesIT`, `FamilySimulation`: it hid a regression.** The old class also named topics by a pattern, as in `tables."public.scans_*".topic`, which 0.5.0's manual advised. The new ones use only `{root}`.
-   Under a pattern, `Families.place` leaves a detached table in its root's topic, outside the family and on other shards (seen in a scratch call). Its drop then deletes its successor's keys in a sink, as a tester confirmed on real processes.
-   0.5.0 passed that case as `aKeyThatAnAttachedTableHasTakenSurvivesTheDropOfTheDetachedOne`, and `upgrade` asks no consent for it. The manual and the changelog now warn of it. Keys under `debezium_schemas` are no longer tested there either.
+1. Restored: `PatternFamiliesIT` has topics by pattern and keys with schemas, and `FamilySimulation` draws patterns.
 2. Mended: the marked test of 30 is back as it was, and passes.
-3. **`FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired`** gives the two partitions no key in common, which was the trigger of 5.
+3. Restored: the two partitions of `FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired` have one id again.
 4. **`RenamedAndUnpublishedTest.orIfItsTriggersLogNoArrival`** passed in 0.5.0 as `itsOldNameHasAGap`, and is now marked. A rename in the stop for the upgrade can lose events with no gap.
 5. **`Excuses.allowsDamage`** lets any table of a shard fail, with any error, for the rest of a run in which that shard lost output or staging. The operator then copies it afresh, which hides the cause. Before, no lasting failure passed.
    Giving up parked records counts as such a loss. So "damage costs only that table" is not checked.
@@ -108,7 +104,7 @@ These guard less than their predecessors, and the fault model does not ask for t
 8. **The simulator's faults.** `debezium` seeds no longer lose the catalog, so no new epoch is simulated in that format. Seeds that restore Kafka get right clocks, where they were up to 2 h off: the design now depends on the operator's clock.
 9. **`FreshCopyIT.aTableThatWasDroppedMeanwhileGetsNoRecord`** expected an empty sink, and now accepts all the old rows. `Simulation.endedWithItsHistory` does the same. That is the design, but it is not "exact after one command" under `on_drop = "delete"`.
 10. Mended: the checker holds a blank lane to the events that it had reported, asks for the cause of a blank start, and judges the causes of a table that has moved.
-11. Mended: the cases of `HolesTest` and `KeptRowsTest` are back, and `OldGatesTest` reads the saved catalog. Rows of 32 MiB at 256 MB now stop the relay instead of being repaired, which `LargeRowsIT` tests with one table and with eight. Switching partitions to `debezium` has lost its test on real processes.
+11. Mended: the cases of `HolesTest` and `KeptRowsTest` are back, and `OldGatesTest` reads the saved catalog. Rows of 32 MiB at 256 MB now stop the relay instead of being repaired, which `LargeRowsIT` tests with one table and with eight. Switching partitions to `debezium` is back, in `PatternFamiliesIT`.
 
 ## Tests that are looser by a decision, or as strict
 
@@ -130,11 +126,9 @@ These are what the authors and testers reported when each finished. Few have a m
 
 All are in `debezium`, with a sink that goes by key, and were seen on real processes. So is the pattern's topic, above.
 
-- **The upgrade loses rows.** A partition that was detached under 0.5.0 moves out afterwards, and its deletes remove the keys that live siblings have taken. So it is for a renamed root whose name was reused, and for such DDL in the stop.
 - A leaf that is detached or dropped while the pipeline is halted, or whose root is renamed then, leaves its rows in the root's topic after `new-epoch`. Nothing stops, and `verify` exits 0.
 - A leaf that has ever moved gets no deletes at a new epoch, so the sink keeps rows that a restore undid. The likely cause is the tombstone that `TableRecord.movedTo` leaves.
 - A key that is changed during a halt leaves the old keys. A table that is dropped then leaves its rows under its namesake.
-- Under `"keep"`, a detached partition writes to the root's topic until it is moved.
 
 ### Lost histories
 
