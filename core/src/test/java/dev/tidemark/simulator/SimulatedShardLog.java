@@ -245,7 +245,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending) {
     Capture capture = lane.capture();
     broker.oracle.laneFunctions().named(capture);
-    if (row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
+    if (!early && row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
       throw new AssertionError("a truncate in a format that has none");
     }
 

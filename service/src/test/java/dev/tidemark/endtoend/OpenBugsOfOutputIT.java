@@ -10,6 +10,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
@@ -45,13 +46,37 @@ class OpenBugsOfOutputIT {
   @Test
   void aNewTableHasEventsFromItsFirstRow() {
     server.execute(
-        "CREATE TABLE late (id int PRIMARY KEY)",
+        "CREATE TABLE late (id int PRIMARY KEY); TRUNCATE late",
         "INSERT INTO late VALUES (4711)",
         "DELETE FROM late",
         "ALTER TABLE late REPLICA IDENTITY FULL");
     awaitLive();
 
-    assertThat(topic("rig.early")).anyMatch(value -> value.contains("\"id\":4711"));
+    assertThat(topic("rig.early"))
+        .anyMatch(value -> value.contains("\"id\":4711"))
+        .anyMatch(value -> value.contains("\"op\":\"truncate\""));
+  }
+
+  /** The triggers of earlier releases log only the new definition. */
+  @Test
+  void aTableThatIsRenamedWithNoArrivalHasAGapUnderItsNewName() {
+    server.execute("CREATE TABLE before_it (id int PRIMARY KEY)");
+    awaitLive();
+
+    server.execute(
+        """
+        ALTER EVENT TRIGGER tidemark_rig_new DISABLE; ALTER TABLE before_it RENAME TO after_it;
+        INSERT INTO after_it VALUES (1); DROP TABLE after_it;
+        ALTER EVENT TRIGGER tidemark_rig_new ENABLE ALWAYS
+        """);
+
+    Programs.await(
+        "the new name has a gap",
+        () ->
+            rig.watch().shards().stream()
+                .flatMap(shard -> shard.lanes().stream())
+                .anyMatch(lane ->
+                    lane.placement().table().table().equals("after_it") && lane.gap() != null));
   }
 
   @Test

@@ -29,8 +29,7 @@ final class SourceChanges {
       return;
     }
     if (!mayPassTruncateOn(lane, relation)) {
-      // Nor can early hold a truncate. With no place for the event, it becomes a gap.
-      lane.announceGap(lane.shard.pos() - 1, lane.shard.pos());
+      output.emitter.early(lane.table().early(), null, null);
     } else {
       if (output.hasTruncate()) {
         output.empty(new LaneOutput.Cause.Truncate());

@@ -45,6 +45,16 @@ class RenamedAndUnpublishedTest {
   }
 
   @Test
+  void soItHasForATruncate() {
+    renameAndArrive();
+    shard.truncate();
+    dropAndRetire();
+
+    assertThat(lane(NEW).earlySeq()).isEqualTo(1);
+    assertThat(shard.gaps).isEmpty();
+  }
+
+  @Test
   void orAGapIfTheTableLostItsIdentityFirst() {
     renameAndArrive();
     shard.alter(new Description.Refused(ASIDE, "no identity"));

@@ -104,6 +104,7 @@ class ArrivalsIT {
   @Test
   void aTableThatCannotBeAnnouncedIsLoggedWithoutItsName() {
     database.execute(Names.of(database.name).sql("DROP FUNCTION @name@.wanted"));
+    run("SET client_min_messages = error");
 
     run("BEGIN", "CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "DROP TABLE t", "COMMIT");
 

@@ -104,16 +104,10 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.adopt_all(relations oid[], reason text) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-  cause text;
-  tables oid[];
+  causes CONSTANT text[] := ARRAY(SELECT @name@.adopt(relation, reason) FROM unnest(relations) relation);
 BEGIN
-  FOR cause, tables IN
-    WITH adopted AS MATERIALIZED (
-      SELECT relation, @name@.adopt(relation, reason) AS outcome FROM unnest(relations) relation)
-    SELECT outcome, array_agg(relation) FROM adopted WHERE outcome IS NOT NULL GROUP BY outcome
-  LOOP
-    PERFORM @name@.latest('@name@.announce(%L, %L)', tables::text, cause);
-  END LOOP;
+  PERFORM @name@.latest('@name@.announce(%L, %L)', array_agg(relation)::text, cause)
+  FROM unnest(relations, causes) adopted (relation, cause) WHERE cause IS NOT NULL GROUP BY cause;
   RETURN FOUND;
 END $$;
 

@@ -18,6 +18,7 @@ DECLARE
   labels jsonb;
   claims jsonb;
   moved oid[];
+  affected json;
   found record;
 BEGIN
   -- A partition answers to the exclusions of its parents' names. ALTER INDEX can rename a table too.
@@ -35,9 +36,10 @@ BEGIN
      OR tag = 'ALTER TYPE' OR objects IS NULL THEN
     claims := @name@.claims();
   END IF;
-  FOR found IN SELECT * FROM json_to_recordset(@name@.latest('@name@.groups(%L, %L, %L, %L, %L, %L)',
-    tag, catalogs::text, objects::text, moved::text, labels::text, claims::text)::json)
-    AS groups (cause text, tables oid[], publishable boolean)
+  -- Not in the loop's cursor: closing one that has taken many locks goes through all of the transaction's.
+  affected := @name@.latest('@name@.groups(%L, %L, %L, %L, %L, %L)',
+    tag, catalogs::text, objects::text, moved::text, labels::text, claims::text);
+  FOR found IN SELECT * FROM json_to_recordset(affected) AS groups (cause text, tables oid[], publishable boolean)
   LOOP
     -- A generated column whose expression was dropped may come into view as if it were new.
     PERFORM @name@.announce_group(array_agg(relation), found.cause, older) FROM (
