@@ -75,9 +75,20 @@ Two more concern a new epoch.
 
 - **50.** A secret that takes a captured column's name, with all names left as they were, during a dump and restore or in the stop for an upgrade from 0.4.0, is emitted, because the source's catalog is then
   the same as if the application had copied the values.
-- **54.** A secret whose new name the config still lacks is emitted if Kafka loses the catalog and the operator confirms the new epoch, or the source has forgotten the pipeline too, because nothing is then left but the config. Its table is stopped until the config has that name, which bounds the time.
+- **54.** A secret whose new name the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. Its table is stopped until the config has that name, which bounds the time.
 
-A table that has a section, and that no gate knows under its name, goes by that section alone. The simulator therefore moves secrets only in tables that a gate knows.
+## A restricted table that no gate has known
+
+Such a table went by its section alone. So `RENAME pan TO old; ADD pan` leaked if Kafka then lost the catalog, or if the table had been made in a gap.
+
+| option | verdict |
+|---|---|
+| Keep a copy of the gates in the source | Needs no operator after a lost catalog, but is a second store, and knows nothing of a table from a gap. Not built. |
+| Compare the listed column's `xmin` with its table's | Shows that the column has always had its name, until a dump and restore. That is inference. Not built. |
+| **Its other columns are doubted until `allow` (chosen)** | One condition in `GateRules`. It costs a command for each restricted table after a lost catalog, a birth in a gap or a wider `include`. Tables with no section had that already. |
+
+First tables are exempt. So is a partition with a sibling whose gate denies no more than the lists, as partitions rename their columns together.
+The simulator now moves secrets in every table but a first one that has no gate yet. It still removes disguised secrets, and those of tables with no gate, before a restore's new epoch (50).
 
 ## Scripts that were copied
 

@@ -87,7 +87,7 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 - **37.** The rows of `CREATE TABLE AS` come in the copy, as PostgreSQL writes them before any trigger runs, and a table that waits for a grant or behind an exclusion has a gap.
 - **50†.** A secret that takes a captured column's name, with all names left as they were, in a restore from a dump or the stop for an upgrade from 0.4.0, is emitted, because the catalog then looks as if the values had been copied.
 - **53†.** A role that can read the source's secret can announce false DDL, which costs a gap or a copy or stops the relay, because the triggers must sign while no node runs.
-- **54†.** A renamed secret that the config still lacks is emitted if Kafka loses the catalog and the operator confirms `new-epoch`, because only the catalog knew it.
+- **54†.** A renamed secret that the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. If only Kafka does, the table waits (`KafkaGoesBackIT.theyDoEvenIfALostHistoryIsToRestartByItself`).
 
 ## Tests that are weaker
 
@@ -96,7 +96,7 @@ These guard less than their predecessors, and the fault model does not ask for t
 1. Restored: `PatternFamiliesIT` has topics by pattern and keys with schemas, and `FamilySimulation` draws patterns.
 2. Mended: the marked test of 30 is back as it was, and passes.
 3. Restored: the two partitions of `FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired` have one id again.
-4. **`RenamedAndUnpublishedTest.orIfItsTriggersLogNoArrival`** passed in 0.5.0 as `itsOldNameHasAGap`, and is now marked. A rename in the stop for the upgrade can lose events with no gap.
+4. **`RenamedAndUnpublishedTest.orIfItsTriggersLogNoArrival`: closed.** The gap is now the new name's: `OpenBugsOfOutputIT.aTableThatIsRenamedWithNoArrivalHasAGapUnderItsNewName`, and the simulator draws such renames.
 5. **`Excuses.allowsDamage`** lets any table of a shard fail, with any error, for the rest of a run in which that shard lost output or staging. The operator then copies it afresh, which hides the cause. Before, no lasting failure passed.
    Giving up parked records counts as such a loss. So "damage costs only that table" is not checked.
 6. **`Excuses.predatesAnEpoch`** excuses a halt after a failover to a descendant timeline from before the last `new-epoch`. The fault model says that no such failover stops the pipeline.
@@ -167,23 +167,20 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 
 ### New tables
 
-- Issues 91 and 92 stay, with their marked tests.
-- A table whose trigger failed at its creation, and that leaves its name before any list shows it, has no events and no gap. That is a narrow case of 22.
-- 4,000 new tables in one transaction take about 90 s.
-- These cost an announced gap: a `TRUNCATE` before a table's first start, and a `GRANT` to a table that was written earlier or is not among the newest 500 relations. So does a table that the relay places before a new pipeline's first list, to all first tables.
+- Of issues 91 and 92, the frozen relay's false gap stays, with its marked test.
+- Under the triggers of an earlier release, a plain table that is made and dropped in the stop for the upgrade leaves no trace, as in that release.
+- A `GRANT` to a table that was written earlier, or is not among the newest 500 relations, costs an announced gap.
 - Roll calls and `CatalogSight` stay. The bench's store announces no new tables. `ATTACH` and `DETACH` read the parent's list of children.
 
 ### Upgrades and large rows
 
-- Running the set-up script before `upgrade` locks old nodes out, and a refusal then has no remedy. Only the messages and the manual guard the order.
 - An old release's aborted records can come again with other headers. A shard that used `"auto"` does not notice a loss in a partition until its next write there.
 - At b81225ac only 0.4.0 with `debezium` was upgraded under load. 0.4.0 with `json` and 0.5.0 with `arrow` never were. A refusal after late DDL was not provoked, and several brokers under ACLs have only `ReplicasIT`.
 - The simulator models neither the upgrade nor blobs. The client's smaller polls for blobs were only compiled.
 
 ### Gates
 
-- A table with a section, which Tidemark has not seen under that name, goes by the section. A secret that was renamed in it unseen is emitted if another column took the listed name, unless some gate knows the new one.
-  The case of a new epoch is fixed (`EditsTest`), but the simulator is still narrowed to leave it out.
+- A first table, and one that is renamed into a section from a name that is not included, go by the section, as no exclusion held for them before.
 - If a held-up relay's late batches are the last of every shard, the next relay shuts the gates, and tables with exclusions get a needless gap.
 - The simulator has no grants, no partitions with secrets, no table without a section, and no edit that takes a captured column out.
 - A `REVOKE` still tests every published table in its trigger. What the watch on rights adds to the lag was not measured.
