@@ -1,5 +1,6 @@
 package dev.tidemark;
 
+import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.model.mark.Mark;
@@ -7,6 +8,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -193,5 +195,40 @@ public final class Fixtures {
       List<LaneProgress> lanes) {
     return new ShardProgress(
         shard, epoch, pos, commitMicros, changes, full, lanes, false, null, null);
+  }
+
+  /** As in batches of versions 2 and 3. */
+  public static Batch.Lineage lineage(
+      int epoch,
+      long boot,
+      long comparedPos,
+      long headPos,
+      long headStamp,
+      int timeline,
+      long forkPos) {
+    return new Batch.Lineage(epoch, boot, comparedPos, headPos, headStamp, timeline, forkPos, 0, 0);
+  }
+
+  /** For a log that has no timelines. */
+  public static Batch.Lineage lineage(
+      int epoch, long boot, long comparedPos, long headPos, long headStamp) {
+    return new Batch.Lineage(epoch, boot, comparedPos, headPos, headStamp, 0, 0, 0, 0);
+  }
+
+  public static Mark.Start start(
+      Capture capture, int epoch, long basis, boolean written, long bytes, long rows) {
+    return new Mark.Start(capture, epoch, basis, written, bytes, rows, 0, false, false, 0);
+  }
+
+  public static Mark.FreshCopy freshCopy(Placement placement) {
+    return Fixtures.freshCopy(placement, 0);
+  }
+
+  public static Mark.FreshCopy freshCopy(Placement placement, long seqBase) {
+    return Fixtures.freshCopy(placement, seqBase, false);
+  }
+
+  public static Mark.FreshCopy freshCopy(Placement placement, long seqBase, boolean emptied) {
+    return new Mark.FreshCopy(placement, seqBase, emptied, List.of(), null);
   }
 }

@@ -138,7 +138,8 @@ class RereadCreationTest {
               new SimulatedJournalWriter(broker, host),
               new SimulatedPipeline(broker, host),
               placer(host),
-              spills)) {
+              spills,
+              Relay.SPLIT_BYTES)) {
         while (true) {
           relay.step(relayMillis);
         }

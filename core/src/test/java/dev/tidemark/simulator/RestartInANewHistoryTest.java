@@ -129,7 +129,8 @@ class RestartInANewHistoryTest {
               new SimulatedJournalWriter(broker, host),
               new SimulatedPipeline(broker, host),
               _ -> Map.of(),
-              spills)) {
+              spills,
+              Relay.SPLIT_BYTES)) {
         while (true) {
           relay.step(world.now());
         }

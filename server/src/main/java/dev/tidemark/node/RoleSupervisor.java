@@ -184,7 +184,8 @@ final class RoleSupervisor {
             pipeline.journalWriter(),
             pipeline.catalog(),
             new NewTablePlacer(config, pipeline.catalog(), pipeline.shards()),
-            config.node().spillDirectory());
+            config.node().spillDirectory(),
+            Relay.SPLIT_BYTES);
     relayEpoch = relay.epoch();
     return new Run(
         relay::step,

@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.local.JavaProcess;
@@ -247,7 +248,7 @@ class WentBackIT {
       Capture capture =
           new Capture(
               shape, placement, config.settings(shape.name(), List.of(), List.of()), List.of());
-      return new Mark.Start(capture, 1, 0, false, 0, 0);
+      return Fixtures.start(capture, 1, 0, false, 0, 0);
     }
   }
 

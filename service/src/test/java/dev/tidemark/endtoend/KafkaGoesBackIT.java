@@ -117,7 +117,14 @@ class KafkaGoesBackIT {
       var placer = new NewTablePlacer(rig.config(), catalog, pipeline.shards());
       Source source = Sources.open(rig.config(), catalog);
       try (Relay relay =
-          new Relay(source, "lone", pipeline.journalWriter(), catalog, placer, rig.directory())) {
+          new Relay(
+              source,
+              "lone",
+              pipeline.journalWriter(),
+              catalog,
+              placer,
+              rig.directory(),
+              Relay.SPLIT_BYTES)) {
         relayAllSoFar(relay);
         secrets.sql("ALTER TABLE cards RENAME pan TO pan_old; ALTER TABLE cards ADD pan text");
         relayAllSoFar(relay);
@@ -147,7 +154,14 @@ class KafkaGoesBackIT {
       var placer = new NewTablePlacer(rig.config(), catalog, pipeline.shards());
       Source source = Sources.open(rig.config(), catalog);
       try (Relay relay =
-          new Relay(source, "lone", pipeline.journalWriter(), catalog, placer, rig.directory())) {
+          new Relay(
+              source,
+              "lone",
+              pipeline.journalWriter(),
+              catalog,
+              placer,
+              rig.directory(),
+              Relay.SPLIT_BYTES)) {
         relayAllSoFar(relay);
         List<Database> crowd = new ArrayList<>();
         try {

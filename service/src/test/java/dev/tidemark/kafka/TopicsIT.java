@@ -11,7 +11,6 @@ import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
-import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
@@ -22,7 +21,6 @@ import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.shard.ShardLog;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -121,7 +119,7 @@ class TopicsIT extends OnOneBroker {
   @Test
   void aCatalogThatLacksATableWhichTheJournalStartsIsLost() {
     Placement started = placement(name, "orders", 0);
-    var start = new Mark.Start(Samples.capture(started, Format.JSON), 1, 0, false, 0, 0);
+    var start = Fixtures.start(Samples.capture(started, Format.JSON), 1, 0, false, 0, 0);
     BatchBuilder batch = new BatchBuilder();
     batch.begin(10, 5, 0);
     batch.mark(0, Slice.of(start.encode()));
@@ -129,7 +127,7 @@ class TopicsIT extends OnOneBroker {
     try (JournalWriter writer = pipeline.journalWriter()) {
       writer.append(
           0,
-          batch.finish(new Batch.Lineage(1, 1, 0, 0, 0), 0, Cursor.after(0), Cursor.after(10), 0));
+          batch.finish(Fixtures.lineage(1, 1, 0, 0, 0), 0, Cursor.after(0), Cursor.after(10), 0));
       await(() -> writer.durable() == 1);
     }
     var elsewhere = List.of(new Catalog.Route(7, placement(name, "orders", 1)));

@@ -63,18 +63,6 @@ public record Batch(
      */
     public static final long FIRST_RUN = 1;
 
-    /** As in batches of versions 2 and 3. */
-    public Lineage(
-        int epoch,
-        long boot,
-        long comparedPos,
-        long headPos,
-        long headStamp,
-        int timeline,
-        long forkPos) {
-      this(epoch, boot, comparedPos, headPos, headStamp, timeline, forkPos, 0, 0);
-    }
-
     /** Whether its relay found the shard empty, where another run of the source may have been. */
     public boolean isBlind() {
       return headPos == 0 && headStamp != FIRST_RUN;
@@ -101,11 +89,6 @@ public record Batch(
           forkPos,
           openedPos,
           Math.max(journaledPos, pos));
-    }
-
-    /** For a log that has no timelines. */
-    public Lineage(int epoch, long boot, long comparedPos, long headPos, long headStamp) {
-      this(epoch, boot, comparedPos, headPos, headStamp, 0, 0);
     }
   }
 }

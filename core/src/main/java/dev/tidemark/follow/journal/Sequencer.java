@@ -27,10 +27,6 @@ public final class Sequencer {
   private @Nullable LastTransaction last;
   private OtherRuns others;
 
-  public Sequencer(int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
-    this(epoch, boot, cursor, last, OtherRuns.NONE);
-  }
-
   public Sequencer(
       int epoch, long boot, Cursor cursor, @Nullable LastTransaction last, OtherRuns others) {
     this.others = others;

@@ -16,7 +16,7 @@ import java.util.List;
 
 /** One run of the relay, from opening the source's log until a call throws. */
 public final class Relay implements AutoCloseable {
-  private static final int SPLIT_BYTES = 512 << 10;
+  public static final int SPLIT_BYTES = 512 << 10;
   private static final int FLUSH_MILLIS = 6;
   private static final int IDLE_WAIT_MILLIS = 50;
 
@@ -44,18 +44,11 @@ public final class Relay implements AutoCloseable {
   private long toldMillis = Long.MIN_VALUE;
   private long roundMillis = Long.MIN_VALUE;
 
-  /** Takes over the journal writer, and closes it also if the start fails. */
-  public Relay(
-      Source source,
-      String owner,
-      JournalWriter journal,
-      Catalog catalog,
-      NewTableFilter admission,
-      Path spillDirectory) {
-    this(source, owner, journal, catalog, admission, spillDirectory, SPLIT_BYTES);
-  }
-
-  /** As above, splitting transactions over batches of this size. */
+  /**
+   * Takes over the journal writer, and closes it also if the start fails.
+   *
+   * @param splitBytes transactions are split over batches of this size
+   */
   public Relay(
       Source source,
       String owner,

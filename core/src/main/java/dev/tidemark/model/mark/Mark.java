@@ -154,9 +154,6 @@ public sealed interface Mark {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replacesDropped,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase)
       implements ForTable {
-    public Start(Capture capture, int epoch, long basis, boolean written, long bytes, long rows) {
-      this(capture, epoch, basis, written, bytes, rows, 0, false, false, 0);
-    }
 
     public Start confirmed(long pos, boolean isLate) {
       return new Start(
@@ -274,19 +271,7 @@ public sealed interface Mark {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           List<Long> failedAt,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long parkedPos)
-      implements ForTable {
-    public FreshCopy(Placement placement, long seqBase, boolean emptied) {
-      this(placement, seqBase, emptied, List.of(), null);
-    }
-
-    public FreshCopy(Placement placement, long seqBase) {
-      this(placement, seqBase, false);
-    }
-
-    public FreshCopy(Placement placement) {
-      this(placement, 0);
-    }
-  }
+      implements ForTable {}
 
   /** Pauses or resumes the copying of one table. */
   record Pause(Placement placement, boolean paused) implements ForTable {}
@@ -361,19 +346,7 @@ public sealed interface Mark {
       List<RunAddress> runs,
       boolean repair,
       boolean byKey)
-      implements ForTable {
-    /** A scan under one snapshot. */
-    public Scanned(
-        Placement placement,
-        long generation,
-        long read,
-        Token token,
-        int stretches,
-        List<RunAddress> runs,
-        boolean repair) {
-      this(placement, generation, read, token, stretches, runs, repair, false);
-    }
-  }
+      implements ForTable {}
 
   /**
    * Opens a window that begins where the open window of {@code scan} does, for a read that takes

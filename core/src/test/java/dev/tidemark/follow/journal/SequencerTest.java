@@ -2,6 +2,7 @@ package dev.tidemark.follow.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,9 @@ class SequencerTest implements Sequencer.Listener {
   private static final long OTHER_TXID = 2;
 
   private final Sequencer sequencer =
-      new Sequencer(1, Sequencer.UNKNOWN_BOOT, Cursor.after(0), null);
-  private final Feed before = new Feed(new Batch.Lineage(1, 1, 0, 0, 0), 0);
-  private final Feed after = new Feed(new Batch.Lineage(1, 2, 20, 20, 0), 10);
+      new Sequencer(1, Sequencer.UNKNOWN_BOOT, Cursor.after(0), null, OtherRuns.NONE);
+  private final Feed before = new Feed(Fixtures.lineage(1, 1, 0, 0, 0), 0);
+  private final Feed after = new Feed(Fixtures.lineage(1, 2, 20, 20, 0), 10);
   private final List<String> heard = new ArrayList<>();
 
   private final class Feed {
@@ -114,7 +115,7 @@ class SequencerTest implements Sequencer.Listener {
   @Test
   void aRepeatThatEndsBelowTheCursorProvesNothing() {
     before.commit(30, TXID).send(40);
-    new Feed(new Batch.Lineage(1, 2, 0, 0, 0), 10).commit(15, TXID).commit(30, TXID).send(35);
+    new Feed(Fixtures.lineage(1, 2, 0, 0, 0), 10).commit(15, TXID).commit(30, TXID).send(35);
 
     assertThat(heard).containsExactly("15", "30", "gap from 0 to 40");
   }
@@ -124,7 +125,7 @@ class SequencerTest implements Sequencer.Listener {
   void aRunThatEndedBelowTheCursorIsNotForgotten() {
     before.commit(30, TXID).send(40);
     after.commit(15, TXID).commit(30, OTHER_TXID).send(35);
-    new Feed(new Batch.Lineage(1, 3, 35, 35, 0), 35).commit(50, TXID).send(50);
+    new Feed(Fixtures.lineage(1, 3, 35, 35, 0), 35).commit(50, TXID).send(50);
 
     assertThat(heard).containsExactly("15", "30", "gap from 20 to 40", "50");
   }
@@ -133,7 +134,7 @@ class SequencerTest implements Sequencer.Listener {
   void norIsOneThatEndedAtIt() {
     before.commit(30, TXID).send(40);
     after.commit(15, TXID).commit(30, OTHER_TXID).send(40);
-    new Feed(new Batch.Lineage(1, 3, 40, 40, 0), 40).commit(50, TXID).send(50);
+    new Feed(Fixtures.lineage(1, 3, 40, 40, 0), 40).commit(50, TXID).send(50);
 
     assertThat(heard).containsExactly("15", "30", "gap from 20 to 40", "50");
   }
@@ -142,7 +143,7 @@ class SequencerTest implements Sequencer.Listener {
   void aFormerRunsRepeatCastsNoDoubtOnTheNextRestart() {
     after.commit(15, TXID).commit(30, TXID).send(35);
     new Feed(before.lineage.introduced(), 20).commit(30, TXID).send(30);
-    new Feed(new Batch.Lineage(1, 3, 35, 30, 0), 35).commit(50, TXID).send(50);
+    new Feed(Fixtures.lineage(1, 3, 35, 30, 0), 35).commit(50, TXID).send(50);
 
     assertThat(heard).containsExactly("15", "30", "50");
   }
@@ -151,7 +152,7 @@ class SequencerTest implements Sequencer.Listener {
   @Test
   void aGapLeavesOutWhatTheSlotVouchesFor() {
     before.commit(30, TXID).send(40);
-    Batch.Lineage vouched = new Batch.Lineage(1, 2, 35, 20, 0);
+    Batch.Lineage vouched = Fixtures.lineage(1, 2, 35, 20, 0);
     byte[] batch = new BatchBuilder().finish(vouched, 60, Cursor.after(60), Cursor.after(70), 0);
     sequencer.accept(BatchParser.parse(Slice.of(batch)), this);
 
@@ -163,7 +164,7 @@ class SequencerTest implements Sequencer.Listener {
   void norDoesItReachBackForALateWriteThatWasPassedOver() {
     after.commit(15, TXID).commit(45, TXID).send(50);
     new Feed(before.lineage.introduced(), 20).commit(30, TXID).send(40);
-    Batch.Lineage doubting = new Batch.Lineage(1, 2, 0, 40, 0, 1, 20);
+    Batch.Lineage doubting = Fixtures.lineage(1, 2, 0, 40, 0, 1, 20);
     byte[] batch = new BatchBuilder().finish(doubting, 60, Cursor.after(60), Cursor.after(70), 0);
     sequencer.accept(BatchParser.parse(Slice.of(batch)), this);
 

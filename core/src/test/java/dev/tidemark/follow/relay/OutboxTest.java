@@ -2,6 +2,7 @@ package dev.tidemark.follow.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
@@ -121,7 +122,7 @@ class OutboxTest {
   @Test
   void aTablesStartEndsItsBatchSoThatItsMergerCanSaveIt() {
     Capture capture = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
-    Batch.Lineage lineage = new Batch.Lineage(1, 2, 3, 4, 5);
+    Batch.Lineage lineage = Fixtures.lineage(1, 2, 3, 4, 5);
     try (Outbox outbox = new Outbox(journal, spills)) {
       Router router =
           new Router(
@@ -131,7 +132,7 @@ class OutboxTest {
               List.of(),
               Long.MAX_VALUE);
       List<Mark> marks =
-          List.of(new Mark.PauseAll(false), new Mark.Start(capture, 1, 0, false, 0, 0));
+          List.of(new Mark.PauseAll(false), Fixtures.start(capture, 1, 0, false, 0, 0));
       List<Integer> batches = new ArrayList<>();
       for (Mark mark : marks) {
         router.begin(10 + batches.size(), 5, 0);

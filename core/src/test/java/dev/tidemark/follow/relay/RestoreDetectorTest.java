@@ -16,6 +16,7 @@ import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.LastTransaction;
+import dev.tidemark.follow.journal.OtherRuns;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
@@ -41,7 +42,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   private static final long HEAD_TXID = 7;
 
   private Binding binding = Fixtures.binding("address", "identity", 1);
-  private Batch.Lineage last = new Batch.Lineage(1, 1, 0, 0, 0);
+  private Batch.Lineage last = Fixtures.lineage(1, 1, 0, 0, 0);
 
   /** What a relay that was held up has appended after the head. */
   private List<Slice> late = List.of();
@@ -148,7 +149,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Test
   void afterAFailoverThatLostTheHeadTheRelayBeginsAboveItAndNamesTheFork() {
-    last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
+    last = Fixtures.lineage(1, 1, 0, 0, 0, 1, 0);
     RestoreDetector history = new RestoreDetector(this, this);
     Promoted tail = new Promoted(100, 120L, 160L, HEAD_POS, 210L, 220L);
     Binding bound = history.open("address", tail);
@@ -162,7 +163,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Test
   void theRequestsThatItPassesOverAreLoggedAgain() {
-    last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
+    last = Fixtures.lineage(1, 1, 0, 0, 0, 1, 0);
     RestoreDetector history = new RestoreDetector(this, this);
     Promoted tail = new Promoted(100, 160L, 210L);
     history.open("address", tail);
@@ -174,7 +175,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Test
   void aNewPrimaryIsWaitedForHoweverLongItStaysBehindTheHead() {
-    last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
+    last = Fixtures.lineage(1, 1, 0, 0, 0, 1, 0);
     RestoreDetector history = new RestoreDetector(this, this);
     Promoted tail = new Promoted(100, 160L, 170L, 180L, 210L);
 
@@ -199,7 +200,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Test
   void aSecondRelayOfTheSameRunVouchesForNoMoreThanTheFirst() {
-    last = new Batch.Lineage(1, 2, 150, 150, 0);
+    last = Fixtures.lineage(1, 2, 150, 150, 0);
 
     assertThat(comparedPos(new Tail(100, HEAD_TXID))).isEqualTo(150);
   }
@@ -240,7 +241,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @CsvSource({"1,false,true", "2,false,false", "2,true,false", "0,false,false"})
   void noSlotVouchesForABackupOfAnEarlierHistory(long noted, boolean promoted, boolean halts) {
     binding = Fixtures.binding("address", "identity", 2);
-    last = new Batch.Lineage(2, 1, 0, 0, 0, 1, 0);
+    last = Fixtures.lineage(2, 1, 0, 0, 0, 1, 0);
     Timeline timeline = promoted ? new Timeline(2, Map.of(1, 220L)) : new Timeline(1, Map.of());
     Tail tail =
         new Tail(
@@ -278,8 +279,8 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @CsvSource({"1", "2"})
   void theHeadIsFoundUnderLateBatchesOfAnyEpoch(int lateEpoch) {
     binding = Fixtures.binding("address", "identity", 2);
-    last = new Batch.Lineage(2, 1, 0, 0, 0);
-    Batch.Lineage heldUp = new Batch.Lineage(lateEpoch, 1, 0, 0, 0);
+    last = Fixtures.lineage(2, 1, 0, 0, 0);
+    Batch.Lineage heldUp = Fixtures.lineage(lateEpoch, 1, 0, 0, 0);
     late = List.of(batch(heldUp, 90), batch(heldUp, 80));
 
     assertThat(relay(new Tail(180, HEAD_TXID, "identity", 300, 2, 180, Timeline.NONE)))
@@ -299,7 +300,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   /** It may be a backup that ran past the head before it was promoted. */
   @Test
   void aTimelineThatDescendsFromTheHeadsNeedsNoSlotButVouchesOnlyForWhatWasConfirmed() {
-    last = new Batch.Lineage(1, 1, 0, 0, 0, 2, 0);
+    last = Fixtures.lineage(1, 1, 0, 0, 0, 2, 0);
 
     assertThat(relay(Tail.withNewSlot(2, 0, new Timeline(3, Map.of(1, 150L, 2, 220L)))))
         .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos)
@@ -311,7 +312,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     relay(new Tail(100, HEAD_TXID));
     assertThat(relay(Tail.withNewSlot(2, 0, Timeline.NONE)).forkPos()).isZero();
 
-    last = new Batch.Lineage(1, 1, 0, 240, 9);
+    last = Fixtures.lineage(1, 1, 0, 240, 9);
     assertThat(relay(Tail.withNewSlot(2, 0, Timeline.NONE)).forkPos()).isEqualTo(HEAD_POS);
   }
 
@@ -319,16 +320,17 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @Test
   void norIsItIfTheHeadIsOfTheNewRun() {
     binding = new Binding("address", "identity", 1, 1, 0, "", 2, 150, History.UNBROKEN);
-    last = new Batch.Lineage(1, 2, 150, 150, 0);
+    last = Fixtures.lineage(1, 2, 150, 150, 0);
     Batch.Lineage lineage = relay(Tail.withNewSlot(2, 0, Timeline.NONE));
     Batch next = new Batch(lineage, 250, Cursor.after(250), Cursor.after(270), 0, null, List.of());
 
-    assertThat(gaps(new Sequencer(1, 1, Cursor.after(240), null), next)).containsExactly(150L);
+    assertThat(gaps(new Sequencer(1, 1, Cursor.after(240), null, OtherRuns.NONE), next))
+        .containsExactly(150L);
   }
 
   @Test
   void aSiblingTimelineHalts() {
-    last = new Batch.Lineage(1, 1, 0, 0, 0, 2, 0);
+    last = Fixtures.lineage(1, 1, 0, 0, 0, 2, 0);
 
     assertThat(halt(Tail.withNewSlot(2, 140, new Timeline(3, Map.of(1, 150L)))).reason())
         .contains("restored");
@@ -345,7 +347,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Test
   void anEpochThatOnlyTheJournalKnowsHalts() {
-    last = new Batch.Lineage(3, 1, 0, 0, 0);
+    last = Fixtures.lineage(3, 1, 0, 0, 0);
 
     assertThat(halt(Tail.withNewSlot(1, 0, Timeline.NONE)).reason()).contains("catalog");
   }
@@ -392,8 +394,9 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
         new Batch(lineage, 250, from, Cursor.after(270), 0, new LastTransaction(250, 0), List.of());
     Cursor merged = Cursor.after(260);
 
-    assertThat(gaps(new Sequencer(1, 1, merged, new LastTransaction(240, 9)), next)).isEmpty();
-    assertThat(gaps(new Sequencer(1, 1, merged, new LastTransaction(255, 9)), next))
+    assertThat(gaps(new Sequencer(1, 1, merged, new LastTransaction(240, 9), OtherRuns.NONE), next))
+        .isEmpty();
+    assertThat(gaps(new Sequencer(1, 1, merged, new LastTransaction(255, 9), OtherRuns.NONE), next))
         .as("if the source lacks a transaction")
         .containsExactly(250L);
   }
@@ -401,7 +404,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   /** For a merger that has gone on in the source's second run. */
   private static List<Long> gapsAtARepeat(Batch.Lineage lineage) {
     return gaps(
-        new Sequencer(1, 2, Cursor.after(400), null),
+        new Sequencer(1, 2, Cursor.after(400), null, OtherRuns.NONE),
         new Batch(lineage, 250, Cursor.after(260), Cursor.after(270), 0, null, List.of()));
   }
 

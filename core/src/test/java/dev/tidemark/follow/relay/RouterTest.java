@@ -2,6 +2,7 @@ package dev.tidemark.follow.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
@@ -56,7 +57,7 @@ class RouterTest implements JournalWriter {
   }
 
   private void alter(Description now) {
-    Batch.Lineage lineage = new Batch.Lineage(1, 2, 3, 4, 5);
+    Batch.Lineage lineage = Fixtures.lineage(1, 2, 3, 4, 5);
     try (Outbox outbox = new Outbox(this, spills)) {
       Batcher batcher =
           new Batcher(outbox, List.of(lineage, lineage, lineage), 0, 1 << 20, () -> {});

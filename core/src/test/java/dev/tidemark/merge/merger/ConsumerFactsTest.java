@@ -51,7 +51,7 @@ class ConsumerFactsTest extends MutedOutput {
   @BeforeEach
   void startATable(@TempDir Path spills) {
     merger = resume(MergerState.EMPTY, spills);
-    mark(new Mark.Start(CAPTURE, 0, 0, false, 0, 0));
+    mark(Fixtures.start(CAPTURE, 0, 0, false, 0, 0));
   }
 
   @Test
@@ -76,7 +76,7 @@ class ConsumerFactsTest extends MutedOutput {
   void recordsNameTheirEpochAndEarlyOnesTheirPlace(@TempDir Path spills) {
     insert();
     merger = resume(MergerState.blank(2, false, List.of(), 0), spills);
-    mark(Fixtures.withSeqBase(new Mark.Start(CAPTURE, 2, pos, false, 0, 0), 1000));
+    mark(Fixtures.withSeqBase(Fixtures.start(CAPTURE, 2, pos, false, 0, 0), 1000));
     insert();
     assertThat(told)
         .containsExactly(
@@ -267,7 +267,7 @@ class ConsumerFactsTest extends MutedOutput {
     Settings debezium = Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
     Shape old = CAPTURE.shape();
     mark(
-        new Mark.Start(
+        Fixtures.start(
             new Capture(old, CAPTURE.placement(), debezium, List.of()), 0, pos, false, 0, 0));
     goLive();
     Column renamed =
@@ -376,7 +376,7 @@ class ConsumerFactsTest extends MutedOutput {
   private Capture liveAndKept() {
     Settings keep = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
     Capture kept = new Capture(CAPTURE.shape(), CAPTURE.placement(), keep, List.of());
-    mark(new Mark.Start(kept, 0, pos, false, 0, 0));
+    mark(Fixtures.start(kept, 0, pos, false, 0, 0));
     goLive();
     insert();
     return kept;

@@ -155,7 +155,7 @@ class EditedExclusionsTest extends MutedOutput {
   private void startWithout(String... omitted) {
     Settings settings = Fixtures.settings(format, stops, false, false, false);
     Capture capture = new Capture(shape(COLUMNS, List.of(omitted)), table, settings, List.of());
-    mark(new Mark.Start(capture, 0, pos, false, 0, 0));
+    mark(Fixtures.start(capture, 0, pos, false, 0, 0));
   }
 
   private void goLiveWithout(String... omitted) {

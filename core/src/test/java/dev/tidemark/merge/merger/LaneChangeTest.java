@@ -57,7 +57,7 @@ class LaneChangeTest extends MutedOutput {
             this,
             1 << 20,
             spills);
-    mark(new Mark.Start(CAPTURE, 0, 0, false, 0, 0));
+    mark(Fixtures.start(CAPTURE, 0, 0, false, 0, 0));
     long generation = pos;
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
     mark(new Mark.Low(TABLE, generation, 1, Range.ALL));

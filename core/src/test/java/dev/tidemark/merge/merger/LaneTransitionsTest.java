@@ -205,15 +205,15 @@ class LaneTransitionsTest {
         shard.mark(new Mark.Heartbeat(new Token(shard.pos + 2, List.of()), generation));
         shard.mark(new Mark.Low(placement, generation, 9, Range.ALL));
         Token token = new Token(shard.pos + 1, List.of());
-        shard.mark(new Mark.Scanned(placement, generation, 9, token, 1, List.of(), false));
+        shard.mark(new Mark.Scanned(placement, generation, 9, token, 1, List.of(), false, false));
       }
       case COVER -> shard.cover();
       case STALE -> shard.mark(new Mark.Stale(placement, generation, own.shape(), false));
       case OUTPUT_LOST -> shard.mark(new Mark.OutputLost(placement, generation));
       case RESNAPSHOT -> shard.mark(new Mark.Resnapshot(placement));
       case KEEP_ROWS -> shard.mark(new Mark.Resnapshot(placement, true));
-      case FRESH -> shard.mark(new Mark.FreshCopy(placement));
-      case FRESH_EMPTIED -> shard.mark(new Mark.FreshCopy(placement, shard.pos * 10_000_000, true));
+      case FRESH -> shard.mark(Fixtures.freshCopy(placement));
+      case FRESH_EMPTIED -> shard.mark(Fixtures.freshCopy(placement, shard.pos * 10_000_000, true));
       case RETIRE_EMPTIED -> shard.mark(new Mark.Retire(placement, shard.pos, false, true, now));
       case RETIRE_KEPT -> shard.mark(new Mark.Retire(placement, shard.pos, false, false, now));
       case RETIRE_LEFT_OUT -> shard.mark(new Mark.Retire(placement, shard.pos, false, false));

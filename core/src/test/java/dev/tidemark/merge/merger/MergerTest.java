@@ -108,7 +108,7 @@ class MergerTest {
             PLACEMENT.table(), RELATION, LAYOUT, List.of(column, column), List.of(), List.of());
     Settings settings = Fixtures.settings(Format.JSON, false, false, false, false);
     mark(
-        new Mark.Start(
+        Fixtures.start(
             new Capture(shape, PLACEMENT, settings, List.of(chunkColumn)), 0, txid, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));
@@ -211,7 +211,7 @@ class MergerTest {
     Capture capture = merger.copies().getFirst().capture();
     commit(new Entry.Row(1, RELATION, LAYOUT + 1, null, row(1, 0)));
     long missed = txid;
-    mark(new Mark.Start(capture, 0, missed, false, 0, 0));
+    mark(Fixtures.start(capture, 0, missed, false, 0, 0));
 
     assertThat(merger.report(txid, true).lanes().getFirst().gap())
         .isEqualTo(new LaneProgress.Gap(missed - 1, txid));
@@ -230,7 +230,7 @@ class MergerTest {
   void aStartIsVoidIfItsTableWasAlteredSinceItWasDescribed() {
     Capture capture = merger.copies().getFirst().capture();
     merger.gap(txid, ++txid);
-    Mark.Start start = new Mark.Start(capture, 0, txid, false, 0, 0);
+    Mark.Start start = Fixtures.start(capture, 0, txid, false, 0, 0);
     mark(new Mark.Watch(PLACEMENT, RELATION));
     long described = txid;
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), true));
@@ -255,7 +255,7 @@ class MergerTest {
     mark(new Mark.Created(capture, false, null));
     assertThat(merger.save().started()).containsExactly(PLACEMENT);
 
-    mark(new Mark.Start(capture, 0, txid, false, 0, 0));
+    mark(Fixtures.start(capture, 0, txid, false, 0, 0));
     assertThat(merger.mustSave()).isTrue();
     assertThat(merger.save().started()).containsExactlyInAnyOrder(PLACEMENT, placement);
   }
@@ -271,7 +271,7 @@ class MergerTest {
     long misled = txid;
     txid += 100;
 
-    mark(new Mark.Start(real, 0, txid, true, 0, 0));
+    mark(Fixtures.start(real, 0, txid, true, 0, 0));
 
     LaneProgress.Gap gap = merger.report(txid, false).lanes().getFirst().gap();
     assertThat(gap.from()).isLessThanOrEqualTo(misled);
@@ -299,7 +299,7 @@ class MergerTest {
         new Shape(
             old.name(), RELATION, LAYOUT + 1, old.columns().subList(0, 1), List.of(), List.of());
     Settings debezium = Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
-    mark(new Mark.Start(new Capture(old, PLACEMENT, debezium, List.of(0)), 0, txid, false, 0, 0));
+    mark(Fixtures.start(new Capture(old, PLACEMENT, debezium, List.of(0)), 0, txid, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));
     mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
@@ -309,7 +309,7 @@ class MergerTest {
     commit(new Entry.Altered(1, RELATION, new Description.Usable(renamed), true));
     commit(insert);
     mark(
-        new Mark.Start(new Capture(renamed, PLACEMENT, debezium, List.of(0)), 0, txid, true, 0, 0));
+        Fixtures.start(new Capture(renamed, PLACEMENT, debezium, List.of(0)), 0, txid, true, 0, 0));
     commit(insert);
 
     assertThat(merger.copies().getFirst().retracting()).isTrue();
@@ -329,7 +329,7 @@ class MergerTest {
     alter(widened(old, 3, List.of()).withPriorColumns(old.columns().size() + 2));
     assertThat(lane().state()).isEqualTo(TableState.PENDING);
     Capture next = merger.save().lanes().getFirst().table();
-    mark(new Mark.Start(next, 0, txid, true, 0, 0));
+    mark(Fixtures.start(next, 0, txid, true, 0, 0));
     assertThat(lane().digest().rows()).isZero();
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
@@ -53,7 +54,7 @@ final class ScriptedMerger extends MutedOutput {
   }
 
   Mark.Start startOf(Capture capture) {
-    return new Mark.Start(capture, 0, pos, false, 0, 0);
+    return Fixtures.start(capture, 0, pos, false, 0, 0);
   }
 
   /** Ends the present copy, repair or retraction with a chunk that has no rows. */

@@ -68,14 +68,14 @@ class SeqBaseTest {
     shard.insert(JSON);
     shard.commit(new Entry.Truncate(1, JSON.shape().relation()));
     shard.mark(new Mark.Resnapshot(TABLE));
-    shard.mark(new Mark.FreshCopy(TABLE, 1));
+    shard.mark(Fixtures.freshCopy(TABLE, 1));
     shard.mark(new Mark.FreshCopy(TABLE, 8000, false, List.of(0L), null));
     shard.mark(shard.startOf(JSON));
     assertThat(shard.records).containsExactly("change 1");
     assertThat(shard.lane().error())
         .isEqualTo("its topic has a hole; run tidemark resnapshot --fresh");
 
-    shard.mark(new Mark.FreshCopy(TABLE, 9000));
+    shard.mark(Fixtures.freshCopy(TABLE, 9000));
     shard.mark(shard.startOf(JSON));
     shard.cover();
     assertThat(shard.records).containsExactly("change 1", "truncate 9001");

@@ -102,7 +102,7 @@ class ChangedSettingsTest {
     table.capture = debezium("text", false);
     table.goLive();
     shard.insert("old");
-    shard.mark(new Mark.FreshCopy(PLACEMENT, 0, true));
+    shard.mark(Fixtures.freshCopy(PLACEMENT, 0, true));
     table.capture = capture(PLACEMENT, Format.JSON, "c");
     table.goLive();
     shard.insert("new");

@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
@@ -17,7 +18,7 @@ class EarlierReleaseTest {
     ScriptedShard shard = new ScriptedShard(spills);
     shard.takeOver();
     var capture = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
-    shard.mark(new Mark.Start(capture, 1, Long.MAX_VALUE, false, 0, 0));
+    shard.mark(Fixtures.start(capture, 1, Long.MAX_VALUE, false, 0, 0));
     shard.settle();
     shard.mark(new Mark.PauseAll(false));
     shard.step();

@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
@@ -52,7 +53,7 @@ class FreshCopyAndDropTest {
     shard.drop();
     retire();
     shard.mark(new Mark.OutputLost(PLACEMENT, shard.lane().generation()));
-    shard.mark(new Mark.FreshCopy(PLACEMENT, 0, true));
+    shard.mark(Fixtures.freshCopy(PLACEMENT, 0, true));
     retire();
 
     assertLeavesItsRowAndSaysSo();
@@ -77,7 +78,7 @@ class FreshCopyAndDropTest {
   }
 
   private void copyAfresh() {
-    shard.mark(new Mark.FreshCopy(PLACEMENT));
+    shard.mark(Fixtures.freshCopy(PLACEMENT));
     shard.settle();
   }
 

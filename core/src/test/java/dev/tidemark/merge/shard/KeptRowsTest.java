@@ -75,7 +75,7 @@ class KeptRowsTest {
     assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
     assertThat(shard.lane().error()).endsWith("resnapshot --fresh --emptied");
 
-    shard.mark(new Mark.FreshCopy(PLACEMENT, 0, true));
+    shard.mark(Fixtures.freshCopy(PLACEMENT, 0, true));
     retireEmptied();
     assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
     assertThat(shard.lane().error()).isNull();
@@ -263,7 +263,8 @@ class KeptRowsTest {
   void aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped() {
     changeAColumn();
     table.beginRead();
-    shard.mark(new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false));
+    shard.mark(
+        new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false, false));
     shard.insert("late");
     shard.drop();
     retireAsDropped();
@@ -285,7 +286,8 @@ class KeptRowsTest {
 
     long deleting =
         shard.mark(
-            new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false));
+            new Mark.Scanned(
+                PLACEMENT, table.generation, 1, table.token, 1, List.of(), false, false));
     shard.insert("late");
     shard.drop();
     retireAsDropped();
@@ -308,7 +310,8 @@ class KeptRowsTest {
     Settings keep = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
     table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
     table.beginRead();
-    shard.mark(new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false));
+    shard.mark(
+        new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false, false));
     shard.drop();
     Chunk part = new Chunk(Range.ALL, 0, 1000);
     List<Staged> none = List.of(Staged.NOTHING);

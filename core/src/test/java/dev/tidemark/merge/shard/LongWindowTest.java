@@ -47,7 +47,7 @@ class LongWindowTest {
     shard = new ScriptedShard(spills);
     shard.windowStore.stepBytes = 32 << 10;
     shard.takeOver();
-    generation = shard.mark(new Mark.Start(CAPTURE, 1, 0, false, 1L << 40, 1L << 30));
+    generation = shard.mark(Fixtures.start(CAPTURE, 1, 0, false, 1L << 40, 1L << 30));
     shard.mark(new Mark.Heartbeat(new Token(generation + 2, List.of()), generation));
     token = new Token(shard.mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL)), List.of());
   }

@@ -3,6 +3,7 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
@@ -188,7 +189,7 @@ class LostChunkTest {
   void norAreTheyOnceASuccessorHasCommittedWhatCameBeforeIt() {
     table.goLive();
     shard.insert("before");
-    shard.mark(new Mark.FreshCopy(PLACEMENT));
+    shard.mark(Fixtures.freshCopy(PLACEMENT));
     table.beginRead();
     table.offer(stage("a"), false);
     shard.step();

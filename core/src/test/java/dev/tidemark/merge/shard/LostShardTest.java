@@ -126,8 +126,7 @@ class LostShardTest {
         shard.loseCheckpoints();
       }
       case CHECKPOINTS_AFTER_A_FAILOVER -> {
-        shard.lineage =
-            new Batch.Lineage(1, 2, 0, shard.cursor.pos(), 0, 2, shard.cursor.pos() - 1);
+        shard.lineage = Fixtures.lineage(1, 2, 0, shard.cursor.pos(), 0, 2, shard.cursor.pos() - 1);
         shard.cursor = Cursor.after(500);
         table.heartbeat();
         shard.loseCheckpoints();
@@ -147,7 +146,7 @@ class LostShardTest {
         restore.run();
       }
       case WHAT_A_REPLAY_NEEDS -> shard.miscountTheLastCommit();
-      case THE_BEGINNING_OF_AN_EPOCH -> shard.lineage = new Batch.Lineage(2, 2, 0, 0, 0);
+      case THE_BEGINNING_OF_AN_EPOCH -> shard.lineage = Fixtures.lineage(2, 2, 0, 0, 0);
     }
   }
 
@@ -180,7 +179,7 @@ class LostShardTest {
 
   private void start(long base) {
     Mark.Start start =
-        new Mark.Start(table.capture, shard.lineage.epoch(), Long.MAX_VALUE, false, 0, 0);
+        Fixtures.start(table.capture, shard.lineage.epoch(), Long.MAX_VALUE, false, 0, 0);
     table.generation = shard.mark(Fixtures.withSeqBase(start, base));
     table.heartbeat();
     table.token = new Token(shard.cursor.pos() + 1, List.of());

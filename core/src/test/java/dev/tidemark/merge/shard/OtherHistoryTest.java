@@ -3,6 +3,7 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.mark.Mark;
@@ -53,7 +54,7 @@ class OtherHistoryTest {
     table.goLive();
     long headPos = shard.cursor.pos();
     shard.insert("late, and undone");
-    shard.lineage = new Batch.Lineage(1, 2, 0, headPos, 0, 2, 0);
+    shard.lineage = Fixtures.lineage(1, 2, 0, headPos, 0, 2, 0);
     shard.cursor = Cursor.after(500);
     table.heartbeat();
     shard.settle();
@@ -70,12 +71,12 @@ class OtherHistoryTest {
     shard.insert("undone");
     long headPos = shard.cursor.pos();
     shard.insert("late");
-    shard.lineage = new Batch.Lineage(1, 2, 0, headPos, 0, 2, forkPos);
+    shard.lineage = Fixtures.lineage(1, 2, 0, headPos, 0, 2, forkPos);
     shard.cursor = Cursor.after(headPos);
     table.heartbeat();
     shard.settle();
     shard.takeOver();
-    shard.lineage = new Batch.Lineage(1, 3, headPos + 1, headPos + 1, 0, 2, 0);
+    shard.lineage = Fixtures.lineage(1, 3, headPos + 1, headPos + 1, 0, 2, 0);
     shard.cursor = Cursor.after(500);
     table.heartbeat();
     table.heartbeat();

@@ -4,7 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Range;
@@ -60,8 +60,8 @@ class RecoveryTest {
 
   @Test
   void aStartThatARestoredLogBringsBackIsIgnored() {
-    shard.lineage = new Batch.Lineage(2, 2, 0, 0, 0);
-    shard.mark(new Mark.Start(capture(PLACEMENT, Format.JSON, "c"), 1, 0, false, 0, 0));
+    shard.lineage = Fixtures.lineage(2, 2, 0, 0, 0);
+    shard.mark(Fixtures.start(capture(PLACEMENT, Format.JSON, "c"), 1, 0, false, 0, 0));
     shard.settle();
 
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
@@ -143,7 +143,7 @@ class RecoveryTest {
     table.goLive();
     long comparedPos = shard.cursor.pos();
     shard.insert("late");
-    shard.lineage = new Batch.Lineage(1, 2, comparedPos, comparedPos, 0);
+    shard.lineage = Fixtures.lineage(1, 2, comparedPos, comparedPos, 0);
     table.heartbeat();
     shard.settle();
 
@@ -155,11 +155,11 @@ class RecoveryTest {
   void evenARepeatIsAGapIfItsRelayFoundNoJournalAfterARestart() {
     table.goLive();
     shard.cursor = Cursor.after(shard.cursor.pos() - 2);
-    shard.lineage = new Batch.Lineage(1, 2, 0, 0, 0);
+    shard.lineage = Fixtures.lineage(1, 2, 0, 0, 0);
     table.heartbeat();
     table.heartbeat();
     // The next relay compares the source with those batches, and finds nothing wrong.
-    shard.lineage = new Batch.Lineage(1, 2, shard.cursor.pos(), shard.cursor.pos(), 0);
+    shard.lineage = Fixtures.lineage(1, 2, shard.cursor.pos(), shard.cursor.pos(), 0);
     table.heartbeat();
     shard.settle();
 
@@ -170,7 +170,7 @@ class RecoveryTest {
   void aGapThatIsSavedHasAlsoBeenReported() {
     Capture capture = capture(PLACEMENT, Format.JSON, "c");
     table.generation =
-        shard.mark(new Mark.Start(capture, 1, Long.MAX_VALUE, false, 0, 0).confirmed(0, true));
+        shard.mark(Fixtures.start(capture, 1, Long.MAX_VALUE, false, 0, 0).confirmed(0, true));
     shard.step();
     shard.step();
     table.heartbeat();

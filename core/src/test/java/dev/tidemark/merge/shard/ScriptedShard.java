@@ -1,5 +1,6 @@
 package dev.tidemark.merge.shard;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.copy.staging.StagingReader;
@@ -51,7 +52,7 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   final List<Lane> described = new ArrayList<>();
   long polledBytes;
   long trimmedOffset;
-  Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
+  Batch.Lineage lineage = Fixtures.lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
 

@@ -71,7 +71,7 @@ final class ScriptedTable {
 
   void start(Capture started, boolean written) {
     generation =
-        shard.mark(new Mark.Start(started, shard.lineage.epoch(), Long.MAX_VALUE, written, 0, 0));
+        shard.mark(Fixtures.start(started, shard.lineage.epoch(), Long.MAX_VALUE, written, 0, 0));
   }
 
   void heartbeat() {
@@ -82,7 +82,7 @@ final class ScriptedTable {
   void copyAfresh() {
     assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
     assertThat(shard.lane().error()).contains("resnapshot --fresh");
-    shard.mark(new Mark.FreshCopy(PLACEMENT, shard.lane().seq() + 1_000_000));
+    shard.mark(Fixtures.freshCopy(PLACEMENT, shard.lane().seq() + 1_000_000));
     shard.settle();
   }
 

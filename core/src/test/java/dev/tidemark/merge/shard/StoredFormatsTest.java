@@ -64,12 +64,12 @@ class StoredFormatsTest {
   private static final Token TOKEN = new Token(50, List.of(48L));
   private static final Range LOWER = new Range(List.of(), List.of("5"));
   private static final Slice ROW = Image.of(List.of("8"));
-  private static final Batch.Lineage LINEAGE = new Batch.Lineage(1, 2, 3, 4, 5);
+  private static final Batch.Lineage LINEAGE = Fixtures.lineage(1, 2, 3, 4, 5);
 
   /** The first six leave a copy under way, with a covered part and an open window. */
   private static final List<Mark> MARKS =
       List.of(
-          new Mark.Start(CAPTURE, 1, 0, false, 1000, 10),
+          Fixtures.start(CAPTURE, 1, 0, false, 1000, 10),
           new Mark.Heartbeat(TOKEN, 100),
           new Mark.Regions(PLACEMENT, 100, List.of(List.of("5"))),
           new Mark.Low(PLACEMENT, 100, 1, Range.ALL),
@@ -105,7 +105,7 @@ class StoredFormatsTest {
 
   @Test
   void aSavedBatchKeepsItsTimelineAndFork() {
-    Batch.Lineage lineage = new Batch.Lineage(1, 2, 3, 4, 5, 6, 7);
+    Batch.Lineage lineage = Fixtures.lineage(1, 2, 3, 4, 5, 6, 7);
     Cursor end = Cursor.after(100);
 
     assertThat(
@@ -163,7 +163,7 @@ class StoredFormatsTest {
                             7, 8, 9, List.of(new Fingerprint.Field(1, 2, true, 0)), List.of(3L))),
                     null),
                 new Mark.Scanned(
-                    PLACEMENT, 100, 1, TOKEN, 2, List.of(new RunAddress(3, 4, 5)), true),
+                    PLACEMENT, 100, 1, TOKEN, 2, List.of(new RunAddress(3, 4, 5)), true, false),
                 new Mark.Fold(PLACEMENT, 2, 1),
                 new Mark.High(
                     PLACEMENT,

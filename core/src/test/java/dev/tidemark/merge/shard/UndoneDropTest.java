@@ -3,7 +3,7 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Tombstone;
@@ -44,7 +44,7 @@ class UndoneDropTest {
   }
 
   private void assertFailoverIsAnnounced() {
-    shard.lineage = new Batch.Lineage(1, 2, 0, shard.cursor.pos(), 0, 2, forkPos);
+    shard.lineage = Fixtures.lineage(1, 2, 0, shard.cursor.pos(), 0, 2, forkPos);
     shard.cursor = Cursor.after(500);
     table.heartbeat();
     shard.settle();

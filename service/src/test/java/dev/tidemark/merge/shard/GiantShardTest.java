@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
@@ -119,7 +120,7 @@ class GiantShardTest implements ShardLog {
 
   private List<Mark> marksAt(long at) {
     if (at < TABLES) {
-      return List.of(new Mark.Start(tables.get((int) at), 1, 0, false, 0, 0));
+      return List.of(Fixtures.start(tables.get((int) at), 1, 0, false, 0, 0));
     }
     Token token = new Token(lastPos(at) + 1, List.of());
     if (at == TABLES) {
@@ -152,7 +153,7 @@ class GiantShardTest implements ShardLog {
       builder.mark(1, Slice.of(mark.encode()));
       builder.commit();
     }
-    Batch.Lineage lineage = new Batch.Lineage(1, 0, 0, 0, 0);
+    Batch.Lineage lineage = Fixtures.lineage(1, 0, 0, 0, 0);
     Cursor from = Cursor.after(lastPos(at - 1));
     return new Stored(at, Slice.of(builder.finish(lineage, 0, from, Cursor.after(pos), 0)));
   }

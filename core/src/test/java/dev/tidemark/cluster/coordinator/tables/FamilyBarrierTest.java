@@ -2,8 +2,8 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
@@ -59,7 +59,7 @@ class FamilyBarrierTest {
     departures.look(List.of(stayer, comer));
     sightings.mark();
     world.merge();
-    Decision start = new Decision(newer.placement(), new Mark.Start(newer, 1, 0, false, 0, 0), 0);
+    Decision start = new Decision(newer.placement(), Fixtures.start(newer, 1, 0, false, 0, 0), 0);
     return new FamilyBarrier(placements, departures, world, sightings, new CatalogSight(world))
         .review(new PendingTable(comer, record, List.of(), RequiredAction.START), start)
         .equals(start);

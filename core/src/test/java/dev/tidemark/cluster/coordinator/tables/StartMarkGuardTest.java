@@ -77,7 +77,7 @@ class StartMarkGuardTest {
     Placement placement = new Placement(name, "topic", false, List.of(0, 1));
     Settings settings = Fixtures.settings(Format.JSON, false, false, false, false);
     Mark start =
-        new Mark.Start(
+        Fixtures.start(
             new Capture(described, placement, settings, List.of()), 1, basis, false, 0, 0);
     return guard.confirm(List.of(new Decision(placement, start, 0)), List.of()).getFirst().mark();
   }
