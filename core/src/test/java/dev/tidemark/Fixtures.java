@@ -14,7 +14,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.ExclusionCheck;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.ColumnLists;
@@ -22,6 +22,7 @@ import dev.tidemark.source.gate.GateHistories;
 import dev.tidemark.source.gate.Gates;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +171,7 @@ public final class Fixtures {
         spillDirectory,
         maxConnections,
         new Gates(lists, included, new GateHistories()),
-        ExclusionCheck.NONE,
+        (_, _, _) -> Optional.empty(),
         new SourceOptions.Patterns(List.of("*"), List.of()),
         () -> MarkKey.OF_THIS_PROCESS,
         _ -> {});
@@ -230,5 +231,9 @@ public final class Fixtures {
 
   public static Mark.FreshCopy freshCopy(Placement placement, long seqBase, boolean emptied) {
     return new Mark.FreshCopy(placement, seqBase, emptied, List.of(), null);
+  }
+
+  public static Mark.Created created(Capture capture, boolean late, @Nullable Tombstone namesake) {
+    return new Mark.Created(capture, late, false, false, namesake);
   }
 }

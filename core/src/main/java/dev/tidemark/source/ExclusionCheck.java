@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 
 /** Says why an included table may be meant to be left out. */
 public interface ExclusionCheck {
-  ExclusionCheck NONE = (_, _, _) -> Optional.empty();
 
   /** The table is a partition of {@code parents}. {@code all} lists the source's tables. */
   Optional<SourceAdmin.Problem> about(

@@ -87,10 +87,6 @@ public sealed interface Mark {
       this(capture, late, renamed, afterALoss, namesake, 0);
     }
 
-    public Created(Capture capture, boolean late, @Nullable Tombstone namesake) {
-      this(capture, late, false, false, namesake);
-    }
-
     @Override
     public Placement placement() {
       return capture.placement();

@@ -77,11 +77,6 @@ public record TableRecord(
     return admission != null && admission.relation() != 0 && !excludes(relation, attachment);
   }
 
-  /** Whether its latest start was in an earlier epoch. */
-  public boolean awaitsItsEpoch() {
-    return admission != null && admission.relation() == 0;
-  }
-
   /** Whether it is known to have been of another relation, or of one attached otherwise. */
   public boolean excludes(long relation, Attachment attachment) {
     return admission != null

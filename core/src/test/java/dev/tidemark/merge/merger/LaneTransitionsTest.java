@@ -193,7 +193,7 @@ class LaneTransitionsTest {
       case DROP -> alter(shard, relation, new Description.Dropped());
       case GAP -> shard.merger.gap(shard.pos, shard.pos += 10);
       case DAMAGE -> shard.merger.damage(List.of(placement), "a hole", shard.pos);
-      case CREATED -> shard.mark(new Mark.Created(other, false, null));
+      case CREATED -> shard.mark(Fixtures.created(other, false, null));
       case BLOCKED ->
           shard.mark(new Mark.Blocked(placement, 3 - relation, "no grant", false, null));
       case WATCH -> shard.mark(new Mark.Watch(placement, relation));

@@ -252,7 +252,7 @@ class MergerTest {
         new Shape(name, RELATION + 1, LAYOUT, known.shape().columns(), List.of(), List.of());
     Capture capture = new Capture(shape, placement, known.settings(), List.of());
 
-    mark(new Mark.Created(capture, false, null));
+    mark(Fixtures.created(capture, false, null));
     assertThat(merger.save().started()).containsExactly(PLACEMENT);
 
     mark(Fixtures.start(capture, 0, txid, false, 0, 0));
@@ -267,7 +267,7 @@ class MergerTest {
         new Shape(
             PLACEMENT.table(), RELATION + 1, LAYOUT, real.shape().columns(), List.of(), List.of());
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), true));
-    mark(new Mark.Created(real.with(madeUp, List.of()), false, null));
+    mark(Fixtures.created(real.with(madeUp, List.of()), false, null));
     long misled = txid;
     txid += 100;
 

@@ -5,7 +5,6 @@ import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -123,7 +122,7 @@ class ChangedSettingsTest {
     Shape namesake = new Shape(old.name(), 2, 1, old.columns(), List.of(), List.of());
     Settings json = Fixtures.settings(Format.JSON, false, false, false, false, false, true);
     table.capture = new Capture(namesake, PLACEMENT, json, List.of());
-    shard.mark(new Mark.Created(table.capture, false, null));
+    shard.mark(Fixtures.created(table.capture, false, null));
     table.goLive();
 
     assertThat(table.values()).containsExactly("old", "truncate");

@@ -86,7 +86,7 @@ class HolesTest {
 
   @Test
   void soDoesOneThatWasDroppedBeforeItsStart() {
-    shard.mark(new Mark.Created(table.capture, false, null));
+    shard.mark(Fixtures.created(table.capture, false, null));
     shard.insert("early");
     forget();
     find(IN_EARLY);

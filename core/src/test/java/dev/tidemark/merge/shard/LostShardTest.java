@@ -93,7 +93,7 @@ class LostShardTest {
   void aTableThatIsMadeLaterHasEventsFromItsFirstRow() {
     startBlank();
 
-    shard.mark(new Mark.Created(table.capture, false, null));
+    shard.mark(Fixtures.created(table.capture, false, null));
     shard.insert("first");
     start(BASE);
 

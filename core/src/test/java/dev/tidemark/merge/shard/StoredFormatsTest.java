@@ -198,7 +198,7 @@ class StoredFormatsTest {
     assertThat(sample("tombstone-marks-2.hex").text().lines())
         .map(line -> Mark.decode(Slice.of(HexFormat.of().parseHex(line))))
         .containsExactly(
-            new Mark.Created(CAPTURE, true, tombstone),
+            Fixtures.created(CAPTURE, true, tombstone),
             new Mark.Forget(tombstone),
             new Mark.Revive(tombstone));
   }

@@ -2,7 +2,6 @@ package dev.tidemark.source.postgres;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.model.table.Shape;
-import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,7 +45,7 @@ final class StandbyRate {
                 Path.of("."),
                 100,
                 Fixtures.noGates(),
-                ExclusionCheck.NONE,
+                (_, _, _) -> Optional.empty(),
                 new SourceOptions.Patterns(List.of("*"), List.of()),
                 () -> MarkKey.OF_THIS_PROCESS,
                 _ -> {}));

@@ -8,7 +8,6 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
-import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.MarkKey;
@@ -82,7 +81,7 @@ final class TestDatabase implements AutoCloseable {
             Path.of(System.getProperty("java.io.tmpdir")),
             maxConnections,
             new Gates(new ColumnLists(this::sectionOf, listed), _ -> true, gates),
-            ExclusionCheck.NONE,
+            (_, _, _) -> Optional.empty(),
             patterns,
             () -> markKey,
             _ -> {}));

@@ -7,7 +7,6 @@ import dev.tidemark.source.Session.Listing;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Tells when the reports have caught up with what the source's list says of a table: when they lie
@@ -26,8 +25,6 @@ final class Sightings {
   private final ProgressView progress;
   private final Map<TableName, Sighting> sightings = new HashMap<>();
 
-  private Set<TableName> included = Set.of();
-
   /** Of a mark that followed the latest list; zero until one is needed. */
   private long markPos;
 
@@ -38,17 +35,12 @@ final class Sightings {
 
   void listed(Map<TableName, Listing> tables) {
     markPos = 0;
-    included = tables.keySet();
     sightings
         .values()
         .removeIf(seen -> {
           Listing now = tables.get(seen.table().name());
           return now == null || !seen.isOf(now);
         });
-  }
-
-  boolean isIncluded(TableName table) {
-    return included.contains(table);
   }
 
   /** Read the reports after this call. */
