@@ -97,11 +97,10 @@ These guard less than their predecessors, and the fault model does not ask for t
 2. Mended: the marked test of 30 is back as it was, and passes.
 3. Restored: the two partitions of `FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired` have one id again.
 4. **`RenamedAndUnpublishedTest.orIfItsTriggersLogNoArrival`: closed.** The gap is now the new name's: `OpenBugsOfOutputIT.aTableThatIsRenamedWithNoArrivalHasAGapUnderItsNewName`, and the simulator draws such renames.
-5. **`Excuses.allowsDamage`** lets any table of a shard fail, with any error, for the rest of a run in which that shard lost output or staging. The operator then copies it afresh, which hides the cause. Before, no lasting failure passed.
-   Giving up parked records counts as such a loss. So "damage costs only that table" is not checked.
-6. **`Excuses.predatesAnEpoch`** excuses a halt after a failover to a descendant timeline from before the last `new-epoch`. The fault model says that no such failover stops the pipeline.
-7. **`Oracle`** lets `pos` fall at every jump once the source has had a second history. Before, each restore excused one fall. `Excuses.bound` accepts any halt once a history has parted.
-8. **The simulator's faults.** `debezium` seeds no longer lose the catalog, so no new epoch is simulated in that format. Seeds that restore Kafka get right clocks, where they were up to 2 h off: the design now depends on the operator's clock.
+5. **`Excuses.allowsDamage`** let any table of a shard fail, with any error, once that shard had lost output or staging. [Mended](simulator-sweep.md#narrower-excuses): only a table's own loss excuses it, with that loss's error.
+6. **`Excuses.predatesAnEpoch`** excused a halt after a failover to a standby from before the last `new-epoch`. Mended: the excuse and the halt are gone (`SourceFailoverIT.aStandbyThatHasNotHeardOfTheLastEpochNeedsNoOperator`).
+7. **`Oracle`** let `pos` fall at every jump, and accepted any halt, once the source had been restored. Mended: a restore excuses one fall, and halts until the next epoch.
+8. **The simulator's faults.** `debezium` seeds no longer lose the catalog, so no new epoch is simulated in that format. Seeds that restore Kafka have clocks that are up to 2 h off again, as the source keeps the last base.
 9. **`FreshCopyIT.aTableThatWasDroppedMeanwhileGetsNoRecord`** expected an empty sink, and now accepts all the old rows. `Simulation.endedWithItsHistory` does the same. That is the design, but it is not "exact after one command" under `on_drop = "delete"`.
 10. Mended: the checker holds a blank lane to the events that it had reported, asks for the cause of a blank start, and judges the causes of a table that has moved.
 11. Mended: the cases of `HolesTest` and `KeptRowsTest` are back, and `OldGatesTest` reads the saved catalog. Rows of 32 MiB at 256 MB now stop the relay instead of being repaired, which `LargeRowsIT` tests with one table and with eight. Switching partitions to `debezium` is back, in `PatternFamiliesIT`.
@@ -134,11 +133,9 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 
 - In a new epoch, or after Kafka has lost records, a keyless `debezium` table's old rows get no deletes and no truncate event. Keys of lost records may stay in a sink. Only `fresh_seq` tells.
 - A blank `debezium` lane deletes every key under its name, also those that `"keep"` had left of an earlier namesake (read in `LaneOutput.giveUp`).
-- A name that was used only within what Kafka lost counts from 1 again. After a restore of Kafka, only the operator's clock puts the base above the lost `seq`s.
+- A name that was used only within what Kafka lost counts from 1 again. After a restore of both Kafka and the source, only the operator's clock puts the base above the lost `seq`s.
 - After a lost catalog in a pipeline with exclusions, every table without `exclude_columns` waits for `allow`.
-- Seed 7667 at b2e96e2a: a table with lanes on a blank shard and on another failed with "the log deletes a row that the copy did not find". The cause is unknown.
 - `LongTrialsIT.withLostTopics` has not passed: 208 findings in each trial, of which those printed were gaps from 0. The checker was then loosened (10 above), and the trial not run again.
-- A crash of the source just after `new-epoch` can halt the pipeline needlessly (seed 15600).
 - From reading: after a loss every later `debezium` table begins at the base, and so has `fresh_seq` and no `exact`. If catalog, progress, journal and checkpoints are all lost, tables fail as another program's.
 - Issue 79 stays, as that search is the only detector of a catalog that goes back with its receipts.
 
@@ -146,7 +143,6 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 
 - Parking holds a refused record several times in memory, outside `LargeRowLock`. One shard with records of 64 MiB fits in 512 MB. Several at once were not tried.
 - A remade topic that is still empty is adopted unasked, though its live tables fail.
-- With `REFUSE_WRITES` in every seed, 17 of 1,500 failed at f5dd51f0. Most had several lanes and nothing parked. In one, a pending lane had neither an event nor a gap after a swap. That sweep was not repeated after the [later fixes](simulator-sweep.md), after most of which 10 of 18,000 ordinary seeds still failed.
 - Not run by its author: the copy's benchmark (a shard now has one sender, not two), 30 with most real brokers cut off, and giving up parked `debezium` records in the simulator. The outside scripts on a reused topic and on a stop that outlasts retention gave no result.
 
 ### Lanes and emptying
@@ -181,7 +177,6 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 ### Gates
 
 - A first table, and one that is renamed into a section from a name that is not included, go by the section, as no exclusion held for them before.
-- If a held-up relay's late batches are the last of every shard, the next relay shuts the gates, and tables with exclusions get a needless gap.
 - The simulator has no grants, no partitions with secrets, no table without a section, and no edit that takes a captured column out.
 - A `REVOKE` still tests every published table in its trigger. What the watch on rights adds to the lag was not measured.
 - The gate is a record of its own, and no field of `TableRecord`.

@@ -232,13 +232,17 @@ final class Faults {
   private void deleteTail(Destination place, OutputPartition partition) {
     excuses.lose(place.partition(), Lost.OUTPUT);
     boolean whole = world.chance(0.3);
-    if (whole || place.topic().equals(Broker.PARKED)) {
+    long start = partition.log.end() - (whole ? 0 : world.random.nextInt(3));
+    // Nothing shows whether aborted offsets that no owner has seen had filled a hole.
+    boolean hides =
+        partition.log.get(start - 1).filter(OutputPartition.Stored::aborted).isPresent();
+    if (whole || hides || place.topic().equals(Broker.PARKED)) {
       excuses.stops.damage(place, tablesIn(partition));
     }
     if (whole) {
       partition.recreate();
     } else {
-      partition.log.trim(partition.log.end() - world.random.nextInt(3));
+      partition.log.trim(start);
     }
   }
 

@@ -144,13 +144,16 @@ public record GateRules(ColumnLists lists, GateView view) {
     boolean vetted =
         occasion instanceof Edit edit
             ? edit.vetted()
-            : occasion == Occasion.Logged.ALTERATION || !excludesAny();
+            : (occasion == Occasion.Logged.ALTERATION && view.unclaimed().isEmpty())
+                || !excludesAny();
     // No log shows what the denied columns were called when such a table was made.
     boolean hasSection = lists.hasSection(table.name(), table.parents());
     boolean namesUnknown = view.isAnyShut() || !view.unclaimed().isEmpty();
     boolean unseen =
         hasSection
             ? (occasion == Occasion.Logged.ARRIVAL && namesUnknown)
+                // It may just have left the name under which an earlier epoch has its gate.
+                || (occasion == Occasion.Logged.ALTERATION && !vetted)
                 || (occasion instanceof Edit edit
                     && !lists.of(table).isEmpty()
                     && (!view.unclaimed().isEmpty() || mayHaveOutgrownItsSection(table, edit)))

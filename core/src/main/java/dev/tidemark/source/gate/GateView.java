@@ -61,11 +61,14 @@ public final class GateView {
     return gates.isEmpty() && former.isEmpty();
   }
 
-  /** False if its rows were held back until its first gate, and only then got their route. */
+  /**
+   * False if its rows were held back until its first gate, and only then got their route. So it is
+   * while an earlier epoch's gate may be its own, under whatever name.
+   */
   boolean wasOpen(long relation, TableName name) {
     GateHistory history = histories.get(relation);
     return (history == null || history.steps().isEmpty())
-        ? !former.containsKey(name)
+        ? !former.containsKey(name) && unclaimed().isEmpty()
         : history.steps().getFirst().open();
   }
 

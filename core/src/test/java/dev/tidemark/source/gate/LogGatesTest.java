@@ -304,6 +304,23 @@ class LogGatesTest {
   }
 
   @Test
+  void aRenameBeforeANewEpochHasTakenTheGateOverLetsNothingThrough() {
+    log.alter(table(7, "cards 1:id 2:note 3:old 4:pan"));
+    log.stored.forgetRelations();
+    log.epoch++;
+    TableColumns renamed = table(7, "aside 1:id 2:note 3:old 4:pan");
+    log.routes.put(7L, Set.of(renamed.name()));
+    log.configure(Map.of("cards", Set.of("pan"), "aside", Set.of("pan")));
+
+    assertThat(log.write(table(7, "aside 1:id 2:note 3:old"))).startsWith("refused");
+    log.alter(renamed);
+    assertThat(log.write(renamed)).startsWith("refused");
+    // A missing grant gives it a gate.
+    log.alter(table(7, "aside 1:id 2:note 3:old 4:pan!"));
+    assertThat(log.write(renamed)).startsWith("refused");
+  }
+
+  @Test
   void grantsCountAsTheyStandAtTheCommit() {
     log.gates.begin(++log.pos);
     TableColumns added = table(7, "cards 1:id 2:note 3:pan! 4:more!");
