@@ -30,12 +30,14 @@ import org.jspecify.annotations.Nullable;
  * retires one that is gone.
  *
  * @param present the tables that will start again
+ * @param wentBack as in the {@link Prospect}
  */
 record Debts(
     Config config,
     Map<TableName, TableRecord> records,
     Set<TableName> present,
-    Map<TableName, Shape> shapes) {
+    Map<TableName, Shape> shapes,
+    boolean wentBack) {
   /** Whether a table that is not present was dropped or renamed, and its rows go with it. */
   static boolean goWithTheirTable(
       Config config, TableName table, List<TableName> parents, List<LaneProgress> lanes) {
@@ -91,7 +93,11 @@ record Debts(
             && table.version() >= record.placement().version()
             && (last == null || last.settings() == null);
     return Optional.of(
-            new Debt(new Capture(shape, table, settings, List.of()), last, owed, arriving))
+            new Debt(
+                new Capture(shape, table, settings, List.of()),
+                last,
+                owed.orPartial(wentBack || (last != null && last.lacksRecords())),
+                arriving))
         .filter(_ -> owes);
   }
 
@@ -104,10 +110,11 @@ record Debts(
   private static Abandoned owed(
       @Nullable LaneProgress last, Optional<Tombstone.Kept> unpaid, long leastSeq) {
     if (last == null || (last.owesOldKeys() && last.digest().rows() <= 0)) {
-      return new Abandoned(unpaid.map(Tombstone.Kept::firstSeq).orElse(leastSeq), null);
+      return new Abandoned(unpaid.map(Tombstone.Kept::firstSeq).orElse(leastSeq), null, false);
     }
     return new Abandoned(
         last.firstSeq(),
-        last.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : last.firstSeq());
+        last.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : last.firstSeq(),
+        false);
   }
 }

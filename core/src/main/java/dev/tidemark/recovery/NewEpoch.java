@@ -1,5 +1,6 @@
 package dev.tidemark.recovery;
 
+import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Binding;
@@ -16,6 +17,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +70,10 @@ public final class NewEpoch {
   public void begin(Prospect shown) {
     Optional<Binding> last = bindingOf(shown);
     boolean whole = shown.shards().isEmpty();
-    Binding halted = whole ? raiseEpoch(last) : requireCompared(last.orElseThrow());
+    Binding halted =
+        whole
+            ? raiseEpoch(last, shown.wentBack() ? Halt.ofAll(Halt.WENT_BACK) : UNFINISHED)
+            : requireCompared(last.orElseThrow());
     List<Integer> shards =
         whole ? IntStream.range(0, remains.shards()).boxed().toList() : shown.shards();
     List<ShardProgress> reports = shards.stream().map(this::fence).toList();
@@ -82,7 +87,12 @@ public final class NewEpoch {
     Binding based = bind(halted.with(new History(seqBase, whole, history.halt())));
 
     Map<TableName, Shape> shapes = remains.lastShapes();
-    Debts debts = new Debts(survey.config(), catalog.tables(), survey.included().keySet(), shapes);
+    Map<TableName, Session.Listing> included = survey.included();
+    if (shown.wentBack() && whole) {
+      placeForgotten(included.values());
+    }
+    Debts debts =
+        new Debts(survey.config(), catalog.tables(), included.keySet(), shapes, shown.wentBack());
     List<Debt> owed = reports.stream().flatMap(report -> debts.of(report).stream()).toList();
     Set<TableName> present = new HashSet<>(debts.present());
     owed.forEach(debt -> present.add(debt.capture().name()));
@@ -124,6 +134,16 @@ public final class NewEpoch {
     bind(binding.with(binding.history().with(null), run.boot(), run.provedPos()));
   }
 
+  /** A sink may hold keys of a table that Kafka has wholly forgotten, so that needs a debt too. */
+  private void placeForgotten(Collection<Session.Listing> tables) {
+    Config config = survey.config();
+    NewTablePlacer placer = new NewTablePlacer(config, catalog, remains.shards());
+    placer.place(
+        tables.stream()
+            .filter(table -> !config.table(table.name()).format().hasTruncate())
+            .toList());
+  }
+
   private Optional<Binding> bindingOf(Prospect shown) {
     Optional<Binding> binding = survey.binding();
     if (!shown.halt().equals(binding.isPresent() ? binding.get().halt() : halt())) {
@@ -133,7 +153,7 @@ public final class NewEpoch {
   }
 
   /** The source's note of the epoch outlasts Kafka, and shows a backup of an earlier one. */
-  private Binding raiseEpoch(Optional<Binding> last) {
+  private Binding raiseEpoch(Optional<Binding> last, Halt meanwhile) {
     last.ifPresent(this::requireAdmitted);
     session.setUp();
     int highest =
@@ -151,7 +171,7 @@ public final class NewEpoch {
             "",
             session.boot(),
             0,
-            new History(last.map(bound -> bound.history().seqBase()).orElse(0L), true, UNFINISHED));
+            new History(last.map(bound -> bound.history().seqBase()).orElse(0L), true, meanwhile));
     if (last.isPresent()) {
       bind(next);
     } else {

@@ -14,9 +14,11 @@ import java.util.Optional;
  * @param replaced those of the {@code copied} that keep their rows at a drop, and may have had one
  * @param absent those that are kept or no longer included, whose topics stay as they are
  * @param reshaped those of the {@code copied} that are to stop at a change of schema, and have one
+ * @param wentBack whether Kafka may have, so that sinks can hold keys which no topic shows
  */
 public record Prospect(
     Optional<Halt> halt,
+    boolean wentBack,
     List<Integer> shards,
     List<TableName> copied,
     List<TableName> dropped,

@@ -16,6 +16,9 @@ public interface Remains {
   /** Whether {@link #catalog} throws until it has been rebuilt. */
   boolean isCatalogLost();
 
+  /** Whether the catalog has lost its end, and was not just deleted. */
+  boolean hasCatalogGoneBack();
+
   Catalog catalog();
 
   /**

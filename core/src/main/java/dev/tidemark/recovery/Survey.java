@@ -70,6 +70,9 @@ public record Survey(Config config, Remains remains, Session session) {
             : lanes.keySet().stream().filter(included::containsKey).toList();
     return new Prospect(
         halt,
+        // With no halt, the operator knows of a loss that no node has seen.
+        halt.map(one -> one.reason().equals(Halt.WENT_BACK)).orElse(true)
+            || remains.hasCatalogGoneBack(),
         shards,
         copied,
         dropped,

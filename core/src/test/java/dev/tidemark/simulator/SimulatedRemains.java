@@ -21,6 +21,11 @@ record SimulatedRemains(Broker broker, Host host) implements Remains {
   }
 
   @Override
+  public boolean hasCatalogGoneBack() {
+    return false;
+  }
+
+  @Override
   public Catalog catalog() {
     return new SimulatedPipeline(broker, host);
   }

@@ -36,6 +36,7 @@ import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.kafka.topics.WrittenTopics;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -54,6 +55,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
@@ -139,18 +141,29 @@ public final class Pipeline implements Remains, AutoCloseable {
   @Override
   public Map<TableName, Shape> lastShapes() {
     Map<TableName, Shape> latest = new HashMap<>();
+    readSchemas(value -> SchemaJson.shape(value).ifPresent(one -> latest.put(one.name(), one)));
+    return latest;
+  }
+
+  /** Of every lane that was forgotten, or has lost its history. */
+  public List<LaneProgress> lastReports() {
+    List<LaneProgress> lanes = new ArrayList<>();
+    readSchemas(
+        value -> SchemaJson.lastReport(value).ifPresent(last -> lanes.addAll(last.lanes())));
+    return lanes;
+  }
+
+  private void readSchemas(Consumer<Slice> visitor) {
     for (int shard = 0; shard < shards(); shard++) {
       reads.stable(
           names.partition(Topic.SCHEMAS, shard),
           record -> {
             if (ForeignRecords.isOwn(record)) {
-              SchemaJson.shape(Slice.of(record.value()))
-                  .ifPresent(one -> latest.put(one.name(), one));
+              visitor.accept(Slice.of(record.value()));
             }
             return true;
           });
     }
-    return latest;
   }
 
   /** As fixed when the pipeline was created. */
@@ -182,6 +195,11 @@ public final class Pipeline implements Remains, AutoCloseable {
   public boolean isCatalogLost() {
     topics.id(names.of(Topic.CATALOG));
     return catalog.isLost();
+  }
+
+  @Override
+  public boolean hasCatalogGoneBack() {
+    return catalog.hasGoneBack();
   }
 
   /** Present if the catalog has been deleted or emptied. Changes nothing. */

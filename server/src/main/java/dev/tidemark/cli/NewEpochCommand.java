@@ -88,6 +88,10 @@ final class NewEpochCommand implements Runnable {
     if (!prospect.shards().isEmpty()) {
       terminal.say("Only the tables of the shards " + prospect.shards() + " are concerned.");
     }
+    if (prospect.wentBack()) {
+      terminal.say(
+          "Sinks may hold keys that Kafka has lost. So each debezium table gets a truncate event, or stops until its sinks are emptied.");
+    }
     list("Emptied downstream, and copied again:", prospect.copied());
     list("Gone from the source, and emptied downstream:", prospect.dropped());
     list(

@@ -4,12 +4,18 @@ import dev.tidemark.config.Config;
 import dev.tidemark.control.Control;
 import dev.tidemark.copy.reader.RateCap;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.Units;
 import dev.tidemark.verify.BlobAudit;
 import dev.tidemark.verify.CapShare;
 import dev.tidemark.verify.Finding;
+import dev.tidemark.verify.SinkAudit;
 import dev.tidemark.verify.Verifier;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import picocli.CommandLine.Command;
@@ -55,6 +61,24 @@ final class VerifyCommand implements Callable<Integer> {
               ? verifier.verifyAll(config::includes)
               : verifier.verify(control.tables(request.tables()));
       findings = blobs.amend(findings, pipeline.blobs()::missing);
+      Set<List<String>> kept = new HashSet<>();
+      for (LaneProgress last : pipeline.lastReports()) {
+        Placement table = last.placement();
+        boolean stands =
+            last.state() == TableState.RETIRED && last.error() == null && last.digest().rows() > 0;
+        if (stands
+            || last.keepsOnDrop()
+            || config.keepsOnDrop(table.table(), table.parents(), List.of())) {
+          kept.add(List.of(table.table().toString(), table.topic()));
+        }
+      }
+      findings =
+          new SinkAudit(
+                  access,
+                  pipeline.shards(),
+                  (table, topic) -> kept.contains(List.of(table, topic)),
+                  budgetBytes)
+              .amend(findings);
     }
     long exact = 0;
     long rows = 0;

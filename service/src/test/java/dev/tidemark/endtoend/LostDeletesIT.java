@@ -37,7 +37,7 @@ class LostDeletesIT {
   private final Path disk = rig.directory().resolve("broker/data");
 
   @Test
-  void keysAreDeletedAgainAndOtherRowsAreDisowned() {
+  void rowsAreDeletedAgainAndThenTruncatedOrConfirmedAsEmptied() {
     create("cards", "PRIMARY KEY");
     create("notes", "");
     create("kept", "PRIMARY KEY");
@@ -63,6 +63,11 @@ class LostDeletesIT {
 
     rig.run("resnapshot", "--fresh", "public.cards", "public.notes", "public.kept").succeeded();
     Programs.await(
+        "two ask for their sinks to be emptied",
+        () -> rig.run("status").out().split("cannot be deleted").length == 3);
+    assertThat(downstream("kept")).isEmpty();
+    rig.run("resnapshot", "--fresh", "--emptied", "public.cards", "public.kept").succeeded();
+    Programs.await(
         "all are forgotten again",
         () -> lastReports().stream().filter(record -> record.has("fresh_seq")).count() >= 3);
     assertThat(downstream("kept")).isEmpty();
@@ -72,6 +77,7 @@ class LostDeletesIT {
         .map(record -> record.get("name").asString())
         .containsExactlyInAnyOrder("cards", "notes", "kept");
 
+    assertThat(topics.read("rig.public.notes").getLast().get("op").asString()).isEqualTo("t");
     int inherited = topics.read("rig.public.notes").size();
     create("cards", "PRIMARY KEY");
     create("notes", "");

@@ -86,6 +86,7 @@ class NewEpochIT {
     long base = seqs("strict").get(2) - 1;
     assertThat(base).isGreaterThan(1_000_000);
     assertThat(earlySeqs("day1")).containsExactly(base + 1);
+    assertThat(records("day1").getLast().at("/source/exact").asBoolean(false)).isTrue();
     assertThat(earlySeqs("kept")).containsExactly(base + 1);
     assertThat(ops(records("kept"))).containsExactly("read", "read", "truncate", "read");
     rig.run("verify").succeeded();
@@ -106,6 +107,7 @@ class NewEpochIT {
 
     kafka.putBack();
     Recovery.beginNewEpoch(rig, "Kafka");
+    confirmThatTheSinkIsEmptied();
     awaitLive();
 
     assertThat(records("kept")).isEmpty();
@@ -151,6 +153,14 @@ class NewEpochIT {
           .allMatch(epoch -> epoch > 1_000_000);
     }
     rig.run("verify").succeeded();
+  }
+
+  /** It may hold the key 3, which the restored topic does not show. */
+  private void confirmThatTheSinkIsEmptied() {
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.keyed", "--emptied");
+    assertThat(rig.run("verify").code()).isOne();
+    assertThat(keysDownstream("keyed")).isEmpty();
+    rig.run("resnapshot", "--fresh", "--emptied", "public.keyed").succeeded();
   }
 
   private void writeEarlyAndLive(List<String> tables, int id) {

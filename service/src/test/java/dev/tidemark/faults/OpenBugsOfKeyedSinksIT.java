@@ -62,6 +62,7 @@ class OpenBugsOfKeyedSinksIT {
     rig.startNodes();
     Recovery.beginNewEpoch(rig, "Kafka");
     awaitLive();
+    rig.run("verify").succeeded();
   }
 
   @AfterAll

@@ -25,12 +25,20 @@ public record Repair(
    * @param neededSeq consumers hold rows of the records from this one on, so the topic must reach
    *     back to it. Zero if they hold none, null if that is not known, and {@link #UNREPORTED} if
    *     they hold only those of any records that follow the last report.
+   * @param partial whether Kafka may have lost later ones, whose keys consumers can still hold
    */
-  public record Abandoned(long fromSeq, @Nullable Long neededSeq) {
+  public record Abandoned(
+      long fromSeq,
+      @Nullable Long neededSeq,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partial) {
     public static final long UNREPORTED = Long.MAX_VALUE;
 
     public Abandoned needingNone() {
-      return new Abandoned(fromSeq, 0L);
+      return new Abandoned(fromSeq, 0L, false);
+    }
+
+    public Abandoned orPartial(boolean lost) {
+      return new Abandoned(fromSeq, neededSeq, partial || lost);
     }
   }
 

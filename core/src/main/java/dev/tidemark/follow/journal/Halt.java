@@ -14,6 +14,10 @@ public record Halt(String reason, List<Integer> shards, @Nullable Unproved unpro
   /** The one that is recorded nowhere, as it would be in the catalog. */
   public static final Halt LOST_CATALOG = ofAll("Kafka has lost records of the catalog");
 
+  /** The reason that casts doubt on the tables' topics too. */
+  public static final String WENT_BACK =
+      "Kafka has lost the end of the journal, or has been restored";
+
   /** This run of the source is known to share the journal's log only up to {@code provedPos}. */
   public record Unproved(long boot, long provedPos) {}
 
@@ -35,12 +39,13 @@ public record Halt(String reason, List<Integer> shards, @Nullable Unproved unpro
 
   /** A gap would not make up for a shard's loss, so two halts together never offer one. */
   public Halt and(Halt later) {
+    boolean wentBack = reason.equals(WENT_BACK) || later.reason.equals(WENT_BACK);
     if (isOfAll() || later.isOfAll()) {
-      return equals(later) ? this : ofAll(isOfAll() ? reason : later.reason);
+      return equals(later) ? this : ofAll(wentBack ? WENT_BACK : isOfAll() ? reason : later.reason);
     }
     List<Integer> both =
         Stream.concat(shards.stream(), later.shards.stream()).distinct().sorted().toList();
-    return new Halt(reason, both, null);
+    return new Halt(wentBack ? WENT_BACK : reason, both, null);
   }
 
   /** The reason and the remedy, for an operator. */

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.copy.task.Repair.Abandoned;
 
@@ -23,8 +24,13 @@ sealed interface Count {
    */
   record GivenUp(long seqBase, Abandoned records) implements Count {}
 
-  /** At {@code pos}, Kafka was found to have lost its records, so any further seq might repeat. */
-  record Lost(String reason, long pos) implements Count, Fact {}
+  /**
+   * At {@code pos}, Kafka was found to have lost its records, so any further seq might repeat.
+   *
+   * @param read whether consumers can have read them
+   */
+  record Lost(String reason, long pos, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean read)
+      implements Count, Fact {}
 
   /** What can happen to it. Only {@link LaneOutput} leads back to {@link Exact}. */
   sealed interface Fact {}
@@ -39,7 +45,10 @@ sealed interface Count {
 
   default Count after(Fact fact) {
     return switch (fact) {
-      case Lost lost -> this instanceof Lost ? this : lost;
+      case Lost lost ->
+          this instanceof Lost first
+              ? new Lost(first.reason(), first.pos(), first.read() || lost.read())
+              : lost;
       case Recalled recalled -> this instanceof Exact ? recalled : this;
       case Unreadable unreadable -> this instanceof Lost ? this : unreadable;
       case Fresh(long base, Abandoned records, boolean emptied) -> {
@@ -49,7 +58,9 @@ sealed interface Count {
         yield heeded
             ? new GivenUp(
                 Math.max(base, given.seqBase()),
-                emptied ? given.records().needingNone() : given.records())
+                emptied
+                    ? given.records().needingNone()
+                    : given.records().orPartial(this instanceof Lost lost && lost.read()))
             : this;
       }
     };

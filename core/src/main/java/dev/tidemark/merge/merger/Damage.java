@@ -13,6 +13,12 @@ final class Damage {
     lane.shard.replayable = false;
   }
 
+  /** As {@link #inflict}, for records that had been committed. */
+  static void loseOutput(LaneState lane, String cause, long soundPos) {
+    inflict(lane, cause, soundPos);
+    lane.output.note(new Count.Lost(cause, lane.shard.pos(), true));
+  }
+
   /** Its changes above {@code soundPos} may have no events. */
   static void abandon(LaneState lane, String cause, long soundPos) {
     lane.output.emitter.release(RecordFlags.LAST);
@@ -24,7 +30,7 @@ final class Damage {
     lane.interrupt(soundPos);
     if (!(lane.output.count() instanceof Count.Lost)) {
       String reason = cause + "; run tidemark resnapshot --fresh";
-      lane.output.note(new Count.Lost(reason, lane.shard.pos()));
+      lane.output.note(new Count.Lost(reason, lane.shard.pos(), false));
       lane.stop(reason);
     }
     lane.shard.mustSave = true;

@@ -26,6 +26,7 @@ public record Debt(
             : new LaneEmitter.Saved(last.seq(), last.earlySeq(), last.firstSeq(), last.digest());
     Count count = new Count.GivenUp(seqBase + (arriving ? LEAVING_SEQS : 0), records);
     return SavedLane.blank(
-        capture.placement(), new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture));
+        capture.placement(),
+        new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture, false));
   }
 }

@@ -133,7 +133,7 @@ final class LaneLifecycle {
       return;
     }
     takeName(lane, created.afterALoss(), created.namesake());
-    if (lane.output.count() instanceof Count.Lost(String reason, long _)) {
+    if (lane.output.count() instanceof Count.Lost(String reason, _, _)) {
       lane.note(new Events.Block(relation));
       lane.stop(reason);
     } else if (lane.events().following() && !lane.isOf(relation)) {
@@ -194,7 +194,7 @@ final class LaneLifecycle {
 
   private static void freshCopy(LaneState lane, Mark.FreshCopy fresh) {
     LaneOutput output = lane.output;
-    if (output.count() instanceof Count.Lost(String _, long pos)
+    if (output.count() instanceof Count.Lost(_, long pos, _)
         && lane.index < fresh.failedAt().size()
         && fresh.failedAt().get(lane.index) < pos) {
       return;

@@ -72,7 +72,7 @@ final class LaneMerger {
   static RecordFlags ending(LaneState lane) {
     // A late consumer of a compacted topic lacks the rows that later records have replaced.
     boolean exact =
-        lane.isLive() && lane.output.freshSeq() == 0 && !lane.output.capture().isCompacted();
+        lane.isLive() && !lane.output.hasEarlierRows() && !lane.output.capture().isCompacted();
     return exact ? RecordFlags.EXACT : RecordFlags.LAST;
   }
 

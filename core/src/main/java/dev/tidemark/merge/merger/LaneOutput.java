@@ -35,6 +35,7 @@ final class LaneOutput {
    * @param capture of the topic's latest records; null until the lane has been started
    * @param freshSeq where it last began to count afresh, with earlier rows left standing; or zero
    * @param inherited the capture of its {@link Debt}, until a mark has settled that
+   * @param first whether no row precedes its fresh seq after all
    */
   record Saved(
       @Nullable Capture capture,
@@ -42,9 +43,10 @@ final class LaneOutput {
       Count count,
       long freshSeq,
       LaneEmitter.Saved emitter,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capture inherited) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capture inherited,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean first) {
     static final Saved NEW =
-        new Saved(null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null);
+        new Saved(null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null, false);
   }
 
   final LaneEmitter emitter;
@@ -55,6 +57,7 @@ final class LaneOutput {
   private Rows rows;
   private Count count;
   private long freshSeq;
+  private boolean isFirst;
 
   LaneOutput(ShardContext shard, int index, Saved saved) {
     this.index = index;
@@ -63,12 +66,19 @@ final class LaneOutput {
     rows = saved.rows();
     count = saved.count();
     freshSeq = saved.freshSeq();
+    isFirst = saved.first();
     Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
   }
 
   Saved save() {
     return new Saved(
-        lane == null ? null : lane.capture(), rows, count, freshSeq, emitter.save(), inherited);
+        lane == null ? null : lane.capture(),
+        rows,
+        count,
+        freshSeq,
+        emitter.save(),
+        inherited,
+        isFirst);
   }
 
   /** Until then it may not own its topic. */
@@ -141,7 +151,7 @@ final class LaneOutput {
     // What a fresh copy has left lies below the first seq, but so do a kept namesake's rows.
     long fromSeq = keepsOnDrop() ? emitted.firstSeq() : 1;
     Long neededSeq = emitted.digest().equals(Digest.EMPTY) ? 0 : emitted.firstSeq();
-    Abandoned records = new Abandoned(fromSeq, isStarted() ? neededSeq : null);
+    Abandoned records = new Abandoned(fromSeq, isStarted() ? neededSeq : null, false);
     note(new Count.Fresh(seqBase > emitted.seq() ? seqBase : 0, records, emptied));
     jumpEarly();
   }
@@ -155,10 +165,27 @@ final class LaneOutput {
   /** Why it can be neither repaired nor emptied, if that is so. */
   Optional<String> obstacle() {
     return switch (count) {
-      case Count.Lost(String reason, long _) -> Optional.of(reason);
-      case Count.Unreadable _ when !capture().takesTruncate() -> Optional.of(UNDELETABLE);
+      case Count.Lost(String reason, _, _) -> Optional.of(reason);
+      case Count.Unreadable _ when !capture().takesTruncate() || mayFollowKeptRows() ->
+          Optional.of(UNDELETABLE);
       default -> Optional.empty();
     };
+  }
+
+  /** Debezium's truncate event would take those from a sink too. */
+  private boolean mayFollowKeptRows() {
+    return !hasTruncate() && keepsOnDrop() && hasEarlierRows();
+  }
+
+  /** Whether consumers may hold rows from before its fresh seq. */
+  boolean hasEarlierRows() {
+    return freshSeq != 0 && !isFirst;
+  }
+
+  /** No consumer holds a row under its name, but its seq has jumped. */
+  void beginAtBase() {
+    leave();
+    isFirst = true;
   }
 
   /** Whether records of this capture cannot follow without a truncate, as none of its rows show. */
@@ -211,7 +238,11 @@ final class LaneOutput {
 
   /** The deletes that {@link #empty} has called for are out. */
   void retracted() {
-    if (count instanceof Count.GivenUp) {
+    if (count instanceof Count.GivenUp given && given.records().partial()) {
+      // The deletes are for the sinks that skip a truncate event, which must follow.
+      emitter.countAfresh();
+      count = new Count.Unreadable();
+    } else if (count instanceof Count.GivenUp) {
       // Those of abandoned rows do not add up to nothing.
       leave();
     } else if (emitter.save().digest().equals(Digest.EMPTY)) {
@@ -237,6 +268,7 @@ final class LaneOutput {
     }
     cleared();
     freshSeq = emitter.save().firstSeq();
+    isFirst = false;
     if (isStarted()) {
       setCapture(capture());
     }

@@ -46,6 +46,14 @@ final class LaneStarter {
     boolean rebased = !lane.hasTable() && start.seqBase() > output.emitter.save().seq();
     if (rebased) {
       output.giveUp(start.seqBase(), false);
+    } else if (start.seqBase() > 0
+        && lane.hasTable()
+        && !output.isStarted()
+        && !output.isInherited()
+        && output.rows() == Rows.NONE
+        && output.count() instanceof Count.Exact
+        && !lane.table().capture().settings().format().hasTruncate()) {
+      output.beginAtBase();
     }
     lane.setFingerprint(fingerprint(lane, start).orElse(null));
     if (lane.events().following() && !lane.isOf(start.relation())) {

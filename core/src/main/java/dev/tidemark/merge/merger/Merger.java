@@ -73,7 +73,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void damage(Collection<Placement> tables, String reason, long soundPos) {
     merging = null;
     for (Placement table : tables) {
-      apply(lanes.of(table), lane -> Damage.inflict(lane, reason, Math.min(soundPos, shard.pos())));
+      apply(
+          lanes.of(table),
+          lane -> Damage.loseOutput(lane, reason, Math.min(soundPos, shard.pos())));
     }
     eventful |= !tables.isEmpty();
   }

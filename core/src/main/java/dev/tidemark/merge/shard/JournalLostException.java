@@ -1,6 +1,7 @@
 package dev.tidemark.merge.shard;
 
 import dev.tidemark.failure.Retryable;
+import dev.tidemark.follow.journal.Halt;
 
 /** A merger cannot go on, as Kafka has lost its checkpoint or a part of its journal. */
 public final class JournalLostException extends RuntimeException implements Retryable {
@@ -11,7 +12,7 @@ public final class JournalLostException extends RuntimeException implements Retr
   }
 
   static JournalLostException ofEnd() {
-    return new JournalLostException("Kafka has lost the end of the journal, or has been restored");
+    return new JournalLostException(Halt.WENT_BACK);
   }
 
   static JournalLostException ofDamage() {

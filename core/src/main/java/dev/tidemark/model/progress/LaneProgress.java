@@ -165,6 +165,14 @@ public record LaneProgress(
     return inherited() || (disowned && freshSeq != 0);
   }
 
+  /** Whether it has stopped because its topic lacks records that consumers may have read. */
+  public boolean lacksRecords() {
+    return state == TableState.FAILED
+        && error != null
+        && error.contains("resnapshot --fresh")
+        && parked == null;
+  }
+
   /** Whether the lane is deleting what it has emitted, row by row. */
   public boolean retracting() {
     return state == TableState.REPAIRING && relation == 0;

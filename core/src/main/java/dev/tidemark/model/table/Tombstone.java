@@ -40,8 +40,12 @@ public record Tombstone(
 
   /** One from which every lane goes on at this seq, with a fresh copy. */
   static Tombstone base(Placement placement, long seq) {
+    return base(placement, seq, true);
+  }
+
+  private static Tombstone base(Placement placement, long seq, boolean leavesRows) {
     List<Long> seqs = Collections.nCopies(placement.lanes(), seq);
-    return new Tombstone(placement, List.of(), seqs, seqs, true, List.of());
+    return new Tombstone(placement, List.of(), seqs, seqs, leavesRows, List.of());
   }
 
   Tombstone in(Placement other) {
@@ -84,8 +88,10 @@ public record Tombstone(
   }
 
   /** For a namesake's mark. Below the base, its seqs may be from before a loss. */
-  public Tombstone above(long seqBase) {
-    return seqs.stream().allMatch(seq -> seq >= seqBase) ? this : and(base(placement, seqBase));
+  public Tombstone above(long seqBase, boolean mayLeaveRows) {
+    return seqs.stream().allMatch(seq -> seq >= seqBase)
+        ? this
+        : and(base(placement, seqBase, mayLeaveRows));
   }
 
   /** Whether the table has written to its topic. */

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 class OwnedRowsTest {
-  private static final Repair.Abandoned BLANK = new Repair.Abandoned(1, null);
+  private static final Repair.Abandoned BLANK = new Repair.Abandoned(1, null, false);
 
   @TempDir private Path spills;
   private final List<TopicReader.Stored> topic = new ArrayList<>();
@@ -74,8 +74,8 @@ class OwnedRowsTest {
     insert(keyless, "1", "a");
 
     assertThat(scan(keyless, BLANK)).isFalse();
-    assertThat(scan(table("t", false, 0), new Repair.Abandoned(1, 1L))).isFalse();
-    assertThat(scan(keyless, new Repair.Abandoned(1, 1L))).isTrue();
+    assertThat(scan(table("t", false, 0), new Repair.Abandoned(1, 1L, false))).isFalse();
+    assertThat(scan(keyless, new Repair.Abandoned(1, 1L, false))).isTrue();
     assertThat(owned).containsExactly(Image.of(List.of("1", "a")));
   }
 

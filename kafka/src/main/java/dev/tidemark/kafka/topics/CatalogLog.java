@@ -72,6 +72,10 @@ final class CatalogLog {
     receipts.add(new Receipt(topicId(), offset, CatalogReceipts.checksum(value), reader.epoch()));
   }
 
+  boolean hasGoneBack() {
+    return isLost() && !reader.lacksBeginning();
+  }
+
   boolean isLost() {
     // First, so that each receipt's record was in the log before it is read.
     List<Receipt> latest = receipts.latest();

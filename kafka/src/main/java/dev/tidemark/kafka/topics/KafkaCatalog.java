@@ -202,6 +202,10 @@ public final class KafkaCatalog implements Catalog {
     return log.isLost();
   }
 
+  public synchronized boolean hasGoneBack() {
+    return log.hasGoneBack();
+  }
+
   /** Routes may be missing, so every table has to start again, in a new epoch. */
   synchronized void restore(Binding next, List<Placement> salvaged, List<Tombstone> dead) {
     if (!isLost()) {

@@ -14,6 +14,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Arrival;
+import dev.tidemark.source.Session;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +83,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     for (int index = 0; index < included.size(); index++) {
       Naming table = included.get(index);
       Placement placement = routes.get(index).placement();
-      Tombstone namesake = namesake(placement, tombstones.get(table.name()), seqBase);
+      Tombstone namesake = namesake(placement, tombstones.get(table.name()), seqBase, true);
       marks.put(table, new Mark.Named(placement, table.relation(), namesake));
     }
     return marks;
@@ -98,9 +99,19 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
 
   /** After a lost history, any name may have records in Kafka that the catalog does not know of. */
   private static @Nullable Tombstone namesake(
-      Placement placement, @Nullable Tombstone buried, long seqBase) {
+      Placement placement, @Nullable Tombstone buried, long seqBase, boolean afresh) {
     Tombstone last = buried == null ? Tombstone.of(placement, List.of()) : buried;
-    return buried == null && seqBase == 0 ? null : last.above(seqBase);
+    return buried == null && seqBase == 0 ? null : last.above(seqBase, afresh);
+  }
+
+  /** Gives each of these a placement if it has none. None of their rows are routed yet. */
+  public void place(List<Session.Listing> tables) {
+    Families families = new Families(config, shards, catalog.tables().values());
+    catalog.add(
+        tables.stream()
+            .filter(table -> takes(table.name()))
+            .map(table -> new Route(0, place(table.name(), table.parents(), families)))
+            .toList());
   }
 
   private Mark mark(
@@ -110,7 +121,9 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
       @Nullable Tombstone buried,
       long seqBase) {
     Shape shape = table.shape();
-    Tombstone namesake = namesake(placement, buried, seqBase);
+    // A debezium lane marks the jump by itself, and can then still be exact.
+    boolean afresh = objection.isPresent() || config.table(shape.name()).format().hasTruncate();
+    Tombstone namesake = namesake(placement, buried, seqBase, afresh);
     boolean afterALoss = buried != null && !buried.equals(namesake);
     if (objection.isPresent()) {
       return new Mark.Blocked(placement, shape.relation(), objection.get(), afterALoss, namesake);
