@@ -1,5 +1,7 @@
 package dev.tidemark.source.gate;
 
+import dev.tidemark.model.table.GateHistory;
+import java.util.List;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.TableName;
 import java.util.Set;
@@ -29,6 +31,20 @@ public record Gates(ColumnLists lists, Predicate<TableName> included, GateStore 
   public Function<TableColumns, Set<String>> denied() {
     GateRules rules = latest();
     return table -> rules.excludesAny() ? denied(rules, table) : Set.of();
+  }
+
+  /**
+   * Records that an excluded column may have any name, as the gates are lost. It stands for a
+   * restricted table that nobody finds, so tables are doubted until each has a gate again.
+   */
+  public void noteLoss() {
+    TableName none = new TableName("", "");
+    List<Gate.Cell> secret = List.of(new Gate.Cell(1, "", Gate.State.DENIED));
+    Gate shut = new Gate(none, List.of(), secret, false, 1);
+    GateHistory last = latest().view().former(none).orElse(GateHistory.blank(0, none));
+    if (!store.reviseGates(List.of(last.next(0, List.of(new GateHistory.Step(0, shut)), 0)))) {
+      throw new GatesChangedException();
+    }
   }
 
   /** For one tail, which follows this run of the source. */

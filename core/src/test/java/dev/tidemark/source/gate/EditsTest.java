@@ -53,6 +53,15 @@ class EditsTest {
   }
 
   @Test
+  void soDoesOneThatTakesANameJustAfterTheGatesWereLost() {
+    log.all().noteLoss();
+    log.configure(Map.of("cards", Set.of("pan")));
+
+    assertThat(log.create(table(8, "backup 1:id 2:old")).refusal()).contains("old");
+    assertThat(log.create(table(7, "cards 1:id 2:old 3:pan")).refusal()).contains("old");
+  }
+
+  @Test
   void soDoesOneThatIsBornBeforeTheRestrictedOnesHaveBeenLookedAt() {
     log.configure(Map.of("cards", Set.of("pan")));
     log.start(table(7, "cards 1:id 2:pan"));
