@@ -92,6 +92,7 @@ class KafkaGoesBackIT {
     assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
     assertThat(rig.run("new-epoch").out()).contains("are in holder, pan_old of public.cards");
 
+    secrets.sql("CREATE TABLE extract AS SELECT pan_old FROM cards");
     rig.run("new-epoch", "--yes").succeeded();
     Programs.await(
         "cards waits or is copied",
@@ -101,6 +102,7 @@ class KafkaGoesBackIT {
     secrets.exclude(Map.of("cards", List.of("pan", "pan_old")));
     rig.nodes().forEach(TestNode::start);
     allowOnceItWaits("cards");
+    Programs.await("extract waits", () -> rig.run("status").out().contains("public.extract has the column"));
     Programs.await("cards is copied", () -> rig.run("tail", "cards").out().contains("visible"));
     assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
   }

@@ -7,11 +7,10 @@ import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,10 @@ final class NewTables implements LogListener {
   private final Router next;
   private final NewTableFilter admission;
   private final List<Arrival> waiting = new ArrayList<>();
-  private final Set<Naming> unannounced = new LinkedHashSet<>();
+
+  /** With whether the table was a stranger to that name then. A drop ends its route. */
+  private final Map<Naming, Boolean> unannounced = new LinkedHashMap<>();
+
   private final long journaledPos;
   private boolean repeats;
 
@@ -70,7 +72,7 @@ final class NewTables implements LogListener {
   @Override
   public void altered(long relation, Description now, boolean imagesChanged) {
     if (!(now instanceof Description.Refused refused && refused.lacksName())) {
-      now.table().ifPresent(name -> unannounced.add(new Naming(relation, name)));
+      now.table().ifPresent(name -> unannounced.merge(new Naming(relation, name), caughtUp().isStranger(relation, name), Boolean::logicalOr));
     }
     caughtUp().altered(relation, now, imagesChanged);
   }
@@ -99,10 +101,9 @@ final class NewTables implements LogListener {
   private void notice() {
     Map<Naming, Mark> marks =
         admission.notice(
-            unannounced.stream()
-                .filter(table -> !repeats && next.isStranger(table.relation(), table.name()))
+            unannounced.keySet().stream().filter(table -> !repeats && unannounced.getOrDefault(table, false))
                 .toList());
-    for (Naming table : unannounced) {
+    for (Naming table : unannounced.keySet()) {
       Optional.ofNullable(marks.get(table))
           .ifPresentOrElse(mark -> next.mark(Slice.of(mark.encode())), next::skip);
     }
