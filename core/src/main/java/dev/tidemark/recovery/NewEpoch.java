@@ -74,6 +74,11 @@ public final class NewEpoch {
         whole
             ? raiseEpoch(last, shown.wentBack() ? Halt.ofAll(Halt.WENT_BACK) : UNFINISHED)
             : requireCompared(last.orElseThrow());
+    if (whole
+        && survey.config().excludesColumns()
+        && (last.isEmpty() || catalog.gates().isEmpty())) {
+      survey.config().gates().in(catalog).noteLoss();
+    }
     List<Integer> shards =
         whole ? IntStream.range(0, remains.shards()).boxed().toList() : shown.shards();
     List<ShardProgress> reports = shards.stream().map(this::fence).toList();

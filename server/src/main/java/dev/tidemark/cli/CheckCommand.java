@@ -1,14 +1,11 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.bytes.UpgradeNeededException;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.upgrade.KafkaOldStore;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
-import dev.tidemark.upgrade.Upgrade;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -61,10 +58,10 @@ final class CheckCommand implements Callable<Integer> {
           "an earlier release has set this database up; first run tidemark upgrade --dir, which"
               + " starts the broker, or tidemark destroy if that pipeline has ended");
     }
-    try (Pipeline pipeline = Pipeline.open(config);
-        KafkaOldStore store = new KafkaOldStore(config)) {
-      if (pipeline.exists() && Upgrade.isNeeded(store)) {
-        throw new UpgradeNeededException();
+    try (Pipeline pipeline = Pipeline.open(config)) {
+      if (pipeline.exists()) {
+        // An earlier release's catalog cannot be read, and the error names the command.
+        var _ = pipeline.binding();
       }
     }
   }

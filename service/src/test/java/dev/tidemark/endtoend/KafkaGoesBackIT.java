@@ -102,7 +102,8 @@ class KafkaGoesBackIT {
     secrets.exclude(Map.of("cards", List.of("pan", "pan_old")));
     rig.nodes().forEach(TestNode::start);
     allowOnceItWaits("cards");
-    Programs.await("extract waits", () -> rig.run("status").out().contains("public.extract has the column"));
+    Programs.await(
+        "extract waits", () -> rig.run("status").out().contains("public.extract has the column"));
     Programs.await("cards is copied", () -> rig.run("tail", "cards").out().contains("visible"));
     assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
   }

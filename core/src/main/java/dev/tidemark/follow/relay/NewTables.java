@@ -72,7 +72,12 @@ final class NewTables implements LogListener {
   @Override
   public void altered(long relation, Description now, boolean imagesChanged) {
     if (!(now instanceof Description.Refused refused && refused.lacksName())) {
-      now.table().ifPresent(name -> unannounced.merge(new Naming(relation, name), caughtUp().isStranger(relation, name), Boolean::logicalOr));
+      now.table()
+          .ifPresent(name ->
+              unannounced.merge(
+                  new Naming(relation, name),
+                  caughtUp().isStranger(relation, name),
+                  Boolean::logicalOr));
     }
     caughtUp().altered(relation, now, imagesChanged);
   }
@@ -101,7 +106,8 @@ final class NewTables implements LogListener {
   private void notice() {
     Map<Naming, Mark> marks =
         admission.notice(
-            unannounced.keySet().stream().filter(table -> !repeats && unannounced.getOrDefault(table, false))
+            unannounced.keySet().stream()
+                .filter(table -> !repeats && unannounced.getOrDefault(table, false))
                 .toList());
     for (Naming table : unannounced.keySet()) {
       Optional.ofNullable(marks.get(table))

@@ -1,9 +1,9 @@
 package dev.tidemark.source.gate;
 
-import dev.tidemark.model.table.GateHistory;
-import java.util.List;
 import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;

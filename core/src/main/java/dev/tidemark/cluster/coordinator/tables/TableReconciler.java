@@ -160,7 +160,9 @@ public final class TableReconciler implements AutoCloseable {
 
   /** After a lost history or a gap, tables only seem to be the first: some may be later ones. */
   private Set<TableName> firstNames() {
-    boolean lost = catalog.binding().filter(bound -> bound.history().seqBase() > 0).isPresent() || progress.reports(shards).anyMatch(report -> report.gap() != null);
+    boolean lost =
+        catalog.binding().filter(bound -> bound.history().seqBase() > 0).isPresent()
+            || progress.reports(shards).anyMatch(report -> report.gap() != null);
     return catalog.tables().values().stream()
         .filter(table -> !lost && table.first())
         .filter(table ->
