@@ -68,6 +68,7 @@ final class Application {
     if (announced) {
       migrate(relation);
     } else if (database.anyStarted) {
+      database.triggerFailed = true;
       commit(List.of(ArrivalTrigger.fail(database)), name);
     } else {
       commit(List.of(Columns.of(relation).definedQuietly(Occasion.Logged.ARRIVAL)), name);

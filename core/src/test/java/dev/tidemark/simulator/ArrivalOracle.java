@@ -60,6 +60,7 @@ final class ArrivalOracle {
       world.count("event of a new table");
       Oracle.require(
           excuses.givenUp.contains(write.table())
+              || database.heldBack.contains(write.table())
               || events.hasAll(write.table(), write.pos(), laneCounts.get(write.table())),
           "a change to a new table has no event: %s",
           write);

@@ -80,7 +80,7 @@ final class Database {
 
   private final Map<Integer, Map<TableName, NavigableMap<Long, Write>>> writes = new HashMap<>();
 
-  /** The names that had a table before any table's start was reported. */
+  /** The names that had a table before any table was started. */
   private final Set<TableName> firstNames = new HashSet<>();
 
   /** For each history: which one made its commits above each position. */
@@ -114,6 +114,11 @@ final class Database {
   boolean anyStarted;
   boolean hasSecrets;
   boolean secretsMoved;
+
+  /** The names that have waited for an operator, as a failed trigger may have hidden a secret. */
+  final Set<TableName> heldBack = new HashSet<>();
+
+  boolean triggerFailed;
   String identity = "first";
   long pos = 100;
   long confirmed = -1;

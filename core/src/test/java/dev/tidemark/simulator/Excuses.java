@@ -5,6 +5,8 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
@@ -160,6 +162,15 @@ final class Excuses {
     return isRecent(table, freshMicros)
         || table.shards().stream()
             .anyMatch(shard -> isRecent(table, blankMicros.getOrDefault(shard, NEVER)));
+  }
+
+  void gated(GateHistory record) {
+    Gate gate = record.latest();
+    if (database.triggerFailed
+        && gate != null
+        && gate.cells().stream().anyMatch(Gate.Cell::waits)) {
+      database.heldBack.add(record.name());
+    }
   }
 
   void askForRepair(TableName table) {

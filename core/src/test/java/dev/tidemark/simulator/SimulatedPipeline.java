@@ -88,6 +88,7 @@ record SimulatedPipeline(Broker broker, Host host)
                   records, broker.binding == null ? 0 : broker.binding.epoch());
           broker.world.trace(List.of("gates", stand, records));
 
+          records.forEach(broker.oracle.excuses::gated);
           return stand;
         });
   }

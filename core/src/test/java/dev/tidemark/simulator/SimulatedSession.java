@@ -169,6 +169,7 @@ final class SimulatedSession implements Session, Protection {
       }
       for (byte[] mark : marks) {
         if (Mark.decode(Slice.of(mark)) instanceof Mark.Start start) {
+          database.anyStarted = true;
           database.laneFunctions.started(start.capture(), pos);
         }
       }
