@@ -182,8 +182,12 @@ public final class NewEpoch {
     } else {
       remains.rebuildCatalog(next);
     }
+    // Another run may have rebuilt it, and finished. Any other halt is of a running epoch.
     Binding bound =
-        catalog.binding().filter(now -> now.halt().isPresent()).orElseThrow(NewEpoch::overtaken);
+        catalog
+            .binding()
+            .filter(now -> UNFINISHED.equals(now.history().halt()))
+            .orElseThrow(NewEpoch::overtaken);
     var _ = session.noteCatalogReach(catalog.reach());
     return bound;
   }
