@@ -205,15 +205,7 @@ final class FamilyOracle implements Judge {
   }
 
   private static Slot slotOf(String topic, Slice row) {
-    // The delete of a table whose columns are not known has only the Kafka key.
-    return new Slot(
-        topic,
-        Image.cells(row).stream()
-            .map(Slice::text)
-            .filter(cell -> cell.startsWith("{"))
-            .findFirst()
-            .map(key -> key.replaceAll(".*:|}", ""))
-            .orElse(Image.values(row, 2).get(1)));
+    return new Slot(topic, SimulatedTopics.keyOf(row));
   }
 
   private static List<List<String>> text(Set<Slice> rows) {

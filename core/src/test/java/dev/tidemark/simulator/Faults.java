@@ -54,13 +54,12 @@ final class Faults {
       Set.of(
           Kind.RESTORE,
           Kind.RESTORE_KAFKA,
-          Kind.LOSE_BINDING,
           Kind.LOSE_JOURNAL,
           Kind.LOSE_STAGING,
           Kind.LOSE_OUTPUT,
           Kind.DELETE_TAIL,
           Kind.OUTPUT_GOES_BACK,
-          Kind.LOSE_CHECKPOINTS,
+          
           Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
   /** Only the slot shows that Kafka has gone back, so these never meet that. */

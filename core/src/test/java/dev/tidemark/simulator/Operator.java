@@ -35,7 +35,7 @@ final class Operator {
     broker = simulation.broker;
     database = simulation.database;
     host = new Host(NAME + number);
-    // The simulated topics cannot show the keys that a fresh copy in debezium deletes.
+    // The oracle knows no debezium topic with a hole.
     isImpatient = world.chance(0.3) && simulation.setup.canTruncate();
     clockErrorMillis = world.pick(List.of(0, 0, -7_200_000, 7_200_000));
   }
@@ -121,7 +121,9 @@ final class Operator {
       world.count("parked records given up");
       broker.oracle.excuses.givenUp.add(table.table());
     }
-    return Bases.freshCopy(table, reportedPos, lanes, base, false);
+    boolean empties = lanes.stream().anyMatch(lane -> String.valueOf(lane.error()).endsWith("--emptied"));
+if (empties) { world.count("sinks emptied"); broker.oracle.emptied.add(table.table()); }
+return Bases.freshCopy(table, reportedPos, lanes, base, empties);
   }
 
   private long wallMillis() {

@@ -75,7 +75,13 @@ final class Oracle implements Judge {
       return copy;
     }
 
-    void apply(Sent sent) {
+    /** The row that a delete by Kafka key takes away; any other image as it is. */
+private Slice held(Slice image) {
+if (image == null || counts.containsKey(image) || !image.text().contains("{\"")) { return image; }
+return counts.keySet().stream().filter(row -> SimulatedTopics.keyOf(image).equals(SimulatedTopics.keyOf(row))).findFirst().orElse(image);
+}
+
+void apply(Sent sent) {
       OutputRow row = sent.row();
       records.add(sent);
       seq = row.seq();
@@ -84,7 +90,7 @@ final class Oracle implements Judge {
       if (row.op() == Op.TRUNCATE) {
         counts.clear();
       }
-      add(this, row.before(), -row.count());
+      add(this, held(row.before()), -row.count());
       add(this, row.after(), row.count());
     }
   }
@@ -119,6 +125,12 @@ final class Oracle implements Judge {
   private final Map<Integer, Integer> blankEpochs = new HashMap<>();
 
   final Excuses excuses;
+
+/** The tables whose sinks an operator has emptied. */
+final Set<TableName> emptied = new HashSet<>();
+
+/** Those that have had rows with no Kafka key, which other columns cannot delete. */
+final Set<TableName> keyless = new HashSet<>();
 
   Oracle(World world, Database database, boolean canTruncate) {
     this.world = world;
@@ -176,9 +188,9 @@ final class Oracle implements Judge {
     beginAtBase(sent.id(), mirror, row.seq() - 1);
     boolean truncate = row.op() == Op.TRUNCATE;
     boolean inOrder = mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos;
-    boolean jump = truncate && row.seq() > mirror.seq + 1;
-    require(row.seq() == mirror.seq + 1 || (truncate && row.seq() > mirror.seq), "seq: %s", sent);
-    boolean lost = jump && row.seq() != mirror.seq + 1 + FRESH_COPY_SKIP;
+    boolean jump = (truncate || !canTruncate) && row.seq() > mirror.seq + 1;
+    require(row.seq() == mirror.seq + 1 || jump, "seq: %s", sent);
+    boolean lost = jump && !(canTruncate && row.seq() == mirror.seq + 1 + FRESH_COPY_SKIP);
     require(
         !lost || followsABase(sent),
         "a jump that no loss explains after seq %d: %s",
@@ -240,7 +252,13 @@ final class Oracle implements Judge {
     }
   }
 
-  /** As far as reports have named it. */
+  /** A sink keeps all rows that were not deleted. Those must be kept ones, unless it was emptied. */
+private void beginAfresh(LaneId id, Mirror mirror, LaneProgress lane) {
+if (excuses.isBase(id.table(), lane.firstSeq() - 1)) { mirror.seq = lane.firstSeq() - 1; mirror.closed = true; }
+if (!lane.disowned() && lane.settings() != null && (lane.keepsOnDrop() || emptied.contains(id.table()))) { mirror.counts.clear(); }
+}
+
+/** As far as reports have named it. */
   private Placement placement(Sent sent, int shard) {
     TableName table = sent.id().table();
     return IntStream.range(0, sent.lanes())
@@ -310,6 +328,9 @@ final class Oracle implements Judge {
       }
       kept.reported(earlier, lane, mirror.livePos);
       count(id, lane.firstSeq() - 1);
+if (!canTruncate && excuses.hasBeenBlank(report.shard()) && lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())) {
+beginAfresh(id, mirror, lane);
+}
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
           && !excuses.hasEverLost(report.shard())
           && !excuses.givenUp.contains(id.table())
@@ -370,7 +391,7 @@ final class Oracle implements Judge {
               || (earlier != null
                   && lane.error().equals(earlier.error())
                   && lane.generation() == earlier.generation())
-              || excuses.allowsDamage(lane, report.shard())
+              || excuses.allowsDamage(lane, report.shard()) || (lane.error().endsWith("--emptied") && keyless.contains(id.table()) && excuses.hasBeenBlank(report.shard()))
               || (KeptRowsOracle.asksWhetherRowsStay(lane)
                   && (lane.eventsTo() != null || lane.gap() != null)
                   && database.droppedAt.containsKey(lane.relation())),

@@ -245,13 +245,14 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending) {
     Capture capture = lane.capture();
     broker.oracle.laneFunctions().named(capture);
-    if (!early && row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
-      throw new AssertionError("a truncate in a format that has none");
+    if (!early && row.op() == Op.TRUNCATE && !capture.takesTruncate()) {
+      throw new AssertionError("a truncate in a topic that takes none");
     }
 
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
     Oracle.Sent sent = new Oracle.Sent(id, capture.placement(), early, row, ending);
-    broker.captures.put(sent, capture);
+    if (capture.shape().key().isEmpty()) { broker.oracle.keyless.add(capture.name()); }
+broker.captures.put(sent, capture);
     sender.write(sent);
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.simulator;
 
+import java.util.Objects;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
@@ -57,7 +59,12 @@ record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
         > 0;
   }
 
-  private static Recorder.Written encode(Recorder recorder, OutputRow row) {
+  /** A row's key. The delete of one whose columns have changed has only its Kafka key. */
+static String keyOf(Slice row) {
+return Image.cells(row).stream().filter(Objects::nonNull).map(Slice::text).filter(cell -> cell.startsWith("{")).findFirst().map(key -> key.replaceAll(".*:|}", "")).orElse(Image.values(row, 2).get(1));
+}
+
+private static Recorder.Written encode(Recorder recorder, OutputRow row) {
     recorder.records.clear();
     recorder.splitter.change(
         new Change(

@@ -162,7 +162,7 @@ public final class Simulation {
                       lane.state() == TableState.RETIRED
                           && (lane.digest().rows() == 0
                               || lane.keepsOnDrop()
-                              || endedWithItsHistory(lane)));
+                              || (setup.keepsOnDrop() && endedWithItsHistory(lane))));
       if (!settled) {
         return false;
       }
