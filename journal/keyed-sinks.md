@@ -15,4 +15,40 @@ A new epoch wipes that memory, and an earlier release never had it. The topic ha
 | Edge | A placement's records end at the entry of the log that shows the table attached elsewhere, in every format and under every `on_drop`. |
 | Doubt | Where the topic no longer shows a key that a sink may hold, the table says so and `verify` fails, until a truncate event or the operator has emptied the sink. |
 
-`verify` is to judge a keyed topic as a sink reads it: all tables together, from the first record.
+`verify` judges a keyed topic as a sink reads it: a family's tables together, from the first record (`SinkAudit`).
+
+## The mechanisms
+
+- **Owner** is `OwnedRows`. It scans the lane's partition, and takes each key's latest record. A row that no longer fits the table's columns or key travels as a `StoredKey`, and is deleted under its old bytes.
+- **Debt** is in the blank checkpoint, and not in the catalog. `NewEpoch` commits one lane for each placement that may have rows, with the last report's counts. The coordinator's ordinary start, move and retire marks settle it.
+- **Doubt** is `Abandoned.partial`. The lane deletes what its topic shows, and then counts as unreadable: a truncate event, or a stop until `--emptied`.
+
+| question | chosen | turned down, and why |
+|---|---|---|
+| Does Owner hold across all tables of a topic? | Only in a family | Unrelated tables all have a key `{"id":1}`, and their consumers keep them apart. One would lose its deletes to another. |
+| Are all deletes raw? | Only where the row does not decode to the same key | The digest in `progress` must fall with the deletes, and a repair may follow half a retraction. So the path by columns stayed, and the program grew. |
+| What is `before` in a raw delete? | The key | The old row could have a column that has since been excluded. |
+| Where is a debt kept? | In the checkpoint | In the tombstone, which travels with every mark. It would need a rule for when it is paid, and the barrier and the moves go by lanes anyway. |
+| A table that is gone (weak 9) | It is emptied, and listed first. `"restart"` waits for the operator. | Leaving it is wrong for a leaf, whose root is not gone. Emptying unasked would let an empty database wipe the sinks. |
+| A keyless table at a new epoch | Deletes by count from the last report's `first_seq` | Always a truncate event, which stock sinks skip. |
+| After Kafka went back | Deletes, and then the truncate or the stop | The truncate alone leaves all rows in a sink that skips it. |
+| When has Kafka gone back? | The journal or the catalog has lost its end, or there is no halt at all | After every loss in Kafka. A deleted `_checkpoints` would stop every partitioned table. |
+
+## Wrong guesses
+
+- *An inherited lane should report its settings.* Consumers and the oracles take those for a start. 16 of 300 seeds failed, for that and two other causes.
+- *All debts can share the epoch's base.* A table that was moving has two placements, and both used the same seqs (1 of 100 runs with partitions). The arriving one now begins 10^10 higher.
+- *A tombstone always raises the early seq first.* Not if a retire mark has settled the debt before a namesake comes (1 of 100).
+- The suspected tombstone of a move was only half the cause: a blank lane also had nothing to empty at a retire mark.
+
+## What is left
+
+All of this is from reading, and has no test.
+
+- Doubt is not carried through a second lost history that comes before the table has stopped or been truncated.
+- A topic that loses its last records while the checkpoints are deleted too casts no doubt. Nor does a restore of Kafka that a restore of the source hides.
+- A leaf with a debt that is refused does not hold its siblings back. When it starts, a sibling could take one of its old keys between its scan and its deletes.
+- A kept table that was dropped and made again in the halt is listed, but the operator can only confirm its emptying, or exclude it.
+- A detached partition's inherited `"keep"`, which only its lane knew, ends once it is started in a new epoch.
+- `verify` names rows that a forgotten table has left, and no command deletes them.
+- The simulator has no Doubt, and no restore of the source in `debezium`.

@@ -100,15 +100,15 @@ These guard less than their predecessors, and the fault model does not ask for t
 5. **`Excuses.allowsDamage`** let any table of a shard fail, with any error, once that shard had lost output or staging. [Mended](simulator-sweep.md#narrower-excuses): only a table's own loss excuses it, with that loss's error.
 6. **`Excuses.predatesAnEpoch`** excused a halt after a failover to a standby from before the last `new-epoch`. Mended: the excuse and the halt are gone (`SourceFailoverIT.aStandbyThatHasNotHeardOfTheLastEpochNeedsNoOperator`).
 7. **`Oracle`** let `pos` fall at every jump, and accepted any halt, once the source had been restored. Mended: a restore excuses one fall, and halts until the next epoch.
-8. **The simulator's faults.** `debezium` seeds no longer lose the catalog, so no new epoch is simulated in that format. Seeds that restore Kafka have clocks that are up to 2 h off again, as the source keeps the last base.
-9. **`FreshCopyIT.aTableThatWasDroppedMeanwhileGetsNoRecord`** expected an empty sink, and now accepts all the old rows. `Simulation.endedWithItsHistory` does the same. That is the design, but it is not "exact after one command" under `on_drop = "delete"`.
+8. **The simulator's faults.** `debezium` seeds lose the catalog again, and the checkpoints too. Seeds that restore Kafka have clocks that are up to 2 h off again, as the source keeps the last base.
+9. Settled. `FreshCopyIT.aTableThatWasDroppedMeanwhileIsEmptied` demands an empty sink again, and `Simulation.endedWithItsHistory` holds only under `"keep"`.
 10. Mended: the checker holds a blank lane to the events that it had reported, asks for the cause of a blank start, and judges the causes of a table that has moved.
 11. Mended: the cases of `HolesTest` and `KeptRowsTest` are back, and `OldGatesTest` reads the saved catalog. Rows of 32 MiB at 256 MB now stop the relay instead of being repaired, which `LargeRowsIT` tests with one table and with eight. Switching partitions to `debezium` is back, in `PatternFamiliesIT`.
 
 ## Tests that are looser by a decision, or as strict
 
 - **A stop where 0.5.0 healed, then the same end:** `LostHistoryIT`, `LostDeletesIT`, `WentBackIT`, `RestoreDetectorTest`, `LostChunkTest`, `HolesTest`, `LongWindowTest`, `CompactionIT`, the acceptance trial's `Injector`, and the outside scripts that now run `new-epoch` or `resnapshot --fresh`.
-  `FreshCopyIT.ifAColumnHasChangedTooItStopsUntilTheSinkIsEmptied` needs a second command. `LostChunkAndRestoredKafkaTest` ends at the stop, and `LostShardTest` has the remedy.
+  `LostChunkAndRestoredKafkaTest` ends at the stop, and `LostShardTest` has the remedy.
 - **Gone with their mechanism:** the tests and simulated faults of `"auto"`, of salvage, of restated rows, and of replaying an old journal by old rules.
 - **By the new rules for marks and gates:** three cases of `DisclosureIT` expect other outcomes, each as exactly as before. The one of a generated column stops short of `allow`.
 - **Narrow new excuses:** an overflow mark may come late, an empty `debezium` lane may begin above a base, and an unstarted lane may count early records that a restore undid. `FamilySimulation` excuses every gap of a table that ever met DDL during a move.
@@ -125,18 +125,15 @@ These are what the authors and testers reported when each finished. Few have a m
 
 All are in `debezium`, with a sink that goes by key, and were seen on real processes. So is the pattern's topic, above.
 
-- A leaf that is detached or dropped while the pipeline is halted, or whose root is renamed then, leaves its rows in the root's topic after `new-epoch`. Nothing stops, and `verify` exits 0.
-- A leaf that has ever moved gets no deletes at a new epoch, so the sink keeps rows that a restore undid. The likely cause is the tombstone that `TableRecord.movedTo` leaves.
-- A key that is changed during a halt leaves the old keys. A table that is dropped then leaves its rows under its namesake.
+- Those of a new epoch are [closed](keyed-sinks.md).
 
 ### Lost histories
 
-- In a new epoch, or after Kafka has lost records, a keyless `debezium` table's old rows get no deletes and no truncate event. Keys of lost records may stay in a sink. Only `fresh_seq` tells.
-- A blank `debezium` lane deletes every key under its name, also those that `"keep"` had left of an earlier namesake (read in `LaneOutput.giveUp`).
+- [keyed-sinks.md](keyed-sinks.md#what-is-left) has what is left for sinks that go by key.
 - A name that was used only within what Kafka lost counts from 1 again. After a restore of both Kafka and the source, only the operator's clock puts the base above the lost `seq`s.
 - After a lost catalog in a pipeline with exclusions, every table without `exclude_columns` waits for `allow`.
 - `LongTrialsIT.withLostTopics` has not passed: 208 findings in each trial, of which those printed were gaps from 0. The checker was then loosened (10 above), and the trial not run again.
-- From reading: after a loss every later `debezium` table begins at the base, and so has `fresh_seq` and no `exact`. If catalog, progress, journal and checkpoints are all lost, tables fail as another program's.
+- From reading: if catalog, progress, journal and checkpoints are all lost, tables fail as another program's.
 - Issue 79 stays, as that search is the only detector of a catalog that goes back with its receipts.
 
 ### Delivery and parking
@@ -159,7 +156,7 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 - Without the triggers, a detached table can delete a sibling's key before the next list. DDL between a move's `Watch` and its `Created` costs a gap.
 - After a loss, `"keep"` in `debezium` replaces rows without passing the barrier.
 - An archived tombstone keeps only the latest placement. `Placement.partitions` is stored and unused.
-- The simulator does not catch the removal of the wait for a lagging catch-all, or of `Departures.exposed`. A new epoch with families is not simulated.
+- The simulator does not catch the removal of the wait for a lagging catch-all, or of `Departures.exposed`. 
 
 ### New tables
 

@@ -59,7 +59,6 @@ final class Faults {
           Kind.LOSE_OUTPUT,
           Kind.DELETE_TAIL,
           Kind.OUTPUT_GOES_BACK,
-          
           Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
   /** Only the slot shows that Kafka has gone back, so these never meet that. */

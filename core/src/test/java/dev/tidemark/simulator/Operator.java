@@ -121,9 +121,13 @@ final class Operator {
       world.count("parked records given up");
       broker.oracle.excuses.givenUp.add(table.table());
     }
-    boolean empties = lanes.stream().anyMatch(lane -> String.valueOf(lane.error()).endsWith("--emptied"));
-if (empties) { world.count("sinks emptied"); broker.oracle.emptied.add(table.table()); }
-return Bases.freshCopy(table, reportedPos, lanes, base, empties);
+    boolean empties =
+        lanes.stream().anyMatch(lane -> String.valueOf(lane.error()).endsWith("--emptied"));
+    if (empties) {
+      world.count("sinks emptied");
+      broker.oracle.emptied.add(table.table());
+    }
+    return Bases.freshCopy(table, reportedPos, lanes, base, empties);
   }
 
   private long wallMillis() {

@@ -76,12 +76,17 @@ final class Oracle implements Judge {
     }
 
     /** The row that a delete by Kafka key takes away; any other image as it is. */
-private Slice held(Slice image) {
-if (image == null || counts.containsKey(image) || !image.text().contains("{\"")) { return image; }
-return counts.keySet().stream().filter(row -> SimulatedTopics.keyOf(image).equals(SimulatedTopics.keyOf(row))).findFirst().orElse(image);
-}
+    private Slice held(Slice image) {
+      if (image == null || counts.containsKey(image) || !image.text().contains("{\"")) {
+        return image;
+      }
+      return counts.keySet().stream()
+          .filter(row -> SimulatedTopics.keyOf(image).equals(SimulatedTopics.keyOf(row)))
+          .findFirst()
+          .orElse(image);
+    }
 
-void apply(Sent sent) {
+    void apply(Sent sent) {
       OutputRow row = sent.row();
       records.add(sent);
       seq = row.seq();
@@ -126,11 +131,11 @@ void apply(Sent sent) {
 
   final Excuses excuses;
 
-/** The tables whose sinks an operator has emptied. */
-final Set<TableName> emptied = new HashSet<>();
+  /** The tables whose sinks an operator has emptied. */
+  final Set<TableName> emptied = new HashSet<>();
 
-/** Those that have had rows with no Kafka key, which other columns cannot delete. */
-final Set<TableName> keyless = new HashSet<>();
+  /** Those that have had rows with no Kafka key, which other columns cannot delete. */
+  final Set<TableName> keyless = new HashSet<>();
 
   Oracle(World world, Database database, boolean canTruncate) {
     this.world = world;
@@ -252,13 +257,22 @@ final Set<TableName> keyless = new HashSet<>();
     }
   }
 
-  /** A sink keeps all rows that were not deleted. Those must be kept ones, unless it was emptied. */
-private void beginAfresh(LaneId id, Mirror mirror, LaneProgress lane) {
-if (excuses.isBase(id.table(), lane.firstSeq() - 1)) { mirror.seq = lane.firstSeq() - 1; mirror.closed = true; }
-if (!lane.disowned() && lane.settings() != null && (lane.keepsOnDrop() || emptied.contains(id.table()))) { mirror.counts.clear(); }
-}
+  /**
+   * A sink keeps all rows that were not deleted. Those must be kept ones, unless it was emptied.
+   */
+  private void beginAfresh(LaneId id, Mirror mirror, LaneProgress lane) {
+    if (mirror.seq < lane.firstSeq() && excuses.isBase(id.table(), lane.firstSeq() - 1)) {
+      mirror.seq = lane.firstSeq() - 1;
+      mirror.closed = true;
+    }
+    if (!lane.disowned()
+        && lane.settings() != null
+        && (lane.keepsOnDrop() || emptied.contains(id.table()))) {
+      mirror.counts.clear();
+    }
+  }
 
-/** As far as reports have named it. */
+  /** As far as reports have named it. */
   private Placement placement(Sent sent, int shard) {
     TableName table = sent.id().table();
     return IntStream.range(0, sent.lanes())
@@ -328,9 +342,13 @@ if (!lane.disowned() && lane.settings() != null && (lane.keepsOnDrop() || emptie
       }
       kept.reported(earlier, lane, mirror.livePos);
       count(id, lane.firstSeq() - 1);
-if (!canTruncate && excuses.hasBeenBlank(report.shard()) && lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())) {
-beginAfresh(id, mirror, lane);
-}
+      if (!canTruncate
+          && excuses.hasBeenBlank(report.shard())
+          && (earlier == null
+              || earlier.settings() == null
+              || lane.firstSeq() > earlier.firstSeq())) {
+        beginAfresh(id, mirror, lane);
+      }
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
           && !excuses.hasEverLost(report.shard())
           && !excuses.givenUp.contains(id.table())
@@ -391,7 +409,10 @@ beginAfresh(id, mirror, lane);
               || (earlier != null
                   && lane.error().equals(earlier.error())
                   && lane.generation() == earlier.generation())
-              || excuses.allowsDamage(lane, report.shard()) || (lane.error().endsWith("--emptied") && keyless.contains(id.table()) && excuses.hasBeenBlank(report.shard()))
+              || excuses.allowsDamage(lane, report.shard())
+              || (lane.error().endsWith("--emptied")
+                  && keyless.contains(id.table())
+                  && excuses.hasBeenBlank(report.shard()))
               || (KeptRowsOracle.asksWhetherRowsStay(lane)
                   && (lane.eventsTo() != null || lane.gap() != null)
                   && database.droppedAt.containsKey(lane.relation())),

@@ -251,8 +251,10 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
 
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
     Oracle.Sent sent = new Oracle.Sent(id, capture.placement(), early, row, ending);
-    if (capture.shape().key().isEmpty()) { broker.oracle.keyless.add(capture.name()); }
-broker.captures.put(sent, capture);
+    if (capture.shape().key().isEmpty()) {
+      broker.oracle.keyless.add(capture.name());
+    }
+    broker.captures.put(sent, capture);
     sender.write(sent);
   }
 

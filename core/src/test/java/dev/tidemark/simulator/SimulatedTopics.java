@@ -1,8 +1,7 @@
 package dev.tidemark.simulator;
 
-import java.util.Objects;
-import dev.tidemark.model.row.Image;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Change;
@@ -15,6 +14,7 @@ import dev.tidemark.output.TopicReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** The tables' topics as one host reads them back. A scan gets the real codec's bytes. */
@@ -60,11 +60,17 @@ record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
   }
 
   /** A row's key. The delete of one whose columns have changed has only its Kafka key. */
-static String keyOf(Slice row) {
-return Image.cells(row).stream().filter(Objects::nonNull).map(Slice::text).filter(cell -> cell.startsWith("{")).findFirst().map(key -> key.replaceAll(".*:|}", "")).orElse(Image.values(row, 2).get(1));
-}
+  static String keyOf(Slice row) {
+    return Image.cells(row).stream()
+        .filter(Objects::nonNull)
+        .map(Slice::text)
+        .filter(cell -> cell.startsWith("{"))
+        .findFirst()
+        .map(key -> key.replaceAll(".*:|}", ""))
+        .orElse(Image.values(row, 2).get(1));
+  }
 
-private static Recorder.Written encode(Recorder recorder, OutputRow row) {
+  private static Recorder.Written encode(Recorder recorder, OutputRow row) {
     recorder.records.clear();
     recorder.splitter.change(
         new Change(

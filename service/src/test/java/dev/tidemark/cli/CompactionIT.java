@@ -117,8 +117,8 @@ class CompactionIT extends OnGuardedKafka {
     sql("INSERT INTO few VALUES (9, 'nine')");
     assertThat(await("few", "failed")).contains("--fresh");
     operator.ok("resnapshot", "--fresh", "few");
-assertThat(operator.run("status", "--wait-live=60").err()).contains("--emptied");
-operator.ok("resnapshot", "--fresh", "--emptied", "few");
+    assertThat(operator.run("status", "--wait-live=60").err()).contains("--emptied");
+    operator.ok("resnapshot", "--fresh", "--emptied", "few");
     operator.ok("status", "--wait-live=60");
     assertThat(late("few")).isEqualTo(rows("few"));
     assertThat(kafka.setting(topic("few"), "cleanup.policy")).isEqualTo("compact");

@@ -95,10 +95,17 @@ final class OwnedRows implements AutoCloseable {
         sink.accept(key.row(), 1, key.taken());
       }
     });
-    if (abandoned == null || hasUnknownRows || capture.isCompacted()) {
+    if (abandoned == null || hasUnknownRows) {
       return !hasUnknownRows;
     }
     Long neededSeq = abandoned.neededSeq();
+    if (capture.isCompacted()) {
+      // Any record may have been replaced, but not all of them.
+      return oldestSeq != Long.MAX_VALUE
+          || neededSeq == null
+          || neededSeq == 0
+          || neededSeq == Repair.Abandoned.UNREPORTED;
+    }
     return neededSeq == null
         ? oldestSeq <= abandoned.fromSeq() || !hasExpired.getAsBoolean()
         : neededSeq == 0 || oldestSeq <= neededSeq;

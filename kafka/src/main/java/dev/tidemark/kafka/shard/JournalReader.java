@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.FetchMemoryPool;
@@ -110,6 +111,9 @@ final class JournalReader implements AutoCloseable {
       long offset = requireNonNull(e.offsetOutOfRangePartitions().get(partition));
       if (leaderHas.test(offset)) {
         throw new PipelineException("a broker that is behind answered for " + partition, e);
+      }
+      if (offset > topics.extent(partition).end() && topics.id(partition.topic()).equals(journal)) {
+        throw new JournalLostException(Halt.WENT_BACK);
       }
       throw new JournalLostException(
           "Kafka does not have offset %d of %s".formatted(offset, partition));
