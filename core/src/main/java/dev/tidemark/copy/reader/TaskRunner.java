@@ -3,6 +3,7 @@ package dev.tidemark.copy.reader;
 import dev.tidemark.copy.task.Task;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.failure.Retryable;
+import dev.tidemark.model.chunk.BlobValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
@@ -126,7 +127,7 @@ public final class TaskRunner implements AutoCloseable {
               task.generation(),
               task.capture().shape(),
               e.hasOnlyNewLabels()));
-    } catch (TableException e) {
+    } catch (TableException | BlobValueException e) {
       Task task = errand.localTask.task();
       String reason = String.valueOf(e.getMessage());
       stop(errand, new Mark.Refuse(task.capture().placement(), task.generation(), reason, true));

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.BlobValueException;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
@@ -84,10 +85,10 @@ final class LaneMerger {
     try {
       before = half(lane, row.before());
       after = half(lane, row.after());
-    } catch (UnorderedValueException | TableException e) {
+    } catch (UnorderedValueException | BlobValueException e) {
       // The value has no place in its column's order, so we cannot tell whether it is covered. A
       // lane that is frozen or stopped covers nothing, so the change then goes to early.
-      if (e instanceof TableException) {
+      if (e instanceof BlobValueException) {
         lane.stop(String.valueOf(e.getMessage()));
       } else {
         lane.freeze();

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.model.chunk.BlobValueException;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -394,7 +395,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       step.accept(lane);
     } catch (UnorderedValueException e) {
       lane.freeze();
-    } catch (TableException e) {
+    } catch (TableException | BlobValueException e) {
       lane.stop(String.valueOf(e.getMessage()));
     }
     lane.check();

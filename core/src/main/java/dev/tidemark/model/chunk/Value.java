@@ -3,7 +3,6 @@ package dev.tidemark.model.chunk;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.table.Column;
-import dev.tidemark.source.TableException;
 import java.math.BigDecimal;
 
 /**
@@ -17,9 +16,7 @@ record Value(int band, BigDecimal number, Slice bytes) implements Comparable<Val
   /** Throws {@link UnorderedValueException} for text that has no place in the column's order. */
   static Value of(Column column, Slice text) {
     if (Blob.isReference(text)) {
-      throw new TableException(
-          "its copy is cut by %s, and one row is so large that this value is a blob; set another chunk_column, and run tidemark resnapshot"
-              .formatted(column.name()));
+      throw new BlobValueException(column);
     }
     try {
       return switch (column.order()) {
