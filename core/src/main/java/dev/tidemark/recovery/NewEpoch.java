@@ -132,11 +132,12 @@ public final class NewEpoch {
 
   /**
    * Lifts the halt that was shown, for which nothing is known to be lost. Every table gets a gap.
+   * The operator vouches for the source as it is now, though it may have restarted again.
    */
   public void acceptGap(Prospect shown) {
     Halt.Unproved run = shown.unproved();
     Binding binding = bindingOf(shown).orElseThrow();
-    bind(binding.with(binding.history().with(null), run.boot(), run.provedPos()));
+    bind(binding.with(binding.history().with(null), session.boot(), run.provedPos()));
   }
 
   /** A sink may hold keys of a table that Kafka has wholly forgotten, so that needs a debt too. */
@@ -182,11 +183,11 @@ public final class NewEpoch {
     } else {
       remains.rebuildCatalog(next);
     }
-    // Another run may have rebuilt it, and finished. Any other halt is of a running epoch.
+    // Another run may have rebuilt it, and its epoch may have begun and halted since.
     Binding bound =
         catalog
             .binding()
-            .filter(now -> UNFINISHED.equals(now.history().halt()))
+            .filter(now -> now.history().isNew() && now.halt().isPresent())
             .orElseThrow(NewEpoch::overtaken);
     var _ = session.noteCatalogReach(catalog.reach());
     return bound;

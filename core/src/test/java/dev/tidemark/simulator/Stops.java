@@ -101,7 +101,9 @@ final class Stops {
                     && halt.reason().startsWith("the source has restarted")));
     // A shard that is lost before its epoch has begun takes the epoch with it.
     boolean unbegun = binding.history().isNew() && standing != null;
-    return hasLostCatalog || unproved || unbegun || database.partedBoot > epochBoot;
+    // That is the word of an operator, who has seen an earlier halt.
+    boolean commanded = halt.reason().startsWith("a new epoch has been begun");
+    return commanded || hasLostCatalog || unproved || unbegun || database.partedBoot > epochBoot;
   }
 
   /** The partition has held records of these tables. */

@@ -18,8 +18,8 @@ public record Halt(String reason, List<Integer> shards, @Nullable Unproved unpro
   public static final String WENT_BACK =
       "Kafka has lost the end of the journal, or has been restored";
 
-  /** This run of the source is known to share the journal's log only up to {@code provedPos}. */
-  public record Unproved(long boot, long provedPos) {}
+  /** The source is known to share the journal's log only up to {@code provedPos}. */
+  public record Unproved(long provedPos) {}
 
   public static Halt ofAll(String reason) {
     return new Halt(reason, List.of(), null);

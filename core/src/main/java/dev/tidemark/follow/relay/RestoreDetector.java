@@ -219,7 +219,7 @@ final class RestoreDetector {
             new Halt(
                 "the source has restarted, and nothing shows that it still has the history that was captured",
                 List.of(),
-                new Halt.Unproved(tail.boot(), confirmedPos(tail))));
+                new Halt.Unproved(confirmedPos(tail))));
   }
 
   private static long confirmedPos(LogTail tail) {

@@ -438,7 +438,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   private void acceptGap(Halt halt) {
-    binding = binding.with(History.UNBROKEN, halt.unproved().boot(), halt.unproved().provedPos());
+    binding = binding.with(History.UNBROKEN, 2, halt.unproved().provedPos());
   }
 
   private long comparedPos(Tail tail) {

@@ -10,9 +10,10 @@ import dev.tidemark.follow.journal.History;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
 import dev.tidemark.source.Session;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class TwoOperatorsTest {
+class LateCommandsTest {
   private final World world = new World(0);
   private final Config config = Setup.draw(world, false, false).config();
   private final Database database = new Database(world);
@@ -32,7 +33,7 @@ class TwoOperatorsTest {
           new History(5000, false, Halt.of(0, "it is lost")));
 
   @Test
-  void theSlowerOneAfterALostCatalogLeavesTheOthersEpochAlone() {
+  void theSlowerOfTwoAfterALostCatalogLeavesTheOthersEpochAlone() {
     world.stormy = false;
     broker.catalogLost = true;
 
@@ -42,11 +43,35 @@ class TwoOperatorsTest {
     assertThat(broker.binding).isEqualTo(others);
   }
 
-  private void beginEpoch() {
+  @Test
+  void aGapIsAcceptedForThePresentRunThoughTheSourceHasRestartedSinceTheHalt() {
+    world.stormy = false;
+    database.crashes = 2;
+    broker.binding =
+        others.with(
+            others.history().with(new Halt("it has restarted", List.of(), new Halt.Unproved(150))));
+
+    world.spawn(
+        host,
+        () -> {
+          NewEpoch epoch = command();
+          epoch.acceptGap(epoch.prospect());
+        });
+    world.runUntil(() -> false, 10_000);
+
+    assertThat(broker.binding.halt()).isEmpty();
+    assertThat(broker.binding.boot()).isEqualTo(3);
+    assertThat(broker.binding.provedPos()).isEqualTo(150);
+  }
+
+  private NewEpoch command() {
     Session session = new SimulatedSource(database, host).connect(host.name);
-    NewEpoch epoch =
-        new NewEpoch(
-            config, new SimulatedRemains(broker, host), session, "simulated", this::beOvertaken);
+    return new NewEpoch(
+        config, new SimulatedRemains(broker, host), session, "simulated", this::beOvertaken);
+  }
+
+  private void beginEpoch() {
+    NewEpoch epoch = command();
     Prospect shown = epoch.prospect();
 
     assertThatThrownBy(() -> epoch.begin(shown)).hasMessageContaining("changed meanwhile");
