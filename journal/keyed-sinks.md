@@ -47,8 +47,6 @@ All of this is from reading, and has no test.
 
 - Doubt is not carried through a second lost history that comes before the table has stopped or been truncated.
 - A topic that loses its last records while the checkpoints are deleted too casts no doubt. Nor does a restore of Kafka that a restore of the source hides.
-- A leaf with a debt that is refused does not hold its siblings back. When it starts, a sibling could take one of its old keys between its scan and its deletes.
 - A kept table that was dropped and made again in the halt is listed, but the operator can only confirm its emptying, or exclude it.
-- A detached partition's inherited `"keep"`, which only its lane knew, ends once it is started in a new epoch.
 - `verify` names rows that a forgotten table has left, and no command deletes them.
 - The simulator has no Doubt, and no restore of the source in `debezium`.

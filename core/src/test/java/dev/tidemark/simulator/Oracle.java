@@ -261,7 +261,7 @@ final class Oracle implements Judge {
    * A sink keeps all rows that were not deleted. Those must be kept ones, unless it was emptied.
    */
   private void beginAfresh(LaneId id, Mirror mirror, LaneProgress lane) {
-    if (mirror.seq < lane.firstSeq() && excuses.isBase(id.table(), lane.firstSeq() - 1)) {
+    if (excuses.isBase(id.table(), lane.firstSeq() - 1)) {
       mirror.seq = lane.firstSeq() - 1;
       mirror.closed = true;
     }
@@ -344,9 +344,7 @@ final class Oracle implements Judge {
       count(id, lane.firstSeq() - 1);
       if (!canTruncate
           && excuses.hasBeenBlank(report.shard())
-          && (earlier == null
-              || earlier.settings() == null
-              || lane.firstSeq() > earlier.firstSeq())) {
+          && mirror.seq < lane.firstSeq()) {
         beginAfresh(id, mirror, lane);
       }
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())

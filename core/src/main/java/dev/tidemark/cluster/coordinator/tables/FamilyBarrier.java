@@ -135,7 +135,7 @@ final class FamilyBarrier {
             .collect(toSet()),
         names(
                 owing.stream()
-                    .filter(lane -> lane.owesOldKeys() && lane.state() != TableState.FAILED))
+                    .filter(LaneProgress::owesOldKeys))
             .collect(toSet()));
   }
 
