@@ -342,9 +342,7 @@ final class Oracle implements Judge {
       }
       kept.reported(earlier, lane, mirror.livePos);
       count(id, lane.firstSeq() - 1);
-      if (!canTruncate
-          && excuses.hasBeenBlank(report.shard())
-          && mirror.seq < lane.firstSeq()) {
+      if (!canTruncate && excuses.hasBeenBlank(report.shard()) && mirror.seq < lane.firstSeq()) {
         beginAfresh(id, mirror, lane);
       }
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())

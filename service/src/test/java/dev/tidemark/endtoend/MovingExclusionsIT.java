@@ -4,6 +4,7 @@ import static dev.tidemark.endtoend.Secrets.filesThatHold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.testing.Recovery;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -316,6 +317,10 @@ class MovingExclusionsIT {
     secrets.replaceSource();
     secrets.sql(create.formatted("orders"), "INSERT INTO orders VALUES (1)");
     secrets.rig.startNodes();
+    Recovery.awaitHalt(secrets.rig);
+    assertThat(secrets.rig.run("status", "--wait-live=5").err()).contains("has been replaced");
+    assertThat(Recovery.beginNewEpoch(secrets.rig, "has been replaced"))
+        .containsSubsequence("Gone from the source, and emptied downstream:", "public.cards");
     secrets.await("orders", lane -> lane.state() == TableState.LIVE && lane.digest().rows() == 1);
 
     secrets.sql(create.formatted("later"), "INSERT INTO later VALUES (1)");

@@ -34,7 +34,10 @@ final class LaneStarter {
     }
     LaneOutput output = lane.output;
     // A debt's report has no settings, so the mark may lack a "keep" that only the lane knew of.
-Capture next = output.isInherited() && output.keepsOnDrop() ? start.capture().keepingOnDrop() : start.capture();
+    Capture next =
+        output.isInherited() && output.keepsOnDrop()
+            ? start.capture().keepingOnDrop()
+            : start.capture();
     // Without truncates, only a lane with rows of its own has any to delete.
     boolean hadRows = output.rows() != Rows.NONE;
     LaneLifecycle.agreeOnRows(lane, start.written());

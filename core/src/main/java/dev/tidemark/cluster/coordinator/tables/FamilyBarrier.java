@@ -133,10 +133,7 @@ final class FamilyBarrier {
                     .filter(lane ->
                         !isCurrent(lane) && departures.isCatchAll(lane.placement().table())))
             .collect(toSet()),
-        names(
-                owing.stream()
-                    .filter(LaneProgress::owesOldKeys))
-            .collect(toSet()));
+        names(owing.stream().filter(LaneProgress::owesOldKeys)).collect(toSet()));
   }
 
   private static Stream<TableName> names(Stream<LaneProgress> lanes) {
