@@ -203,13 +203,18 @@ public final class LogGates {
     }
     GateTransaction open = changes();
     Gate old = rules().view().gate(table.relation());
-    Gate next =
-        open.define(
-            table,
-            occasion,
-            () ->
-                routed().containsKey(table.relation()) && wasOpen(table.relation(), table.name()));
+    BooleanSupplier followed =
+        () -> routed().containsKey(table.relation()) && wasOpen(table.relation(), table.name());
+    Gate next = open.define(table, occasion, followed);
     revision++;
+    if (next == null
+        && occasion == Occasion.Logged.ARRIVAL
+        && rules().excludesAny()
+        && !followed.getAsBoolean()) {
+      // The log is read again, and its gate has gone with its drop. A route would let its rows
+      // pass.
+      return Passage.refused(Objections.unseen(table.name()));
+    }
     return next == null
         ? Passage.WHOLE
         : passage(

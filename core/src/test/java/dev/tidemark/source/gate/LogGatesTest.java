@@ -321,6 +321,18 @@ class LogGatesTest {
   }
 
   @Test
+  void aDroppedTableWhoseGateHasBeenClearedAwayGetsNoRouteWhenItsLogIsReadAgain() {
+    TableColumns brief = table(8, "brief 1:id 2:pan");
+    long before = log.pos;
+    log.create(brief);
+    log.reviseGates(List.of(log.gates().getLast().next(1, List.of(), 0)));
+
+    log.open(new LogStretch(before, before + 10, before + 10));
+
+    assertThat(log.create(brief).refusal()).isNotNull();
+  }
+
+  @Test
   void grantsCountAsTheyStandAtTheCommit() {
     log.gates.begin(++log.pos);
     TableColumns added = table(7, "cards 1:id 2:note 3:pan! 4:more!");
