@@ -52,6 +52,37 @@ and the events between are repeated. `DETACH CONCURRENTLY` counts as done from i
 
 So the last two rest on the argument above. A new epoch is not simulated with families.
 
+## The edge, patterns and upgrades
+
+Testers then found five wrong answers ([their steps](outside-check-0.6.0.md), [the invariants](keyed-sinks.md)).
+
+**The edge.** The merger froze only `debezium` leaves, and a `TRUNCATE` or a rename still disowned a frozen lane's rows. Now a placement records whether its topic depends on the root (`Placement.tie`).
+Where the log shows such a table under another root, its rows are noted as a dropped table's, and nothing that it does later touches them.
+
+| option | outcome |
+|---|---|
+| Freeze every table whose attachment changes | Each detach under the default topics would read the table again, and a detach and drop under `"keep"` would end with an error. |
+| A new state of `Rows` for a table that has left | It would have the transitions of `DROPPED`. |
+| Let `Rows` say whether a truncate may pass | My first try. 15 of 200 seeds failed, as a lane that has no rows yet has no drop to note. The two captures say it. |
+
+**Patterns.** `"public.scans_*"` also matches a detached table. It now gets the topic of `[output]` (`Tie.ASIDE`), once the catalog has a leaf which that section put there.
+
+| option | outcome |
+|---|---|
+| Leave it in the topic, and trust the Owner rule | That saves the drop, but its own updates and deletes still hit its successor's keys. |
+| Qualify its keys | A stock sink's table then has rows that the root lacks, under another key. |
+| Shut every plain table out of a family's topic | `"public.*"` with one topic would lose all its plain tables. So a pattern that matches the root without spelling its name makes no family. |
+
+**Upgrades.** `upgrade` cannot ask the source whether a root has a key. It records that a leaf's keys are bare, and the first list moves it if the root has none. The Owner rule covers leaves that left under the old release.
+Having all their siblings leave and join would also mend rows that the old release had already lost, but would copy a whole table for one old detach. `upgrade-partitions.sh` passed on 0.5.0's topics, and with the remedies of 6 and 12 on 0.4.0's.
+
+**Parents at a drop.** A logged attachment has its parents' names, and a dropped table's lane reports them. The relay could have written them to the catalog, but it reads old log again, and would put older parents over newer.
+
+**Gaps in a move.** DDL after the `Watch` voided the `Created`, but not the `Retire` beside it. A lane that awaits its table now keeps the log's last word on it, and applies that after the `Created`.
+A namesake's `Created` also tells the former lanes, which took its rename for missed changes.
+
+**Pauses** go by name, in every shard. Having the coordinator copy a pause to the new lanes would race a `resume`.
+
 ## What remains
 
 - **3.** If only the leaves have a key and a sink strips `__dbz__physicalTableIdentifier`, it can lose a row: two rows hold one id, the source's last word on that id is a delete, and the sink has one slot, so no order of true events leaves the other row there.
@@ -59,4 +90,6 @@ So the last two rest on the argument above. A new epoch is not simulated with fa
 - **6 and 8** stop if an earlier release left the leaves in different Kafka partitions, as Kafka has no order across those. A new `topic` moves them.
 - Bounds are not compared, so a departed leaf whose deletes have failed holds up every new leaf of its family until the remedy. Their events are in `early`.
 - Without event triggers, a detached table that is given a sibling's key before the next list can still delete it.
-- A `Pause` that arrives after its lane was forgotten brings the lane back as pending, with a false gap if the table had moved.
+- Under `"keep"`, a detach that lies in a gap is not seen, so a `TRUNCATE` between the gap and the move still takes the kept rows.
+- A table that left under an earlier release has no edge in the log. Its writes until the first list can hit a sibling's key, as they did under that release.
+- Under a pattern, tables that are in the topic before its first leaf are unrelated tables until they move out.

@@ -111,7 +111,7 @@ These guard less than their predecessors, and the fault model does not ask for t
   `LostChunkAndRestoredKafkaTest` ends at the stop, and `LostShardTest` has the remedy.
 - **Gone with their mechanism:** the tests and simulated faults of `"auto"`, of salvage, of restated rows, and of replaying an old journal by old rules.
 - **By the new rules for marks and gates:** three cases of `DisclosureIT` expect other outcomes, each as exactly as before. The one of a generated column stops short of `allow`.
-- **Narrow new excuses:** an overflow mark may come late, an empty `debezium` lane may begin above a base, and an unstarted lane may count early records that a restore undid. `FamilySimulation` excuses every gap of a table that ever met DDL during a move.
+- **Narrow new excuses:** an overflow mark may come late, an empty `debezium` lane may begin above a base, and an unstarted lane may count early records that a restore undid. 
 - **For the remainder of 37:** the outside script of a year's migrations accepts a gap that holds only the rows of `CREATE TABLE AS`, or no logged change.
 - **As strict or stricter:** `PassingDenialIT`, `DeniedTopicsIT`, `TopicLimitsIT`, `NewPartitionsIT`, `SourceFailoverIT`, `RetentionIT`, `PartitionGoesBackIT`, `KeptRowsOracle`, and the rule that `seq` jumps only to a chosen base.
   `EventsIT`, `SecretsIT`, `ProgressSkipIT`, `LostMarkersIT` and `MovedLeaderIT` changed only their set-up. `SetUpIT` counts the relay's new connection.
@@ -151,9 +151,8 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 
 ### Families and moves
 
-- A `pause` that races the end of a move can bring the old lane back, with a false gap. A pause is not carried over a move.
 - Bounds are not compared, so a departed leaf that has failed holds back all new leaves of its family.
-- Without the triggers, a detached table can delete a sibling's key before the next list. DDL between a move's `Watch` and its `Created` costs a gap.
+- Without the triggers, a detached table can delete a sibling's key before the next list. 
 - After a loss, `"keep"` in `debezium` replaces rows without passing the barrier.
 - An archived tombstone keeps only the latest placement. `Placement.partitions` is stored and unused.
 - The simulator does not catch the removal of the wait for a lagging catch-all, or of `Departures.exposed`. 

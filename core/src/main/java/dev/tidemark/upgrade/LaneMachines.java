@@ -21,8 +21,13 @@ final class LaneMachines implements Step {
             Trees.table(lane)
                 + " is recovering from a loss; run the old nodes until tidemark status --wait-live succeeds");
       }
+      if (flag(lane, "paused")) {
+        old.shards()
+            .forEach(shard ->
+                shard.merger().withArrayProperty("pausedTables").add(Trees.of(Trees.table(lane))));
+      }
       ObjectNode next = convert(lane);
-      lane.retain("placement", "generation", "gap", "fingerprint", "watch", "alteredBy", "paused");
+      lane.retain("placement", "generation", "gap", "fingerprint", "watch", "alteredBy");
       lane.setAll(next);
     }
   }

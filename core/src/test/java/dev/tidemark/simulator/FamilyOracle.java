@@ -123,9 +123,14 @@ final class FamilyOracle implements Judge {
         sent);
   }
 
-  /** A gap can hide a detach, and then whether a truncate came before it. */
+  /**
+   * A gap can hide a detach, and then whether a truncate came before it. After an unannounced drop
+   * a catch-all is copied again, and may not be live at its detach.
+   */
   private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
-    edges.check(sent, setup.keepsOnDrop() && database.expiredMicros < 0 ? removed : List.of());
+    edges.check(
+        sent,
+        setup.keepsOnDrop() && !mayBeLate && database.expiredMicros < 0 ? removed : List.of());
   }
 
   @Override

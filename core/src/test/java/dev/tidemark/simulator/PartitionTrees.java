@@ -45,7 +45,7 @@ final class PartitionTrees {
   /** The relations whose drops the log does not show, as if they had failed before. */
   final Set<Long> unannounced = new HashSet<>();
 
-  /** The names that a table has left, or under which it was truncated, or altered as it moved. */
+  /** The names under which a table was dropped unannounced. */
   final Set<TableName> disturbed = new HashSet<>();
 
   private final World world;
@@ -83,7 +83,8 @@ final class PartitionTrees {
     if (world.chance(0.7)) {
       create(new TableName("public", "rest"), new Seat(roots.getFirst(), CATCH_ALL));
     }
-    for (int count = 0; count < 4; count++) {
+    create(freeName().orElseThrow(), new Seat(someRoot(), world.random.nextInt(SLOTS)));
+    for (int count = 0; count < 3; count++) {
       freeSeat().ifPresent(seat -> freeName().ifPresent(name -> create(name, seat)));
       IntStream.range(0, 12).forEach(_ -> write());
     }
@@ -192,10 +193,10 @@ final class PartitionTrees {
     world.trace(List.of("DDL", database.pos, table.name, table.id, "dropped"));
     database.relations.remove(table);
     seats.remove(table.id);
-    disturbed.add(table.name);
     halves.putIfAbsent(table.name, new ArrayList<>());
     if (world.chance(silentRate)) {
       unannounced.add(table.id);
+      disturbed.add(table.name);
     } else {
       entries.add(log -> log.altered(table.id, new Description.Dropped(), true));
     }
@@ -203,7 +204,6 @@ final class PartitionTrees {
 
   private void rename(Relation table, TableName name) {
     halves.putIfAbsent(table.name, new ArrayList<>());
-    disturbed.add(table.name);
     table.name = name;
     announce(table);
     arrive(table, Arrival.Past.ELSEWHERE);
@@ -211,7 +211,6 @@ final class PartitionTrees {
 
   private void truncate(Relation table) {
     endReads(table);
-    disturbed.add(table.name);
     unsettled.add(table.name);
     TableName name = table.name;
     boolean attached = seats.containsKey(table.id);
@@ -256,7 +255,7 @@ final class PartitionTrees {
     endReads(table);
     world.trace(List.of("DDL", database.pos, table.name, table.id, table.attachment));
     if (isMoving.test(table.name)) {
-      disturbed.add(table.name);
+      world.count("altered as it moved");
     }
     Description now = table.describe();
     entries.add(log -> log.altered(table.id, now, false));

@@ -93,6 +93,12 @@ final class Router implements LogListener {
       // An earlier pipeline of this name has left it in the log.
       return;
     }
+    int[] shards =
+        switch (mark) {
+          case Mark.Created created -> routes.ofArrival(created.capture());
+          case Mark.ForTable one -> Routes.lanes(one.placement());
+          default -> allShards;
+        };
     if (mark instanceof Mark.Start start) {
       routes.add(start.capture().shape().relation(), start.placement());
       starts = true;
@@ -110,7 +116,7 @@ final class Router implements LogListener {
     } else if (mark instanceof Mark.Forget forget) {
       routes.forget(forget.placement().table());
     }
-    int[] shards = mark instanceof Mark.ForTable one ? Routes.lanes(one.placement()) : allShards;
+
     for (int shard : shards) {
       batcher.builder(shard, number).mark(number, bytes);
     }

@@ -51,7 +51,9 @@ sealed interface Events {
     DROPPED,
     RETIRED,
     /** The name has other lanes now, which account for whatever table has it. */
-    MOVED
+    MOVED,
+    /** The name still has other lanes, from which its table is about to move here. */
+    AWAITED
   }
 
   /** What can happen to it. */
@@ -79,7 +81,8 @@ sealed interface Events {
     RENAME,
     DROP,
     RETIRE,
-    MOVE
+    MOVE,
+    AWAIT
   }
 
   /** With {@code gap}, the stretch from the earlier state's {@code to} up to here is announced. */
@@ -110,6 +113,7 @@ sealed interface Events {
           case Simple.DROP -> leaving(Departure.DROPPED, to);
           case Simple.RETIRE -> new Vacant(to, Departure.RETIRED);
           case Simple.MOVE -> new Vacant(to, Departure.MOVED);
+          case Simple.AWAIT -> this instanceof Unseen ? new Vacant(to, Departure.AWAITED) : this;
         };
     boolean gap =
         switch (fact) {

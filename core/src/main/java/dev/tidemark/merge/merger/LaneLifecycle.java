@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
@@ -12,6 +13,23 @@ final class LaneLifecycle {
   private LaneLifecycle() {}
 
   static void mark(LaneState lane, Mark.ForTable mark) {
+    LaneState.Watch watched = lane.watch();
+    obey(lane, mark);
+    if (watched != null && watched.latest() != null && lane.follows(watched.relation())) {
+      SourceChanges.altered(
+          lane, new Entry.Altered(0, watched.relation(), watched.latest(), false));
+    }
+  }
+
+  /** A later placement of its name has got this table, and accounts for the name from here on. */
+  static void superseded(LaneState lane, Mark.Created created) {
+    if (!lane.events().following() && !lane.events().left(Events.Departure.MOVED)) {
+      lane.note(new Events.Birth(created.capture().shape().relation(), false, true));
+      lane.note(Events.Simple.MOVE);
+    }
+  }
+
+  private static void obey(LaneState lane, Mark.ForTable mark) {
     switch (mark) {
       case Mark.Start start -> LaneStarter.start(lane, start);
       case Mark.High high -> LaneMerger.high(lane, high);
@@ -39,7 +57,12 @@ final class LaneLifecycle {
       }
       case Mark.Retire retire -> retire(lane, retire);
       case Mark.Forget forget -> Tombstones.forget(lane, forget.tombstone());
-      case Mark.Revive revive -> Tombstones.revive(lane, revive.tombstone());
+      case Mark.Revive revive -> {
+        Tombstones.revive(lane, revive.tombstone());
+        if (revive.moving()) {
+          lane.note(Events.Simple.AWAIT);
+        }
+      }
       case Mark.Resnapshot resnapshot -> {
         if (resnapshot.keepsRows() != null && lane.work().awaitsOperator()) {
           lane.output.note(resnapshot.keepsRows() ? Rows.Fact.DROP : Rows.Fact.DISOWNED);
@@ -47,7 +70,7 @@ final class LaneLifecycle {
         approve(lane);
       }
       case Mark.FreshCopy fresh -> freshCopy(lane, fresh);
-      case Mark.Pause pause -> lane.setPaused(pause.paused());
+
       case Mark.Obsolete _ -> {}
     }
   }
@@ -68,7 +91,7 @@ final class LaneLifecycle {
           Mark.Revive _,
           Mark.FreshCopy _ ->
           true;
-      case Mark.Pause pause -> pause.paused();
+
       default -> false;
     };
   }
@@ -127,7 +150,7 @@ final class LaneLifecycle {
     long relation = created.capture().shape().relation();
     if (!LaneStarter.hasWatched(lane, relation, created.describedAfter())) {
       // The table's former lanes stop here all the same, so the next try announces a gap.
-      if (lane.events() instanceof Events.Missing) {
+      if (lane.events() instanceof Events.Missing || lane.events().left(Events.Departure.AWAITED)) {
         lane.note(new Events.Break(lane.shard.pos() - 1));
       }
       return;
@@ -183,12 +206,13 @@ final class LaneLifecycle {
     // A watch that comes after its table's drop was decided before it, and so tells nothing new.
     // Nor does one whose list is older than the log's last word on the name.
     if (!(lane.events().left(Events.Departure.DROPPED) && lane.isOf(relation))
+        && !lane.events().left(Events.Departure.AWAITED)
         && !isOlderThanItsTable(lane, mark.listedAfter())) {
       lane.note(new Events.Claim(relation, false));
     }
     LaneState.Watch watch = lane.watch();
     if (watch == null || watch.relation() != relation) {
-      lane.setWatch(new LaneState.Watch(relation, lane.shard.pos()));
+      lane.setWatch(new LaneState.Watch(relation, lane.shard.pos(), null));
     }
   }
 

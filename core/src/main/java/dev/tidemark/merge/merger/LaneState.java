@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
@@ -9,6 +10,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
+import dev.tidemark.source.Description;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -24,8 +26,15 @@ import org.jspecify.annotations.Nullable;
  * start has dealt with the old rows. Changes are early events meanwhile.
  */
 final class LaneState {
-  /** The log has said nothing about this relation since {@code pos}, and has had no gap. */
-  record Watch(long relation, long pos) {}
+  /**
+   * The log has had no gap since {@code pos}.
+   *
+   * @param latest what it has last said about this relation since; null if nothing
+   */
+  record Watch(
+      long relation,
+      long pos,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Description latest) {}
 
   /** The table with what is derived from it for each change. */
   record Table(Capture capture, Lane early, RowHasher hasher) {}
@@ -50,7 +59,6 @@ final class LaneState {
   private @Nullable Fingerprint fingerprint;
   private @Nullable Watch watch;
   private long alteredBy;
-  private boolean paused;
 
   LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
@@ -64,7 +72,7 @@ final class LaneState {
     fingerprint = saved.fingerprint();
     watch = saved.watch();
     alteredBy = saved.alteredBy();
-    paused = saved.paused();
+
     Optional.ofNullable(saved.table() == null ? saved.output().capture() : saved.table())
         .ifPresent(this::setTable);
     copy = saved.copy() == null ? null : new LaneCopy(this, table().capture(), saved.copy());
@@ -85,8 +93,7 @@ final class LaneState {
         retraction == null ? null : retraction.save(),
         fingerprint,
         watch,
-        alteredBy,
-        paused);
+        alteredBy);
   }
 
   Work work() {
@@ -294,11 +301,7 @@ final class LaneState {
   }
 
   boolean isPaused() {
-    return paused || shard.paused;
-  }
-
-  void setPaused(boolean isPaused) {
-    paused = isPaused;
+    return shard.paused || shard.pausedTables.contains(placement.table());
   }
 
   /** Whether its rows must go before it may retire. One that was stopped keeps them as they are. */

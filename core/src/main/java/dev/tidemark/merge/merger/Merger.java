@@ -10,6 +10,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.source.LogListener;
@@ -171,7 +172,14 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.replayable = true;
     List<SavedLane> saved = lanes.all().stream().map(LaneState::save).toList();
     return new MergerState(
-        shard.epoch, shard.transaction, changes, shard.emitted, shard.paused, gap.save(), saved);
+        shard.epoch,
+        shard.transaction,
+        changes,
+        shard.emitted,
+        shard.paused,
+        List.copyOf(shard.pausedTables),
+        gap.save(),
+        saved);
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -313,19 +321,36 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Mark.Heartbeat heartbeat -> heartbeat(heartbeat);
       case Mark.PauseAll pause -> {
         shard.paused = pause.paused();
-        for (LaneState lane : lanes.all()) {
-          // Resuming all also lifts the pauses of single tables.
-          if (!pause.paused()) {
-            lane.setPaused(false);
-          }
-          lane.unreported = true;
+        if (!pause.paused()) {
+          shard.pausedTables.clear();
         }
+        lanes.all().forEach(lane -> lane.unreported = true);
         eventful = true;
       }
+      case Mark.Pause pause -> pause(pause.placement().table(), pause.paused());
       // The lost stretch may have announced another table under the name, whose events are owed.
       case Mark.Start start when gap.save() != null ->
           markTable(start.confirmed(start.describedAfter(), true));
+      case Mark.Created created -> created(created);
       case Mark.ForTable one -> markTable(one);
+    }
+  }
+
+  private void pause(TableName table, boolean paused) {
+    eventful |= paused ? shard.pausedTables.add(table) : shard.pausedTables.remove(table);
+    lanes.all().forEach(lane -> lane.unreported |= lane.placement.table().equals(table));
+  }
+
+  private void created(Mark.Created created) {
+    Placement next = created.placement();
+    if (next.version() > 0) {
+      Placement.Id former = new Placement.Id(next.table(), next.version() - 1);
+      lanes.all().stream()
+          .filter(lane -> lane.placement.id().equals(former))
+          .forEach(lane -> apply(lane, _ -> LaneLifecycle.superseded(lane, created)));
+    }
+    if (next.shards().contains(shard.index)) {
+      markTable(created);
     }
   }
 

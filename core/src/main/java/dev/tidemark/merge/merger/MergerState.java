@@ -1,8 +1,12 @@
 package dev.tidemark.merge.merger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,8 @@ public record MergerState(
     long changes,
     long emitted,
     boolean paused,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<TableName> pausedTables,
     LaneProgress.@Nullable Gap gap,
     List<SavedLane> lanes) {
 
@@ -32,6 +38,7 @@ public record MergerState(
         0,
         0,
         paused,
+        List.of(),
         gap,
         debts.stream().map(debt -> debt.lane(seqBase)).toList());
   }

@@ -23,8 +23,7 @@ record SavedLane(
     LaneCopy.@Nullable Saved retraction,
     @Nullable Fingerprint fingerprint,
     LaneState.@Nullable Watch watch,
-    long alteredBy,
-    boolean paused) {
+    long alteredBy) {
 
   static SavedLane blank(Placement placement) {
     return blank(placement, LaneOutput.Saved.NEW);
@@ -34,7 +33,6 @@ record SavedLane(
     Work work = new Work.Pending(false);
     Events events = new Events.Unseen();
 
-    return new SavedLane(
-        placement, work, 0, events, null, null, output, null, null, null, null, 0, false);
+    return new SavedLane(placement, work, 0, events, null, null, output, null, null, null, null, 0);
   }
 }

@@ -3,10 +3,12 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** What the lanes of one shard share. */
 final class ShardContext {
@@ -27,6 +29,7 @@ final class ShardContext {
 
   int epoch;
   boolean paused;
+  final Set<TableName> pausedTables = new TreeSet<>();
 
   /** Where the last commit before this run ended. A replay is behind it. */
   long committedPos;
@@ -61,6 +64,7 @@ final class ShardContext {
     emitted = state.emitted();
     epoch = state.epoch();
     paused = state.paused();
+    pausedTables.addAll(state.pausedTables());
   }
 
   /** The lane as the headers of a record that is emitted now describe it. */

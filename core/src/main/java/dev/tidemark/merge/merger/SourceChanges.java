@@ -60,6 +60,11 @@ final class SourceChanges {
     boolean dropped = altered.now() instanceof Description.Dropped;
     LaneState.Watch watch = lane.watch();
     if (watch != null && watch.relation() == relation) {
+      if (lane.events().left(Events.Departure.AWAITED)) {
+        // The move's mark ends the former lanes, so it must not be void here.
+        lane.setWatch(new LaneState.Watch(relation, watch.pos(), altered.now()));
+        return;
+      }
       lane.setWatch(null);
     }
     if (hasName || lane.isOf(relation) || lane.output.isOf(relation)) {

@@ -229,8 +229,17 @@ public sealed interface Mark {
     }
   }
 
-  /** A table has taken the name of one that may have been forgotten, and goes on from its seqs. */
-  record Revive(Tombstone tombstone) implements ForTable {
+  /**
+   * A table has taken the name of one that may have been forgotten, and goes on from its seqs.
+   *
+   * @param moving whether the lanes of its former placement still take its changes
+   */
+  record Revive(Tombstone tombstone, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean moving)
+      implements ForTable {
+    public Revive(Tombstone tombstone) {
+      this(tombstone, false);
+    }
+
     @Override
     public Placement placement() {
       return tombstone.placement();
@@ -269,8 +278,8 @@ public sealed interface Mark {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long parkedPos)
       implements ForTable {}
 
-  /** Pauses or resumes the copying of one table. */
-  record Pause(Placement placement, boolean paused) implements ForTable {}
+  /** Pauses or resumes the copying of one table. Every shard gets it, as the table may move. */
+  record Pause(Placement placement, boolean paused) implements Mark {}
 
   /**
    * A reader found that the table does not have this shape.

@@ -15,6 +15,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
@@ -84,8 +85,7 @@ class LaneTransitionsTest {
     placement = new Placement(new TableName("public", "t"), "p.t", shared, List.of(0));
     settings = Fixtures.settings(format, stop, false, false, false, false, keep);
     ScriptedMerger first = new ScriptedMerger(spills, MergerState.EMPTY);
-    first.mark(new Mark.Pause(placement, true));
-    first.mark(new Mark.Pause(placement, false));
+    first.mark(new Mark.Revive(Tombstone.of(placement, List.of())));
     Deque<Reached> open = new ArrayDeque<>(List.of(new Reached(first.merger.save(), List.of())));
     Set<List<Object>> seen = new HashSet<>();
     Set<Object> parts = new HashSet<>();

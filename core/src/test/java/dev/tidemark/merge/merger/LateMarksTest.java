@@ -63,9 +63,18 @@ class LateMarksTest {
 
     shard.mark(new Mark.Low(TABLE, generation, 1, Range.ALL));
     shard.mark(new Mark.Pause(TABLE, false));
+    shard.mark(new Mark.Pause(TABLE, true));
     shard.mark(new Mark.Resnapshot(TABLE));
 
     assertThat(shard.merger.report(shard.pos, true).lanes()).isEmpty();
+  }
+
+  @Test
+  void aPauseHoldsForEveryPlacementOfItsTable() {
+    shard.mark(new Mark.Pause(TABLE.withVersion(1, 0), true));
+    shard.mark(shard.startOf(JSON));
+
+    assertThat(shard.lane().paused()).isTrue();
   }
 
   @Test

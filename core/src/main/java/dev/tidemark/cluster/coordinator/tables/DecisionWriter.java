@@ -86,7 +86,8 @@ final class DecisionWriter {
   private List<Capture> captures(List<Decision> decisions) {
     List<Capture> captures = new ArrayList<>();
     for (Decision decision : decisions) {
-      if (decision.mark() instanceof Mark.Start start && !moves.isLeaving(start.capture().name())) {
+      if (decision.mark() instanceof Mark.Start start
+          && !placements.isLeaving(start.capture().name())) {
         captures.add(start.capture());
       }
     }

@@ -92,7 +92,9 @@ public final class Families {
       return topics.aside(table, chosen);
     }
     return sharingSection(meant).filter(section -> !section.matches("(.*\\.)?\\*")).isPresent()
-        ? topics.place(table, parents, ShardChooser.byName(meant.topic(), meant.lanes(), shards))
+        ? topics
+            .place(table, parents, ShardChooser.byName(meant.topic(), meant.lanes(), shards))
+            .with(Placement.Tie.ROOT)
         : meant;
   }
 

@@ -65,7 +65,10 @@ record MovePlanner(
     List<LaneProgress> lanes = progress.lanes(record.placement());
     long seq = Math.max(leastSeq, lastSeq(record, lanes));
     return record
-        .movedTo(destination, leaving(record, table, lanes), (seq / SEQ_STRIDE + 2) * SEQ_STRIDE)
+        .movedTo(
+            destination,
+            leaving(record, table, destination, lanes),
+            (seq / SEQ_STRIDE + 2) * SEQ_STRIDE)
         .withRelation(table.relation());
   }
 
@@ -85,11 +88,12 @@ record MovePlanner(
   }
 
   /**
-   * Rows are kept only of a table that has left its root. One that is still under it emits them
-   * again, as after a rename. A topic that the config gives up stays as it is, since a sink that
-   * reads both would meet its deletes in no order.
+   * Rows are kept only of a table that has left its root and its topic. Any other emits them again,
+   * as after a rename. A topic that the config gives up stays as it is, since a sink that reads
+   * both would meet its deletes in no order.
    */
-  private Leaving leaving(TableRecord record, Listing table, List<LaneProgress> lanes) {
+  private Leaving leaving(
+      TableRecord record, Listing table, Placement destination, List<LaneProgress> lanes) {
     Placement placed = record.placement();
     if (table.parents().equals(record.parents())
         && config.topics().conflict(placed, table.parents()).isPresent()) {
@@ -97,12 +101,14 @@ record MovePlanner(
     }
     Admission admission = record.admission();
     Attachment was = admission == null ? null : admission.attachment();
+    boolean leftItsRoot =
+        was == null
+            ? !table.parents().equals(record.parents())
+            : was.root() != table.attachment().root();
     boolean gone =
         (admission != null && admission.relation() != table.relation())
             ? Retirements.hasGone(record, existing.get(admission.relation()))
-            : was == null
-                ? !table.parents().equals(record.parents())
-                : was.root() != table.attachment().root();
+            : leftItsRoot && !destination.topic().equals(placed.topic());
     return gone && Retirements.keeps(config, record, lanes) ? Leaving.KEEP : Leaving.DELETE;
   }
 

@@ -99,7 +99,8 @@ final class Moves {
 
   /** In place of a confirmed start, a table that is leaving gets the lanes that take its events. */
   Decision review(Decision decision) {
-    return decision.mark() instanceof Mark.Start start && isLeaving(start.placement().table())
+    return decision.mark() instanceof Mark.Start start
+            && placements.isLeaving(start.placement().table())
         ? new Decision(
             start.placement(),
             new Mark.Created(start.capture(), false, false, false, null, start.describedAfter()),
@@ -114,11 +115,6 @@ final class Moves {
     return lanes.stream()
         .anyMatch(
             lane -> lane.state() != TableState.PENDING || !Objects.equals(lane.eventsTo(), 0L));
-  }
-
-  boolean isLeaving(TableName table) {
-    TableRecord record = placements.record(table);
-    return record != null && record.leaving() != null;
   }
 
   /** Whether a move awaits a look, which should then come soon. */

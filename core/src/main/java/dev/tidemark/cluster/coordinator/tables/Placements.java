@@ -77,7 +77,7 @@ final class Placements {
         .flatMap(table ->
             Stream.ofNullable(tombstones.get(table.table()))
                 .filter(dead -> dead.placement().version() == table.version()))
-        .<Mark>map(Mark.Revive::new)
+        .<Mark>map(dead -> new Mark.Revive(dead, isLeaving(dead.placement().table())))
         .toList();
   }
 
@@ -91,6 +91,11 @@ final class Placements {
 
   @Nullable TableRecord record(TableName table) {
     return records.get(table);
+  }
+
+  boolean isLeaving(TableName table) {
+    TableRecord record = records.get(table);
+    return record != null && record.leaving() != null;
   }
 
   /** Whether the table has moved on from this placement. */
