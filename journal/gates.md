@@ -87,7 +87,10 @@ Such a table went by its section alone. So `RENAME pan TO old; ADD pan` leaked i
 | Compare the listed column's `xmin` with its table's | Shows that the column has always had its name, until a dump and restore. That is inference. Not built. |
 | **Its other columns are doubted until `allow` (chosen)** | One condition in `GateRules`. It costs a command for each restricted table after a lost catalog, a birth in a gap or a wider `include`. Tables with no section had that already. |
 
-First tables are exempt. So is a partition with a sibling whose gate denies no more than the lists, as partitions rename their columns together.
+*Wrong at first:* that covered only the coordinator's edits. A table with no section, or one that arrived in the backlog, could still pass (read in `FirstGates`).
+So `new-epoch` now stores a shut gate that no table claims if the config has exclusions and the gates are gone. A first exclusion that comes with a new epoch looks the same, and waits too.
+
+First tables are exempt until a shard reports a gap, in which another may take a first name (seed 224047). So is a partition with a sibling whose gate denies no more than the lists, as partitions rename their columns together.
 The simulator now moves secrets in every table but a first one that has no gate yet. It still removes disguised secrets, and those of tables with no gate, before a restore's new epoch (50).
 
 ## Scripts that were copied

@@ -57,6 +57,38 @@ Medians of 40, in ms, on PostgreSQL 18 with no fsync, on a machine that eight ot
 Within one transaction the cost is not flat: 1,000 tables took 13 s and 4,000 took 108 s, against 0.8 and 4.8 s with no triggers. The time was in the functions that have an exception block,
 as ending a subtransaction is slow once a transaction has touched many relations. Saving three of its eight subtransactions made no difference that one run on that machine could show. Most of the rest belong to the nested `ALTER TABLE`, whose triggers cannot be skipped by any sign that a user could not forge.
 
+### Large transactions, again
+
+`perf` showed why: each subtransaction's end walks the transaction's pending files, locks and relations (`AtSubCommit_smgr` 14%, `LockReassignOwner` 11%, `AtEOSubXact_cleanup` 10%). So fewer is not enough, and there must be none.
+After a hundred tables have been taken in with no error, the triggers run the same code with no exception block. Nothing is skipped, so a forged sign only fails its own transaction. The price is that a later error fails the migration.
+That alone took 1,600 tables from 19.1 to 15.3 s. `LockReassignOwner` stayed, as it also runs when a cursor with many locks is closed, so two loops lost theirs. That step was not timed by itself.
+
+One run each, on PostgreSQL 18, at a load of up to 170 on 32 cores. The last two rows are medians of 21.
+
+| | no triggers: 400 | 4,000 | before: 400 | 4,000 | now: 400 | 4,000 |
+|---|---|---|---|---|---|---|
+| All tables in one transaction, s | 1.0 | 6.7 | 4.6 | 83 | 3.7 | 35 |
+| `REVOKE`, ms | 0.1 | 0.1 | 0.4 | 1.6 | 0.3 | 3.0 |
+| `DETACH` and `ATTACH` among that many partitions, ms | 2.1 | 22 | | | 15 | 59 |
+
+**Not fixed:** the last two, whose code is as before. PostgreSQL names neither a `REVOKE`'s tables nor the partition. Its own `ATTACH` and `DETACH` grow with the partitions too.
+
+## Tables that nothing announced
+
+Two cases had neither events nor a gap: a rename under the triggers of 0.5.0, and a trigger that failed. Both now leave a fact in the journal.
+
+| option | verdict |
+|---|---|
+| `upgrade` opens every shard's gap | Also covers a table that comes and goes under the old triggers, but gives every upgrade a gap. |
+| The relay takes each old definition for an arrival | Has events, but renumbers the entries of a transaction that an old relay journaled in part. |
+| **`Mark.Named` at the commit, for a routed table under a new name (chosen)** | The new name gets a lane and a gap. Relays that disagree leave out the same number. |
+| **A failed trigger logs relation 0, or its command fails (chosen)** | Every shard opens its own gap until a roll call, and every free name's lane counts as missing. |
+
+*Wrong at first:* the relay asked at the commit whether the name was new, when a drop in that transaction had ended the route. 300 seeds passed, and the test on real processes failed.
+
+A `Watch` carries its list's token, as a `Retire` does, so one that is older than a rename claims nothing. A pipeline is new until the coordinator has placed a table, whatever the relay has.
+A `TRUNCATE` with no place in its table's topic goes to `early`. `check --sql` refuses to replace an earlier release's objects before `upgrade` has run.
+
 ## What failed on the way
 
 - `selected()` tested `exclude` only through `pg_partition_ancestors`, which is empty for a plain table. Every excluded table was published. The first test found it.
@@ -81,5 +113,5 @@ A mark after each such cause would need a saved flag in every merger, which is n
 
 - **Of 37:** the rows of `CREATE TABLE AS` come in the copy and not as events, because PostgreSQL writes them before any trigger can publish the table; and a table that waits for a grant or
   behind an exclusion has a gap, because it cannot be both held back and captured.
-- A `TRUNCATE` before the first start is a gap of one transaction. A `truncate` in `early` would be new to consumers of 0.5.0.
-- 91 and 92 announce a gap that is not there. Neither fell out.
+- Under the old triggers, a plain table that is made and dropped in the stop leaves nothing in the log.
+- A frozen relay can still give a forgotten table a route, and so a false gap. The relay still reads the whole journal at its first placement.

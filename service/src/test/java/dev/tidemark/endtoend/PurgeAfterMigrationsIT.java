@@ -97,8 +97,7 @@ class PurgeAfterMigrationsIT {
             "ALTER TABLE %s RENAME pan TO raw; ALTER TABLE %1$s ADD pan text".formatted(table));
       }
       secrets.exclude(Map.of("idle", List.of("raw"), "busy", List.of("raw")));
-      rig.startNodes();
-      secrets.awaitLive();
+      startAndAllow(secrets, "public.cards");
 
       assertThat(rig.run("check").out())
           .contains("of public.idle may hold", "of public.busy may hold");
@@ -215,8 +214,7 @@ class PurgeAfterMigrationsIT {
       rig.set("on_lost_history", "restart");
       secrets.createCards("pay");
       secrets.exclude(Map.of("pay", List.of("pan")));
-      rig.startNodes();
-      secrets.awaitLive();
+      startAndAllow(secrets, "public.pay");
 
       assertThat(rig.run("check").out()).contains("of public.cards may hold");
       assertThat(rig.run("purge", "--yes").err()).contains("rig.public.cards");
@@ -244,6 +242,16 @@ class PurgeAfterMigrationsIT {
       assertThat(rig.run("purge", "--yes").err()).contains("a replica of rig.public.t");
       assertThat(rig.run("tail", "t").out()).contains("withheld");
     }
+  }
+
+  /** In a new epoch, a restricted table that no gate has known waits for the operator. */
+  private static void startAndAllow(Secrets secrets, String table) {
+    Rig rig = secrets.rig;
+    rig.startNodes();
+    Programs.await(
+        table + " waits", () -> rig.run("status").out().contains("tidemark allow " + table));
+    rig.run("allow", table).succeeded();
+    secrets.awaitLive();
   }
 
   private static int replicasInSync(Admin admin) {
