@@ -132,7 +132,7 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 - [keyed-sinks.md](keyed-sinks.md#what-is-left) has what is left for sinks that go by key.
 - A name that was used only within what Kafka lost counts from 1 again. After a restore of both Kafka and the source, only the operator's clock puts the base above the lost `seq`s.
 - After a lost catalog in a pipeline with exclusions, every table without `exclude_columns` waits for `allow`.
-- `LongTrialsIT.withLostTopics` has not passed: 208 findings in each trial, of which those printed were gaps from 0. The checker was then loosened (10 above), and the trial not run again.
+- `LongTrialsIT.withLostTopics` has passed once on PostgreSQL, under the stricter checker. Its case on the store has not been run.
 - From reading: if catalog, progress, journal and checkpoints are all lost, tables fail as another program's.
 - Issue 79 stays, as that search is the only detector of a catalog that goes back with its receipts.
 
