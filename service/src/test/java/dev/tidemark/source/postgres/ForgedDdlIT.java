@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A role that can read the secret announces DDL that never happened, while the tables are written.
+ * The receipts are lost each time, as in a crash, so the relay believes it.
  */
 class ForgedDdlIT {
   /** Each makes an announcement out of the table's id, and its true definition {@code d}. */
@@ -46,10 +47,13 @@ class ForgedDdlIT {
                         "SELECT json_build_object(%s) FROM (SELECT '%s'::regclass::oid::bigint) t (id), to_jsonb(@name@.describe(id::oid)) d")
                     .formatted(LIES.get(index), tables.get(index).name()));
         server.execute(
+            "BEGIN",
+            names.sql("TRUNCATE @name@.tidemark_scratch_receipts"),
             "SET ROLE analyst",
             names
                 .sql(ForgeryIT.FORGERY)
-                .formatted("D", "convert_to(" + Names.literal(lie) + ", 'UTF8')"));
+                .formatted("D", "convert_to(" + Names.literal(lie) + ", 'UTF8')"),
+            "COMMIT");
         rig.awaitWrites(500);
       }
 

@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.Source;
@@ -11,6 +12,7 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.log.MarkCipher;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.KnownIssue;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -53,13 +55,83 @@ class ForgeryIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"G, @name@.accepted_guard()::bytea", "D, bytea 'no JSON'", "?, bytea ''"})
+  @CsvSource({
+    "G, @name@.accepted_guard()::bytea",
+    "D, bytea 'no JSON'",
+    "?, bytea ''",
+    "D, bytea '{\"cause\": \"UNKNOWN\"}'",
+    "E, bytea '[]'",
+    "U, bytea ''"
+  })
   void aMessageThatNoTailCanPassCostsAGap(String kind, String payload) {
     database.events();
     database.disconnect();
+    assertPassedOver(forge(kind, payload));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          D | null
+          D | {"relation": 1}
+          D | {"cause": "VALUES", "relations": [null]}
+          D | {"cause": "VALUES", "relation": 1, "definition": {"attributes": [{}]}}
+          E | [null]
+          E | [{"relation": 1}]
+          """)
+  void soDoesOneThatLacksAFieldThoughTheReceiptsAreLost(String kind, String json) {
+    database.events();
+    database.disconnect();
+    long forged = forge(kind, "bytea " + Names.literal(json));
+    loseReceipts();
+
+    assertPassedOver(forged);
+  }
+
+  @Test
+  @KnownIssue("a false announcement is believed if the source crashes before the relay reads it")
+  void andAWellFormedOne() {
+    Shape shape = capturedWithNoRelay();
     long forged =
-        LogSequenceNumber.valueOf(database.query(names.sql(FORGERY.formatted(kind, payload))))
-            .asLong();
+        forge("D", "bytea '{\"cause\": \"VALUES\", \"relation\": " + shape.relation() + "}'");
+    loseReceipts();
+
+    assertPassedOver(forged);
+  }
+
+  @Test
+  void trueDdlCountsThoughAnOlderDumpHasReplacedItsReceipt() {
+    Shape shape = capturedWithNoRelay();
+    database.execute(
+        names.sql("CREATE TEMP TABLE dump AS TABLE @name@.tidemark_scratch_receipts"),
+        "ALTER TABLE t ALTER n TYPE int USING 3");
+    loseReceipts();
+    database.execute(names.sql("INSERT INTO @name@.tidemark_scratch_receipts TABLE dump"));
+
+    assertThat(database.alterations(shape)).anyMatch(LogRecorder.Altered::imagesChanged);
+  }
+
+  private Shape capturedWithNoRelay() {
+    database.execute("CREATE TABLE t (n int)");
+    Shape shape = database.capture("t");
+    database.disconnect();
+    return shape;
+  }
+
+  /** As a crash does. */
+  private void loseReceipts() {
+    database.execute(names.sql("TRUNCATE @name@.tidemark_scratch_receipts"));
+  }
+
+  private long forge(String kind, String payload) {
+    return LogSequenceNumber.valueOf(database.query(names.sql(FORGERY.formatted(kind, payload))))
+        .asLong();
+  }
+
+  private void assertPassedOver(long forged) {
+    database.session().mark(List.of(new byte[1]));
     Source source = database.source();
 
     for (int tries = 0; tries < 3; tries++) {

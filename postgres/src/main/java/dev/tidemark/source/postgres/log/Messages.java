@@ -36,6 +36,7 @@ public final class Messages {
   private final String guard;
   private final boolean readsSpares;
   private final MarkReader marks;
+  private final Receipts receipts;
   private final MessageDigest sha256;
 
   Messages(
@@ -43,6 +44,7 @@ public final class Messages {
       Secrets secrets,
       SecretWatch secretWatch,
       MarkReader marks,
+      Receipts receipts,
       String guard,
       boolean readsSpares) {
     this.readsSpares = readsSpares;
@@ -51,6 +53,7 @@ public final class Messages {
     this.secretWatch = secretWatch;
     this.guard = guard;
     this.marks = marks;
+    this.receipts = receipts;
     try {
       sha256 = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
@@ -91,6 +94,9 @@ public final class Messages {
     }
     int kind = body.readByte();
     Slice payload = body.rest();
+    if (kind != 'M' && kind != 'G') {
+      receipts.require(pos);
+    }
     switch (kind) {
       case 'M' -> marks.read(payload, pos).ifPresent(transaction::addMark);
       case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);

@@ -110,7 +110,7 @@ public final class PostgresTail implements LogTail {
     SecretWatch secretWatch = new SecretWatch(connect, names, secrets, end);
     long keylessUntil = database.number(names.sql("SELECT @name@.keyless_until()"));
     MarkReader marks = new MarkReader(options.markKey().get(), secrets, keylessUntil);
-    Messages messages = new Messages(names, secrets, secretWatch, marks, guard, readsSpares);
+    long receiptsSince = database.number(names.sql("SELECT @name@.receipts_since()"));
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     database.execute(RAISE_DECODING_MEMORY);
     database.execute(
@@ -134,8 +134,12 @@ public final class PostgresTail implements LogTail {
         throw wire.readError();
       }
     }
+    Database beside = connector.openRightsWatch();
+    Receipts receipts = new Receipts(beside, names, receiptsSince);
+    Messages messages =
+        new Messages(names, secrets, secretWatch, marks, receipts, guard, readsSpares);
     decoder = new LogDecoder(wire, text, messages, gates, options, recentTxid);
-    rights = new RightsWatch(connector.openRightsWatch(), names, gates);
+    rights = new RightsWatch(beside, names, gates);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
     shutdownWatch.start();
   }

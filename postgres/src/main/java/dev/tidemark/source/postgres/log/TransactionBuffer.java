@@ -109,7 +109,7 @@ final class TransactionBuffer implements AutoCloseable {
 
   /** Their tables' definitions follow. */
   void addEdits(Slice json) {
-    for (Occasion.Edit edit : Definition.JSON.readValue(json.text(), Occasion.Edit[].class)) {
+    for (Occasion.Edit edit : Payloads.parse(json, Occasion.Edit[].class)) {
       edits.put(edit.relation(), edit);
     }
   }

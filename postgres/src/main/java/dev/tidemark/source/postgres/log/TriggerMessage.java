@@ -28,8 +28,7 @@ record TriggerMessage(
     @Nullable Map<Long, Attachment> attachments) {
 
   static TriggerMessage parse(Slice json) {
-    return Definition.JSON.readValue(
-        json.array(), json.offset(), json.length(), TriggerMessage.class);
+    return Payloads.parse(json, TriggerMessage.class);
   }
 
   List<DdlChange> alterations() {

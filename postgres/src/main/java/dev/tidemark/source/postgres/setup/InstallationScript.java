@@ -19,6 +19,7 @@ final class InstallationScript {
       List.of(
           "state.sql",
           "slot.sql",
+          "receipts.sql",
           "latest.sql",
           "types.sql",
           "describe.sql",

@@ -90,10 +90,16 @@ CREATE OR REPLACE FUNCTION @name@.emit(kind text, payload bytea) RETURNS pg_lsn
 LANGUAGE plpgsql AS $$
 DECLARE
   body bytea := '\x01'::bytea || convert_to(kind, 'UTF8') || payload;
+  logged pg_lsn;
 BEGIN
-  RETURN pg_logical_emit_message(true, '@name@',
+  logged := pg_logical_emit_message(true, '@name@',
     sha256((SELECT secret FROM @name@.tidemark_state)
            || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body);
+  -- A mark proves itself, and a false alarm costs no more than any forgery that is found out.
+  IF kind NOT IN ('M', 'G') AND to_regclass('@name@.tidemark_scratch_receipts') IS NOT NULL THEN
+    INSERT INTO @name@.tidemark_scratch_receipts VALUES (logged - '0/0') ON CONFLICT DO NOTHING;
+  END IF;
+  RETURN logged;
 END $$;
 
 -- The main publication and the spares of spares.sql. The ids are numbers, so that a test against

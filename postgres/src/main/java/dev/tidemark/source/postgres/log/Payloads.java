@@ -1,0 +1,45 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.postgres.catalog.Definition;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Parses messages' JSON. A null that its type does not allow must never get into the journal. */
+final class Payloads {
+  private Payloads() {}
+
+  static <T> T parse(Slice json, Class<T> type) {
+    T value = Definition.JSON.readValue(json.array(), json.offset(), json.length(), type);
+    if (!isWhole(value)) {
+      throw new ImpasseException("a signed message lacks a field");
+    }
+    return value;
+  }
+
+  private static boolean isWhole(@Nullable Object value) {
+    return switch (value) {
+      case null -> false;
+      case Object[] items -> isWhole(Arrays.asList(items));
+      case Map<?, ?> map -> isWhole(map.values());
+      case Collection<?> items -> items.stream().allMatch(Payloads::isWhole);
+      case Record whole ->
+          Arrays.stream(whole.getClass().getRecordComponents()).allMatch(one -> has(whole, one));
+      default -> true;
+    };
+  }
+
+  private static boolean has(Record whole, RecordComponent field) {
+    try {
+      field.getAccessor().setAccessible(true);
+      Object value = field.getAccessor().invoke(whole);
+      return isWhole(value)
+          || (value == null && field.getAnnotatedType().isAnnotationPresent(Nullable.class));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
