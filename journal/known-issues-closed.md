@@ -86,7 +86,7 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 - **7.** In a topic of unrelated tables nothing is promised across tables, because two may hold one key at once.
 - **37.** The rows of `CREATE TABLE AS` come in the copy, as PostgreSQL writes them before any trigger runs, and a table that waits for a grant or behind an exclusion has a gap.
 - **50†.** A secret that takes a captured column's name, with all names left as they were, in a restore from a dump or the stop for an upgrade from 0.4.0, is emitted, because the catalog then looks as if the values had been copied.
-- **53†.** A role that can read the source's secret can announce false DDL, which costs a gap or a copy or stops the relay, because the triggers must sign while no node runs.
+- **53†.** A role that can read the source's secret can cause a gap, and its false DDL is believed, with wrong rows or a leak, if it lies in the backlog of a crash or a failover, because the triggers must sign while no node runs and their receipts cannot be logged ([receipts.md](receipts.md)).
 - **54†.** A renamed secret that the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. If only Kafka does, the table waits (`KafkaGoesBackIT.theyDoEvenIfALostHistoryIsToRestartByItself`).
 
 ## Tests that are weaker
@@ -179,7 +179,7 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 
 ### Trust
 
-- A forged announcement with null fields can stop the relay. A forged drop with a forged namesake gets its gap only after progress has passed it.
-- Forged definitions feed gates and `schemas`, so `"evolve"` must not take an announcement as proof.
+- In the backlog of a crash, a forged drop with a forged namesake gets its gap only after progress has passed it.
+- There, forged definitions also feed gates and `schemas`, so `"evolve"` must not take an announcement as proof.
 - `status` gives no reason while a read is silent.
-- Not run: forgeries in the simulator or against `debezium` tables and gates, Spock, pgactive, BDR and Aurora. The `BEGIN` inside a transaction was not reproduced, and is now refused.
+- Not run: forgeries in the simulator, Spock, pgactive, BDR and Aurora. The `BEGIN` inside a transaction was not reproduced, and is now refused.

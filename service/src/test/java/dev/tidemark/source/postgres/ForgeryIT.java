@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.MarkKey;
@@ -12,7 +13,6 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.log.MarkCipher;
 import dev.tidemark.testing.PostgresServer;
-import dev.tidemark.KnownIssue;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
