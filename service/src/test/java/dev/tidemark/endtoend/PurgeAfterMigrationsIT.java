@@ -97,7 +97,8 @@ class PurgeAfterMigrationsIT {
             "ALTER TABLE %s RENAME pan TO raw; ALTER TABLE %1$s ADD pan text".formatted(table));
       }
       secrets.exclude(Map.of("idle", List.of("raw"), "busy", List.of("raw")));
-      startAndAllow(secrets, "public.cards");
+      rig.startNodes();
+      secrets.awaitLive();
 
       assertThat(rig.run("check").out())
           .contains("of public.idle may hold", "of public.busy may hold");
@@ -192,8 +193,7 @@ class PurgeAfterMigrationsIT {
       secrets.createCards("cards");
       secrets.sql("ALTER TABLE cards RENAME pan TO raw; ALTER TABLE cards ADD pan text");
       secrets.exclude(Map.of("cards", List.of("raw")));
-      rig.startNodes();
-      secrets.awaitLive();
+      startAndAllow(secrets, "public.cards");
 
       rig.run("purge", "--yes").succeeded();
 
