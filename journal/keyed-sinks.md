@@ -37,7 +37,7 @@ A new epoch wipes that memory, and an earlier release never had it. The topic ha
 ## Wrong guesses
 
 - *An inherited lane should report its settings.* Consumers and the oracles take those for a start. 16 of 300 seeds failed, for that and two other causes.
-- *All debts can share the epoch's base.* A table that was moving has two placements, and both used the same seqs (1 of 100 runs with partitions). The arriving one now begins 10^10 higher.
+- *All debts can share the epoch's base.* A table that was moving has two placements, and both used the same seqs (1 of 100 runs with partitions). Each version of a placement now begins 10^10 higher than the last.
 - *A tombstone always raises the early seq first.* Not if a retire mark has settled the debt before a namesake comes (1 of 100).
 - The suspected tombstone of a move was only half the cause: a blank lane also had nothing to empty at a retire mark.
 

@@ -88,16 +88,12 @@ record Debts(
     }
     Abandoned owed =
         owed(last, earlier.keptIn(lane), settings.keepOnDrop() ? earlier.seqs().get(lane) + 1 : 1);
-    boolean arriving =
-        table.version() > 0
-            && table.version() >= record.placement().version()
-            && (last == null || last.settings() == null);
+
     return Optional.of(
             new Debt(
                 new Capture(shape, table, settings, List.of()),
                 last,
-                owed.orPartial(wentBack || (last != null && last.lacksRecords())),
-                arriving))
+                owed.orPartial(wentBack || (last != null && last.lacksRecords()))))
         .filter(_ -> owes);
   }
 

@@ -38,6 +38,7 @@ final class FamilyOracle implements Judge {
   private final World world;
   private final Database database;
   private final Setup setup;
+  private final Set<Placement.Id> joined = new HashSet<>();
   private final Map<Oracle.LaneId, List<Oracle.Sent>> records = new HashMap<>();
   private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
   private final Map<Run, Long> seqs = new HashMap<>();
@@ -142,6 +143,12 @@ final class FamilyOracle implements Judge {
           lane.state() != TableState.FAILED || lane.retry() || mayAsk, "failed: %s", lane.error());
       if (lane.gap() != null) {
         gaps.computeIfAbsent(lane.placement().table(), _ -> new HashSet<>()).add(lane.gap());
+      }
+      if (lane.placement().version() > 0
+          && !lane.placement().parents().isEmpty()
+          && joined.add(lane.placement().id())) {
+        // Its move within the family was decided before any detach, so it was not live then.
+        edges.keep(lane.placement().table(), List.of());
       }
       if (lane.placement().version() > 0 && lane.state() == TableState.LIVE) {
         world.count("live after a move");

@@ -342,13 +342,14 @@ final class Oracle implements Judge {
       }
       kept.reported(earlier, lane, mirror.livePos);
       count(id, lane.firstSeq() - 1);
-      if (!canTruncate && excuses.hasBeenBlank(report.shard()) && mirror.seq < lane.firstSeq()) {
+      boolean afresh = excuses.hasBeenBlank(report.shard()) || emptied.contains(id.table());
+      if (!canTruncate && afresh && lane.parked() == null && mirror.seq < lane.firstSeq()) {
         beginAfresh(id, mirror, lane);
       }
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
-          && !excuses.hasEverLost(report.shard())
+          && !(canTruncate && excuses.hasEverLost(report.shard()))
           && !excuses.givenUp.contains(id.table())
-          && !excuses.hasBeenBlank(report.shard())
+          && !afresh
           && !mirror.counts.isEmpty()) {
         world.count("rows left to a namesake");
         LaneProgress leaver = earlier == null || earlier.settings() == null ? lane : earlier;
@@ -376,7 +377,9 @@ final class Oracle implements Judge {
       // A lane that has started blank counts nothing until its start has been delivered.
       boolean blank =
           excuses.hasBeenBlank(report.shard())
-              && (lane.settings() == null || (lane.parked() != null && lane.seq() == 0));
+              && (lane.settings() == null
+                  || (lane.parked() != null
+                      && lane.seq() == (earlier == null ? 0 : earlier.seq())));
       require(
           (lane.seq() >= mirror.seq && (lane.parked() != null || countsAll(id, report))) || blank,
           "progress has gone back: %s",

@@ -131,7 +131,11 @@ final class Secrets {
   /** For a pipeline's first tables, the config's names are all that says what is secret. */
   private boolean mayGoByItsSection(Relation table) {
     TableRecord record = broker.tables.of(table.name);
-    return !hasGate(table) && (!database.anyStarted || (record != null && record.first()));
+    boolean listed =
+        broker.tables.all().values().stream()
+            .anyMatch(one -> one.first() || one.admission() != null);
+    return !hasGate(table)
+        && (!database.anyStarted || !listed || (record != null && record.first()));
   }
 
   private boolean hasGate(Relation table) {

@@ -136,8 +136,12 @@ public final class Planner implements Planning {
     tables = new LinkedHashMap<>();
     for (CopyView view : copies) {
       TableName name = view.capture().name();
+      if (tables.containsKey(name)) {
+        // Tasks go by the name, so of a table's two placements the later one waits.
+        continue;
+      }
       TablePlan table = gone.get(name);
-      if (table != null && table.generation() == view.generation()) {
+      if (table != null && table.isOf(view)) {
         gone.remove(name);
         table.see(view);
       } else {

@@ -76,6 +76,11 @@ final class TablePlan {
     readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);
   }
 
+  boolean isOf(CopyView other) {
+    return generation() == other.generation()
+        && table.capture().placement().id().equals(other.capture().placement().id());
+  }
+
   long generation() {
     return generation;
   }

@@ -151,7 +151,9 @@ final class RestoreDetector {
   /** Records that the journal can now be compared, and is about to have something to lose. */
   void introduced(Catalog.Binding accepted) {
     if (accepted.history().isNew()) {
-      bind(accepted.with(new History(accepted.history().seqBase(), false, null)));
+      bind(
+          accepted.with(
+              new History(accepted.history().seqBase(), false, accepted.history().halt())));
     }
   }
 

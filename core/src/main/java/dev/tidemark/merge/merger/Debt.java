@@ -12,19 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param capture what its deletes or its truncate are written with, unless a start brings another
  * @param last null if no report of the lane is left
- * @param arriving whether its table has moved here, and has yet to start
  */
-public record Debt(
-    Capture capture, @Nullable LaneProgress last, Abandoned records, boolean arriving) {
-  /** More than the deletes of the placement that it has left, which count from the same base. */
-  private static final long LEAVING_SEQS = 10_000_000_000L;
+public record Debt(Capture capture, @Nullable LaneProgress last, Abandoned records) {
 
   SavedLane lane(long seqBase) {
     LaneEmitter.Saved emitted =
         last == null
             ? new LaneEmitter.Saved(records.fromSeq() - 1, 0, records.fromSeq(), Digest.EMPTY)
             : new LaneEmitter.Saved(last.seq(), last.earlySeq(), last.firstSeq(), last.digest());
-    Count count = new Count.GivenUp(seqBase + (arriving ? LEAVING_SEQS : 0), records);
+    Count count = new Count.GivenUp(capture.placement().baseAfter(seqBase), records);
     return SavedLane.blank(
         capture.placement(),
         new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture, false));

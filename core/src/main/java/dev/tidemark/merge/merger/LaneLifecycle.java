@@ -184,7 +184,12 @@ final class LaneLifecycle {
   private static void named(LaneState lane, Mark.Named named) {
     if (lane.alteredBy() != lane.shard.transaction.txid()) {
       takeName(lane, false, named.namesake());
-      lane.note(new Events.Claim(named.relation(), false));
+      // A relay that reads the log again may name a placement that was chosen since.
+      boolean awaited =
+          named.moving()
+              && (lane.events() instanceof Events.Unseen
+                  || lane.events().left(Events.Departure.AWAITED));
+      lane.note(awaited ? Events.Simple.AWAIT : new Events.Claim(named.relation(), false));
     }
     if (lane.work() instanceof Work.Retired && lane.events() instanceof Events.Missing) {
       lane.move(Work.Step.REOPEN);
@@ -192,7 +197,8 @@ final class LaneLifecycle {
   }
 
   private static void takeName(LaneState lane, boolean afterALoss, @Nullable Tombstone namesake) {
-    if (afterALoss && lane.events() instanceof Events.Unseen) {
+    // A lane with a debt has heard the rename that came just before.
+    if (afterALoss && !lane.events().following() && lane.events().eventsTo(lane.shard.pos()) == 0) {
       lane.note(new Events.Break(0));
     }
     lane.noteAltered();

@@ -47,9 +47,10 @@ final class LaneStarter {
       return;
     }
     // A lane that knows no table cannot know what an earlier history has left in its topic.
-    boolean rebased = !lane.hasTable() && start.seqBase() > output.emitter.save().seq();
+    long base = lane.placement.baseAfter(start.seqBase());
+    boolean rebased = !lane.hasTable() && base > output.emitter.save().seq();
     if (rebased) {
-      output.giveUp(start.seqBase(), false);
+      output.giveUp(base, false);
     } else if (start.seqBase() > 0
         && lane.hasTable()
         && !output.isStarted()

@@ -76,7 +76,10 @@ final class SourceChanges {
       lane.output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }
     if (hasName) {
-      lane.note(new Events.Claim(relation, true));
+      // Until a move's mark, the name's former lanes answer for it.
+      if (!lane.events().left(Events.Departure.AWAITED)) {
+        lane.note(new Events.Claim(relation, true));
+      }
 
     } else if (lane.output.isOf(relation)) {
       disown(lane);

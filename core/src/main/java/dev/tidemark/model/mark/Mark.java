@@ -105,8 +105,10 @@ public sealed interface Mark {
   /**
    * This transaction has described the relation under a name at which the relay has not seen it
    * arrive. A lane that has heard that description learns nothing from it.
+   *
+   * @param moving as in {@link Revive}
    */
-  record Named(Placement placement, long relation, @Nullable Tombstone namesake)
+  record Named(Placement placement, long relation, @Nullable Tombstone namesake, boolean moving)
       implements ForTable {}
 
   /**

@@ -35,6 +35,8 @@ public record Placement(
         List<Integer> partitions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LaneKey laneKey,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tie tie) {
+  /** More records than a lane emits between the last report and the mark that stops it. */
+  public static final long SEQ_STRIDE = 10_000_000_000L;
 
   /** How a table's topic depends on what the table is attached to. */
   public enum Tie {
@@ -68,6 +70,14 @@ public record Placement(
   /** For a table that is no partition. */
   public Placement(TableName table, String topic, boolean shared, List<Integer> shards) {
     this(table, topic, shared, shards, List.of());
+  }
+
+  /**
+   * Where its lanes count from after a lost history with this base. Each of a table's placements
+   * has its own, as one that it has left may yet delete its rows.
+   */
+  public long baseAfter(long seqBase) {
+    return seqBase == 0 ? 0 : seqBase + version * SEQ_STRIDE;
   }
 
   public Id id() {

@@ -88,7 +88,8 @@ public record Tombstone(
   }
 
   /** For a namesake's mark. Below the base, its seqs may be from before a loss. */
-  public Tombstone above(long seqBase, boolean mayLeaveRows) {
+  public Tombstone above(long epochsBase, boolean mayLeaveRows) {
+    long seqBase = placement.baseAfter(epochsBase);
     return seqs.stream().allMatch(seq -> seq >= seqBase)
         ? this
         : and(base(placement, seqBase, mayLeaveRows));

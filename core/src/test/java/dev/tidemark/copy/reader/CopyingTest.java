@@ -225,6 +225,16 @@ class CopyingTest {
   }
 
   @Test
+  void twoPlacementsOfOneTableAreReadThoughOneMarkBeganBoth() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    crew.neighbour = new FakeCopy(NO_INDEX, FakeTable.SHAPE, 1);
+
+    crew.runUntil(crew.neighbour::complete);
+    finish(crew);
+    assertThat(crew.neighbour.output).isEqualTo(crew.copy.output);
+  }
+
+  @Test
   void aScanThatBeganWhileALargerTableWasPausedGoesOnWhenThatResumes() {
     Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
     Shape shape = FakeTable.SHAPE;

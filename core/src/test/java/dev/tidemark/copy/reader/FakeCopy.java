@@ -66,7 +66,12 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   }
 
   FakeCopy(List<Integer> chunkColumns, Shape shape) {
-    Placement placement = new Placement(shape.name(), "topic", false, List.of(0));
+    this(chunkColumns, shape, 0);
+  }
+
+  FakeCopy(List<Integer> chunkColumns, Shape shape, int version) {
+    Placement placement =
+        new Placement(shape.name(), "topic", false, List.of(0)).withVersion(version, 0);
     capture =
         new Capture(
             shape,

@@ -329,6 +329,16 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
+  void theBeginningOfAnEpochLiftsNoShardsHalt() {
+    Halt halt = Halt.of(0, "it is lost");
+    binding = binding.with(new History(0, true, halt));
+
+    new RestoreDetector(this, this).introduced(binding);
+
+    assertThat(binding.history()).isEqualTo(new History(0, false, halt));
+  }
+
+  @Test
   void aSiblingTimelineHalts() {
     last = Fixtures.lineage(1, 1, 0, 0, 0, 2, 0);
 

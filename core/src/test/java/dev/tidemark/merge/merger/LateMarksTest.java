@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -10,6 +11,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +54,17 @@ class LateMarksTest {
     shard.mark(new Mark.FreshCopy(TABLE, 5000, false, List.of(0L), 90L));
 
     assertThat(shard.merger.isReplayable()).isTrue();
+  }
+
+  @Test
+  void aNameThatIsReadAgainAfterAMoveWasDecidedCostsTheNewLaneNoGap() {
+    Capture moved = Samples.capture(TABLE.withVersion(1, 0), Format.JSON);
+    shard.mark(new Mark.Named(moved.placement(), 99, null, true));
+    shard.commit(new Entry.Altered(1, 99, new Description.Usable(moved.shape()), false));
+    shard.mark(new Mark.Created(moved, false, false, false, null));
+
+    assertThat(shard.lane().gap()).isNull();
+    assertThat(shard.lane().eventsTo()).isNull();
   }
 
   @Test

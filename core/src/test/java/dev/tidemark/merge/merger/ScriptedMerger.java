@@ -84,10 +84,10 @@ final class ScriptedMerger extends MutedOutput {
     commit(new Entry.Marked(1, Mark.decode(Slice.of(mark.encode()))));
   }
 
-  void commit(Entry entry) {
+  void commit(Entry... entries) {
     pos++;
     merger.accept(new Entry.Begin(pos, pos, 7));
-    merger.accept(entry);
+    List.of(entries).forEach(merger::accept);
     merger.accept(new Entry.Commit());
   }
 

@@ -3,14 +3,17 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.copy.task.Repair;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +41,26 @@ class SeqBaseTest {
     shard.insert(JSON);
 
     assertThat(shard.records).containsExactly("truncate 5001", "early 5001", "change 5002");
+  }
+
+  /** The one that it has left may yet delete its rows, from the base itself. */
+  @Test
+  void aLaterPlacementBeginsHigher() {
+    Capture moved = Samples.capture(TABLE.withVersion(1, 0), Format.JSON);
+    shard.mark(Fixtures.withSeqBase(shard.startOf(moved), 5000));
+
+    assertThat(shard.records).containsExactly("truncate 10000005001");
+  }
+
+  @Test
+  void aTableThatIsRenamedOntoADebtHasTheLostHistorysGap(@TempDir Path spills) {
+    Debt debt = new Debt(JSON, null, new Repair.Abandoned(1, null, false));
+    shard = new ScriptedMerger(spills, MergerState.blank(2, false, List.of(debt), 5000));
+    shard.commit(
+        new Entry.Altered(1, JSON.shape().relation(), new Description.Usable(JSON.shape()), false),
+        new Entry.Marked(2, new Mark.Created(JSON, false, true, true, null)));
+
+    assertThat(shard.lane().gap()).isEqualTo(new LaneProgress.Gap(0, shard.pos));
   }
 
   @Test

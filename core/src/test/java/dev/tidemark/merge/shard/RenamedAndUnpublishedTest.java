@@ -91,7 +91,7 @@ class RenamedAndUnpublishedTest {
   @Test
   void ifItsTriggersLogNoArrivalItsNewNameHasAGap() {
     rename();
-    shard.mark(new Mark.Named(NEW, 1, null));
+    shard.mark(new Mark.Named(NEW, 1, null, false));
     shard.insert("logged");
     long pos = shard.cursor.pos();
     dropAndRetire();

@@ -64,6 +64,8 @@ final class Departures {
       Placement leaf = table.attachment().catchAll() ? placements.of(table.name()) : null;
       if (leaf != null
           && leaf.family()
+          // It is leaving already, and its old lanes would wait for its new ones.
+          && !placements.isLeaving(table.name())
           && owing.contains(leaf.topic())
           && progress.lanes(leaf).stream()
               .anyMatch(

@@ -27,6 +27,11 @@ final class EndedGates {
   /** By relation, a position above its drop. */
   private final Map<Long, Long> droppedBelow = new HashMap<>();
 
+  /** As of the last step, so that the routes which this one is given were read later. */
+  private long passedPos;
+
+  private long markPos;
+
   /** {@code heartbeat} logs one, and gives its position. */
   EndedGates(GateStore store, LongSupplier heartbeat, LongSupplier relayedPos) {
     this.store = store;
@@ -35,7 +40,10 @@ final class EndedGates {
   }
 
   void step(GateRules rules, Set<Long> existing, LongPredicate routed) {
-    droppedBelow.keySet().removeIf(relation -> !rules.view().holdsOthersBack(relation));
+    droppedBelow
+        .keySet()
+        .removeIf(relation -> existing.contains(relation) || rules.view().gate(relation) == null);
+    markPos = 0;
     List<GateHistory> revised = new ArrayList<>();
     for (GateHistory gone : rules.view().histories()) {
       Gate last = gone.latest();
@@ -49,6 +57,7 @@ final class EndedGates {
             });
       }
     }
+    passedPos = relayedPos.getAsLong();
     if (!revised.isEmpty()) {
       var _ = store.reviseGates(revised);
     }
@@ -71,21 +80,27 @@ final class EndedGates {
   private Optional<List<Step>> stepsLeft(
       GateRules rules, GateHistory gone, Gate last, LongPredicate routed) {
     long relation = gone.relation();
+    if (routed.test(relation) && !rules.view().holdsOthersBack(relation)) {
+      return Optional.empty();
+    }
+    // Until the relay has passed the drop, it may yet give the table a route.
+    long pos = droppedBelow.computeIfAbsent(relation, _ -> mark());
+    if (pos > passedPos) {
+      return Optional.empty();
+    }
     if (!routed.test(relation)) {
       // No row of it passes even if the log is read again.
       return Optional.of(List.of());
     }
-    if (!rules.view().holdsOthersBack(relation)) {
-      return Optional.empty();
-    }
     // Its route lasts as long as another table has its name, so only its columns can go.
-    long pos = droppedBelow.computeIfAbsent(relation, _ -> heartbeat.getAsLong());
-    if (pos > relayedPos.getAsLong()) {
-      return Optional.empty();
-    }
     TableColumns none = new TableColumns(relation, last.name(), List.of());
     Gate emptied = rules.next(none, Occasion.Logged.ALTERATION);
     return Optional.of(gone.stepsWith(new Step(pos, emptied), 0, false));
+  }
+
+  private long mark() {
+    markPos = markPos == 0 ? heartbeat.getAsLong() : markPos;
+    return markPos;
   }
 
   /** A copy may outlive it, and no config has the name that a secret would have in that. */

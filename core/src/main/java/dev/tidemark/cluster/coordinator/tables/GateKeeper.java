@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +93,11 @@ final class GateKeeper {
   }
 
   /** {@code firstNames} are those among the pipeline's very first that have not been started. */
-  void step(List<Listing> listed, LongPredicate routed, Supplier<Set<TableName>> firstNames) {
+  void step(
+      List<Listing> listed,
+      LongPredicate routed,
+      Predicate<Listing> mayGetAGate,
+      Supplier<Set<TableName>> firstNames) {
     objections.clear();
     Set<Long> existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
     settled.keySet().retainAll(existing);
@@ -104,7 +109,9 @@ final class GateKeeper {
     boolean anyUnseen = listed.stream().anyMatch(this::hidesNames);
     List<Long> doubtful =
         listed.stream()
-            .filter(table -> isDoubtful(table) && (!anyUnseen || lastGate(table) != null))
+            .filter(table ->
+                isDoubtful(table)
+                    && (lastGate(table) != null || (!anyUnseen && mayGetAGate.test(table))))
             .map(Listing::relation)
             .toList();
     misdescribed.clear();

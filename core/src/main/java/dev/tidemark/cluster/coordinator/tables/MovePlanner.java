@@ -28,8 +28,6 @@ record MovePlanner(
     Families families,
     ProgressView progress,
     Map<Long, Listing> existing) {
-  /** More records than a lane emits between the last report and the mark that stops it. */
-  private static final long SEQ_STRIDE = 10_000_000_000L;
 
   /** Empty if the table stays in its lanes. {@code exposed} is as in {@link Departures}. */
   Optional<Placement> destination(TableRecord record, Listing table, boolean exposed) {
@@ -63,12 +61,12 @@ record MovePlanner(
   /** The reports must have caught up with the list. */
   TableRecord moved(TableRecord record, Listing table, Placement destination, long leastSeq) {
     List<LaneProgress> lanes = progress.lanes(record.placement());
-    long seq = Math.max(leastSeq, lastSeq(record, lanes));
+    long seq = Math.max(record.placement().baseAfter(leastSeq), lastSeq(record, lanes));
     return record
         .movedTo(
             destination,
             leaving(record, table, destination, lanes),
-            (seq / SEQ_STRIDE + 2) * SEQ_STRIDE)
+            (seq / Placement.SEQ_STRIDE + 2) * Placement.SEQ_STRIDE)
         .withRelation(table.relation());
   }
 

@@ -77,14 +77,16 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
                     place(one.name(), parents.getOrDefault(one.relation(), List.of()), families))
                 .map(placement -> new Route(0, placement))
                 .toList());
-    Map<TableName, Tombstone> tombstones = catalog.tombstones();
+    Map<TableName, TableRecord> placed = catalog.tables();
     long seqBase = seqBase();
     Map<Naming, Mark> marks = new HashMap<>();
     for (int index = 0; index < included.size(); index++) {
       Naming table = included.get(index);
       Placement placement = routes.get(index).placement();
-      Tombstone namesake = namesake(placement, tombstones.get(table.name()), seqBase, true);
-      marks.put(table, new Mark.Named(placement, table.relation(), namesake));
+      TableRecord record = placed.getOrDefault(table.name(), TableRecord.of(placement, false));
+      Tombstone namesake = namesake(placement, record.tombstone(), seqBase, true);
+      marks.put(
+          table, new Mark.Named(placement, table.relation(), namesake, record.leaving() != null));
     }
     return marks;
   }

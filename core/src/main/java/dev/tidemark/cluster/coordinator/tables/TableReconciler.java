@@ -142,7 +142,8 @@ public final class TableReconciler implements AutoCloseable {
     placements.place(included.values(), config, placements.isNew() && !hasListed, this::isTrusted);
     hasListed = true;
     placements.exhume(progress);
-    gateKeeper.step(listed, placements::isRouted, this::firstNames);
+    sightings.listed(included);
+    gateKeeper.step(listed, placements::isRouted, this::mayBeJudged, this::firstNames);
     move(listed, seqBase, nowMillis);
     retire(sight.token(), nowMillis);
     releaseRenamed(listed);
@@ -156,6 +157,14 @@ public final class TableReconciler implements AutoCloseable {
   /** Whether a new table's rows may reach the journal before anybody has looked at it. */
   private boolean isTrusted(TableName table) {
     return !gateKeeper.excludesAny() && config.doubt(table, () -> names).isEmpty();
+  }
+
+  /** Only a report from after the list shows whether a gap has hidden who took a first name. */
+  private boolean mayBeJudged(Listing table) {
+    Placement placement = placements.of(table.name());
+    return placement == null
+        || !placements.isFirst(table.name())
+        || sightings.isReported(table, placement.shards());
   }
 
   /** After a lost history or a gap, tables only seem to be the first: some may be later ones. */
@@ -173,7 +182,7 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   private void move(List<Listing> listed, long seqBase, long nowMillis) {
-    sightings.listed(included);
+
     departures.look(listed);
     MovePlanner planner = new MovePlanner(config, shards, families(), progress, existing);
     moves.plan(included.values(), planner, seqBase);

@@ -36,6 +36,29 @@ class FamilyBarrierTest {
     assertThat(starts(renamed, new Attachment(200, "b", false, true))).isFalse();
   }
 
+  /** A lost history has given its next placement a debt, and the last one is still live. */
+  @Test
+  void aCatchAllThatIsLeavingDoesNotWaitForItself() {
+    Capture old = leaf("rest");
+    TableRecord record =
+        TableRecord.of(old.placement(), false)
+            .withRelation(7)
+            .movedTo(old.placement(), TableRecord.Leaving.DELETE, 0);
+    FakeWorld world = new FakeWorld();
+    world.write(List.of(record.withVersion(1)));
+    world.lanes.put(old.name(), List.of(FakeWorld.lane(old, 0, TableState.LIVE, 1)));
+    Attachment rest = new Attachment(100, "a", true, true);
+    List<Listing> listed = List.of(new Listing(old.name(), 7, 1, 1, 0, false, List.of(ROOT), rest));
+    Departures departures =
+        new Departures(new Placements(world, 1), world, new Sightings(world, world));
+
+    departures.look(listed);
+    world.merge();
+    departures.look(listed);
+
+    assertThat(departures.holds(old.placement())).isFalse();
+  }
+
   private static boolean starts(TableName rootOfOlder, Attachment attachment) {
     Capture older = leaf("older");
     Capture newer = leaf("newer");

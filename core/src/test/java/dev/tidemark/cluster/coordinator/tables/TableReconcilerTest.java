@@ -76,6 +76,38 @@ class TableReconcilerTest {
   }
 
   @Test
+  void aFirstTableGetsItsGateOnlyOnceAReportCouldHaveShownAGap() {
+    keeper = keeper("[tables.'public.cards']\nexclude_columns = ['id']");
+    world.create("cards", 100);
+    step();
+    step();
+    assertThat(world.gates()).isEmpty();
+
+    world.merge();
+    step();
+    assertThat(world.gates()).hasSize(1);
+  }
+
+  /** The relay may be about to give it a route, and a route with no gate lets all columns pass. */
+  @Test
+  void aDroppedTablesGateStaysUntilTheRelayHasPassedTheDrop() {
+    keeper = keeper("[tables.'public.*']\nexclude_columns = ['id']");
+    LogGates relay = world.lists.in(world).inLog(0);
+    relay.begin(1);
+    relay.define(
+        new TableColumns(
+            50, new TableName("public", "brief"), List.of(new TableColumns.Member(1, "id"))),
+        Occasion.Logged.ARRIVAL);
+    var _ = relay.commit();
+    step();
+    step();
+    assertThat(world.gates().getFirst().latest()).isNotNull();
+
+    settle();
+    assertThat(world.gates()).allMatch(history -> history.latest() == null);
+  }
+
+  @Test
   void aTableThatWasReplacedInAGapHoldsNoNewOneBack() {
     keeper = keeper("[tables.'public.cards']\nexclude_columns = ['id']");
     world.create("cards", 100);
