@@ -143,7 +143,8 @@ public record LaneProgress(
         refusedRelation,
         alteredBy,
         before == null ? 0 : before.freshSeq,
-        disowned,
+        // Its deletes may be among the parked records, which a new epoch drops.
+        disowned || (before != null && before.owesOldKeys()),
         new Parked(bytes, state),
         droppedFrom);
   }
@@ -162,7 +163,7 @@ public record LaneProgress(
    * Whether it may have yet to delete keys that only its topic knows, which can lie in any range.
    */
   public boolean owesOldKeys() {
-    return inherited() || (disowned && freshSeq != 0);
+    return inherited() || (disowned && (freshSeq != 0 || parked != null));
   }
 
   /** Whether it has stopped because its topic lacks records that consumers may have read. */

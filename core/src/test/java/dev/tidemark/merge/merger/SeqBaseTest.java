@@ -81,6 +81,16 @@ class SeqBaseTest {
   }
 
   @Test
+  void itOwesThemForAsLongAsTheirDeletesAreParked() {
+    shard.mark(Fixtures.withSeqBase(shard.startOf(Samples.capture(TABLE, Format.DEBEZIUM)), 5000));
+    LaneProgress owing = shard.lane();
+    shard.cover();
+
+    assertThat(shard.lane().owesOldKeys()).isFalse();
+    assertThat(shard.lane().parkedSince(owing, 0, 100, "denied").owesOldKeys()).isTrue();
+  }
+
+  @Test
   void aDamagedLaneEmitsNothingUntilItGetsABase() {
     shard.mark(shard.startOf(JSON));
     shard.cover();
