@@ -83,6 +83,24 @@ A namesake's `Created` also tells the former lanes, which took its rename for mi
 
 **Pauses** go by name, in every shard. Having the coordinator copy a pause to the new lanes would race a `resume`.
 
+## A detach that the log does not show
+
+A gap can hide one, and the triggers of earlier releases log none. The table's later changes, truncates and renames then hit kept rows, or a sibling's keys.
+Now nothing of such a table touches its topic until a mark has confirmed its attachment (`LaneState.mayHaveLeft`). After a gap that mark is the start, which was due anyway.
+After an upgrade it is `Attached`, from the first list, or else a start. 11 of the 14 cases of `UnseenDetachTest` that need no new mark failed before.
+
+| option | outcome |
+|---|---|
+| The upgrade makes every leaf pending | It would read all of a partitioned table again. Now only the leaves that are written to before the first list are. That is the price. |
+| `upgrade` asks the source | The old triggers run on after it, so its answer can be stale. |
+| The doubt begins at the checkpoint | The old release's last records must come out alike. So it begins where the rehearsal ends. |
+| The doubt begins at a merger's first new record | A successor would replay otherwise. |
+| The mark gives the capture its attachment | A leaf with none counts as an heir. That is what stops it while the deletes of a leaf that left under the old release are out. |
+
+If the table was still attached at its truncate, and leaves under `"keep"` before its start, its rows stay, with the warning for a table that was not live. A truncate within the gap does the same.
+
+`detached-partition-changes-kept-rows` seemed to hang. Its rig starts brokers from `target/app`, does not build that, and waits for them with no limit. In a built checkout it passes in 32 s.
+
 ## What remains
 
 - **3.** If only the leaves have a key and a sink strips `__dbz__physicalTableIdentifier`, it can lose a row: two rows hold one id, the source's last word on that id is a delete, and the sink has one slot, so no order of true events leaves the other row there.
@@ -90,6 +108,4 @@ A namesake's `Created` also tells the former lanes, which took its rename for mi
 - **6 and 8** stop if an earlier release left the leaves in different Kafka partitions, as Kafka has no order across those. A new `topic` moves them.
 - Bounds are not compared, so a departed leaf whose deletes have failed holds up every new leaf of its family until the remedy. Their events are in `early`.
 - Without event triggers, a detached table that is given a sibling's key before the next list can still delete it.
-- Under `"keep"`, a detach that lies in a gap is not seen, so a `TRUNCATE` between the gap and the move still takes the kept rows.
-- A table that left under an earlier release has no edge in the log. Its writes until the first list can hit a sibling's key, as they did under that release.
 - Under a pattern, tables that are in the topic before its first leaf are unrelated tables until they move out.

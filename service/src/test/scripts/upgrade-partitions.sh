@@ -57,7 +57,8 @@ compare() {
 }
 
 keys() {
-  for root in detached renamed merged calm; do partitioned $root $root; done
+  echo 'tables."public.kept".on_drop = "keep"' >>config.toml
+  for root in detached renamed merged calm kept busy; do partitioned $root $root; done
   sql <<END
 CREATE TABLE leafy (id int, v text, p int) PARTITION BY LIST (p);
 CREATE TABLE leafy_1 PARTITION OF leafy (PRIMARY KEY (id)) FOR VALUES IN (1);
@@ -80,13 +81,19 @@ ALTER TABLE merged DETACH PARTITION merged_1; ALTER TABLE merged DETACH PARTITIO
 INSERT INTO merged_1 SELECT * FROM merged_2; DROP TABLE merged_2;
 ALTER TABLE merged ATTACH PARTITION merged_1 FOR VALUES FROM (0) TO (200);
 COMMIT;
+DELETE FROM detached_1 WHERE id > 95;
+ALTER TABLE kept DETACH PARTITION kept_1;
+DELETE FROM kept_1 WHERE id > 95; TRUNCATE kept_1;
+UPDATE busy SET v = 'changed' WHERE id = 95;
 END
   upgrade
   live "$new"
-  echo "INSERT INTO leafy VALUES (1, 'd', 2); DELETE FROM leafy WHERE v = 'd'" | sql
+  echo "INSERT INTO leafy VALUES (1, 'd', 2); DELETE FROM leafy WHERE v = 'd'; INSERT INTO calm VALUES (1, 'e')" | sql
   live "$new"
-  for table in detached detached_1 renamed former merged calm leafy; do compare public.$table $table; done
-  [[ $(kcat -C -q -e -b "$kafka" -t public.calm | wc -l) == 20 ]]
+  for table in detached detached_1 renamed former merged calm busy leafy; do compare public.$table $table; done
+  compare public.kept "(SELECT 'kept' || generate_series(90, 109) v) before_the_detach"
+  [[ $(kcat -C -q -e -b "$kafka" -t public.calm | wc -l) == 21 ]]
+  kcat -C -q -e -b "$kafka" -t public.calm | grep '"v":"e".*"op":"c"' >/dev/null
 }
 
 apart() {

@@ -12,8 +12,8 @@ final class ShardReplay {
 
   private ShardReplay() {}
 
-  /** Throws unless the merger comes there, and has then used as many seqs as the old one. */
-  static void run(int shard, OldStore.Replay replay, Path spillDirectory) {
+  /** Returns that position. Throws unless the merger has used as many seqs there as the old one. */
+  static long run(int shard, OldStore.Replay replay, Path spillDirectory) {
     long budgetBytes = Runtime.getRuntime().maxMemory() / 4;
     try (ShardRunner runner =
         new ShardRunner(shard, replay.log(), (_, _, _, _) -> {}, budgetBytes, spillDirectory)) {
@@ -30,6 +30,7 @@ final class ShardReplay {
           throw new RefusedException("its journal ends before its output does");
         }
       }
+      return runner.pos();
     }
   }
 

@@ -77,7 +77,7 @@ public final class Upgrade {
   public void rehearse() {
     for (OldShard shard : due()) {
       try {
-        replay(shard, false);
+        UnconfirmedLeaves.record(shard, old.config(), replay(shard, false));
       } catch (RuntimeException e) {
         RefusedException refusal =
             new RefusedException(
@@ -106,12 +106,14 @@ public final class Upgrade {
     return old.shards().stream().filter(shard -> !storedOf(shard).isUpgraded()).toList();
   }
 
-  private void replay(OldShard shard, boolean writes) {
+  /** Returns the position that the merger has come to. */
+  private long replay(OldShard shard, boolean writes) {
     try (OldStore.Replay replay = storedOf(shard).replay(shard.sealed(), writes)) {
-      ShardReplay.run(shard.index(), replay, old.config().node().spillDirectory());
+      long pos = ShardReplay.run(shard.index(), replay, old.config().node().spillDirectory());
       if (writes) {
         replay.commit();
       }
+      return pos;
     }
   }
 

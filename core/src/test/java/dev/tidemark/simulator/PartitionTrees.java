@@ -45,7 +45,7 @@ final class PartitionTrees {
   /** The relations whose drops the log does not show, as if they had failed before. */
   final Set<Long> unannounced = new HashSet<>();
 
-  /** The names that a table has left. */
+  /** The names under which a table was dropped unannounced. */
   final Set<TableName> disturbed = new HashSet<>();
 
   private final World world;
@@ -193,10 +193,10 @@ final class PartitionTrees {
     world.trace(List.of("DDL", database.pos, table.name, table.id, "dropped"));
     database.relations.remove(table);
     seats.remove(table.id);
-    disturbed.add(table.name);
     halves.putIfAbsent(table.name, new ArrayList<>());
     if (world.chance(silentRate)) {
       unannounced.add(table.id);
+      disturbed.add(table.name);
     } else {
       entries.add(log -> log.altered(table.id, new Description.Dropped(), true));
     }
@@ -204,7 +204,6 @@ final class PartitionTrees {
 
   private void rename(Relation table, TableName name) {
     halves.putIfAbsent(table.name, new ArrayList<>());
-    disturbed.add(table.name);
     table.name = name;
     announce(table);
     arrive(table, Arrival.Past.ELSEWHERE);

@@ -49,6 +49,7 @@ final class LaneLifecycle {
       case Mark.Blocked blocked -> blocked(lane, blocked);
       case Mark.Named named -> named(lane, named);
       case Mark.Watch watch -> watch(lane, watch);
+      case Mark.Attached attached -> lane.confirmAttachment(attached.relation());
       case Mark.Refuse refuse -> {
         if (heeds(lane, refuse.basis())) {
           lane.note(new Events.Claim(refuse.relation(), false));

@@ -23,6 +23,7 @@ final class LaneMerger {
   private LaneMerger() {}
 
   static void row(LaneState lane, Entry.Row row) {
+    lane.holdIfUnconfirmed(row.relation());
     Capture capture = lane.table().capture();
     if (row.layout() != capture.shape().layout()) {
       // The table changed shape and no mark said so.

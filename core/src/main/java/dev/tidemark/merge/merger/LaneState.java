@@ -59,6 +59,7 @@ final class LaneState {
   private @Nullable Fingerprint fingerprint;
   private @Nullable Watch watch;
   private long alteredBy;
+  private long attachedTo;
 
   LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
@@ -72,6 +73,7 @@ final class LaneState {
     fingerprint = saved.fingerprint();
     watch = saved.watch();
     alteredBy = saved.alteredBy();
+    attachedTo = saved.attachedTo();
 
     Optional.ofNullable(saved.table() == null ? saved.output().capture() : saved.table())
         .ifPresent(this::setTable);
@@ -93,7 +95,8 @@ final class LaneState {
         retraction == null ? null : retraction.save(),
         fingerprint,
         watch,
-        alteredBy);
+        alteredBy,
+        attachedTo);
   }
 
   Work work() {
@@ -204,6 +207,26 @@ final class LaneState {
     dropCopies();
     setTable(capture);
     watch = null;
+    if (capture.shape().attachment() != null) {
+      confirmAttachment(capture.shape().relation());
+    }
+  }
+
+  void confirmAttachment(long relation) {
+    attachedTo = isOf(relation) ? 0 : attachedTo;
+  }
+
+  /** Whether DDL that the lane has not heard of may have taken this table out of its topic. */
+  boolean mayHaveLeft(long relation) {
+    return placement.tie() != null
+        && (!follows(relation) || (attachedTo != 0 && shard.pos() > attachedTo));
+  }
+
+  /** Call before a change or a truncate, which is then early if the table {@link #mayHaveLeft}. */
+  void holdIfUnconfirmed(long relation) {
+    if (mayHaveLeft(relation) && mirrorsItsTable()) {
+      freeze();
+    }
   }
 
   /** A copy under way carries on, with its covered part and windows. */

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A {@link LaneState} as a checkpoint stores it.
  *
  * @param table null if it is the capture of {@code output}, as it nearly always is
+ * @param attachedTo above this position its table may have been detached with no word in the log;
+ *     zero once a mark has confirmed that it was not
  */
 record SavedLane(
     Placement placement,
@@ -23,7 +26,8 @@ record SavedLane(
     LaneCopy.@Nullable Saved retraction,
     @Nullable Fingerprint fingerprint,
     LaneState.@Nullable Watch watch,
-    long alteredBy) {
+    long alteredBy,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long attachedTo) {
 
   static SavedLane blank(Placement placement) {
     return blank(placement, LaneOutput.Saved.NEW);
@@ -33,6 +37,7 @@ record SavedLane(
     Work work = new Work.Pending(false);
     Events events = new Events.Unseen();
 
-    return new SavedLane(placement, work, 0, events, null, null, output, null, null, null, null, 0);
+    return new SavedLane(
+        placement, work, 0, events, null, null, output, null, null, null, null, 0, 0);
   }
 }

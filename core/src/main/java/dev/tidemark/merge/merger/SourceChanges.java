@@ -22,12 +22,13 @@ final class SourceChanges {
         copy == null
             ? lane.isLive()
             : copy.mode() == LaneCopy.Mode.FRESH && output.rows() != Rows.NONE;
-    if (output.isOf(relation)) {
+    if (output.isOf(relation) && !lane.mayHaveLeft(relation)) {
       disown(lane);
     }
     if (!lane.follows(relation)) {
       return;
     }
+    lane.holdIfUnconfirmed(relation);
     if (!mayPassTruncateOn(lane, relation)) {
       output.emitter.early(lane.table().early(), null, null);
     } else {
@@ -81,7 +82,7 @@ final class SourceChanges {
         lane.note(new Events.Claim(relation, true));
       }
 
-    } else if (lane.output.isOf(relation)) {
+    } else if (lane.output.isOf(relation) && !mayBeDetached(lane, altered)) {
       disown(lane);
     }
     if (lane.follows(relation)) {
@@ -167,8 +168,16 @@ final class SourceChanges {
     LaneOutput output = lane.output;
     return !(lane.work() instanceof Work.Failed)
         && output.isStarted()
+        && !lane.mayHaveLeft(relation)
         && !output.capture().endsAt(lane.table().capture().shape())
         && (output.isOf(relation) || output.rows() == Rows.NONE || output.rows() == Rows.OWED);
+  }
+
+  /** Then the retire mark, which goes by a list, says whether a rename takes the leaf's rows. */
+  private static boolean mayBeDetached(LaneState lane, Entry.Altered altered) {
+    return lane.placement.isTiedLeaf()
+        && lane.mayHaveLeft(altered.relation())
+        && altered.now().usableShape().map(Shape::attachment).isEmpty();
   }
 
   /** What a table does after it has left the topic says nothing of the rows that it left there. */

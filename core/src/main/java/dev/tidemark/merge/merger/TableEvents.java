@@ -54,6 +54,11 @@ final class TableEvents {
           case Work.Pending _ when retracted && emptied -> "has had its emitted rows deleted";
           case Work.Pending _ when lane.events().left(Events.Departure.DROPPED) -> "was dropped";
           case Work.Pending _ when lane.events().left(Events.Departure.RENAMED) -> "was renamed";
+          case Work.Pending _
+              when entry instanceof Entry.Row row
+                  && lane.follows(row.relation())
+                  && lane.mayHaveLeft(row.relation()) ->
+              "will be read again, as it changed before the upgrade had found it still attached";
           case Work.Pending _ -> "will be read again, as " + cause(entry);
           case Work.Copying _ when lane.copy() != null && !lane.events().following() ->
               "was dropped, and its copy goes on from what was read before";

@@ -197,6 +197,11 @@ public final class ShardRunner implements AutoCloseable {
     return replayer.isAtRest();
   }
 
+  /** The position that this run has come to. */
+  public long pos() {
+    return replayer.here().cursor().pos();
+  }
+
   /** How many seqs the shard has used, up to where this run has come. */
   public long emitted() {
     return merger.emitted();
@@ -218,7 +223,7 @@ public final class ShardRunner implements AutoCloseable {
   private void planIfDue(long nowMillis) {
     boolean afterChunk = merger.isEventful() && merger.emitted() != plannedEmitted;
     if (replayer.isAtRest() && (afterChunk || nowMillis >= plannedMillis + PLAN_MILLIS)) {
-      long pos = replayer.here().cursor().pos();
+      long pos = pos();
       // Their copies would only fill the topic of parked records, and a repair would miss those.
       Set<String> parked = log.parkedTables();
       List<CopyView> copies = new ArrayList<>(merger.copies());

@@ -111,6 +111,9 @@ public sealed interface Mark {
   record Named(Placement placement, long relation, @Nullable Tombstone namesake, boolean moving)
       implements ForTable {}
 
+  /** A list has shown this leaf under its parents, and the log would show a detach since. */
+  record Attached(Placement placement, long relation) implements ForTable {}
+
   /**
    * A start will follow. It is void if the log shows DDL on this relation, or a gap, before it.
    *

@@ -1,5 +1,6 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -112,6 +113,12 @@ public record Placement(
   public boolean endsBetween(@Nullable Attachment was, Attachment now) {
     return tie != null
         && (was == null ? parents.isEmpty() != (now.root() == 0) : was.root() != now.root());
+  }
+
+  /** Whether it was placed as a partition, in a topic that a detach would take it from. */
+  @JsonIgnore
+  public boolean isTiedLeaf() {
+    return tie != null && !parents.isEmpty();
   }
 
   public Placement withVersion(int other, long base) {

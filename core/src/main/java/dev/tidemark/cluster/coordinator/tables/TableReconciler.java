@@ -142,6 +142,7 @@ public final class TableReconciler implements AutoCloseable {
     placements.place(included.values(), config, placements.isNew() && !hasListed, this::isTrusted);
     hasListed = true;
     placements.exhume(progress);
+    UpgradedLeaves.confirm(included.values(), placements, session);
     sightings.listed(included);
     gateKeeper.step(listed, placements::isRouted, this::mayBeJudged, this::firstNames);
     move(listed, seqBase, nowMillis);
