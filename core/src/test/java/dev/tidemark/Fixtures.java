@@ -136,7 +136,8 @@ public final class Fixtures {
         freshSeq,
         false,
         null,
-        null);
+        null,
+        false);
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

@@ -50,18 +50,21 @@ record Debts(
     Map<Placement.Id, Optional<Debt>> debts = new TreeMap<>();
     report
         .lanes()
-        .forEach(lane -> debts.put(lane.placement().id(), of(lane.placement(), lane.lane(), lane)));
+        .forEach(lane ->
+            debts.put(lane.placement().id(), of(lane.placement(), lane.lane(), lane, false)));
     records.values().stream()
         .filter(record -> !record.isBuried())
         .flatMap(record -> record.placements().stream())
         .filter(table -> table.shards().contains(report.shard()))
         .forEach(table ->
             debts.computeIfAbsent(
-                table.id(), _ -> of(table, table.shards().indexOf(report.shard()), null)));
+                table.id(),
+                _ -> of(table, table.shards().indexOf(report.shard()), null, report.epoch() == 0)));
     return debts.values().stream().flatMap(Optional::stream).toList();
   }
 
-  private Optional<Debt> of(Placement table, int lane, @Nullable LaneProgress last) {
+  private Optional<Debt> of(
+      Placement table, int lane, @Nullable LaneProgress last, boolean isUnreported) {
     TableName name = table.table();
     TableRecord record = records.getOrDefault(name, TableRecord.of(table, false));
     List<LaneProgress> lanes = Stream.ofNullable(last).toList();
@@ -86,14 +89,14 @@ record Debts(
     if (!earlier.placement().id().equals(table.id()) || lane >= earlier.seqs().size()) {
       earlier = Tombstone.of(table, List.of());
     }
+    // Only a report can show that the topic of a started table is whole.
+    boolean doubted =
+        wentBack || (last == null ? isUnreported && record.admission() != null : last.doubted());
     Abandoned owed =
         owed(last, earlier.keptIn(lane), settings.keepOnDrop() ? earlier.seqs().get(lane) + 1 : 1);
 
     return Optional.of(
-            new Debt(
-                new Capture(shape, table, settings, List.of()),
-                last,
-                owed.orPartial(wentBack || (last != null && last.lacksRecords()))))
+            new Debt(new Capture(shape, table, settings, List.of()), last, owed.orPartial(doubted)))
         .filter(_ -> owes);
   }
 
@@ -106,11 +109,12 @@ record Debts(
   private static Abandoned owed(
       @Nullable LaneProgress last, Optional<Tombstone.Kept> unpaid, long leastSeq) {
     if (last == null || (last.owesOldKeys() && last.digest().rows() <= 0)) {
-      return new Abandoned(unpaid.map(Tombstone.Kept::firstSeq).orElse(leastSeq), null, false);
+      return new Abandoned(unpaid.map(Tombstone.Kept::firstSeq).orElse(leastSeq), null, false, 0);
     }
     return new Abandoned(
         last.firstSeq(),
         last.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : last.firstSeq(),
-        false);
+        false,
+        last.seq() < last.firstSeq() ? 0 : last.seq());
   }
 }

@@ -83,7 +83,8 @@ record Endings(
             : lane.cutOff(
                 report.pos(),
                 present.contains(name) ? TableState.PENDING : TableState.RETIRED,
-                ERROR);
+                ERROR,
+                debts.stream().anyMatch(debt -> debt.isDoubted() && lane.equals(debt.last())));
     return new Lane(
             new Capture(shape, lane.placement(), requireNonNull(lane.settings()), List.of()),
             lane.lane(),

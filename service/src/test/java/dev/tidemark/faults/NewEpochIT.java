@@ -107,6 +107,11 @@ class NewEpochIT {
 
     kafka.putBack();
     Recovery.beginNewEpoch(rig, "Kafka");
+    // A second loss, which by itself casts no doubt, must not lift that of the first.
+    rig.killNodes();
+    topics.delete("rig._catalog");
+    rig.startNodes();
+    assertThat(Recovery.beginNewEpoch(rig, "catalog")).doesNotContain("Sinks may hold");
     confirmThatTheSinkIsEmptied();
     awaitLive();
 

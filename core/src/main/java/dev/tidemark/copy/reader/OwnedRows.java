@@ -45,6 +45,7 @@ final class OwnedRows implements AutoCloseable {
   private @Nullable OutputRow decoded;
   private long oldestSeq = Long.MAX_VALUE;
   private boolean hasUnknownRows;
+  private boolean hasReportedSeq;
 
   OwnedRows(
       Capture capture,
@@ -74,6 +75,7 @@ final class OwnedRows implements AutoCloseable {
     Slice value = record.value();
     if (table.equals(record.table())) {
       oldestSeq = Math.min(oldestSeq, record.lastSeq());
+      hasReportedSeq |= abandoned != null && record.lastSeq() == abandoned.reportedSeq();
       if (record.lastSeq() < wanted.firstSeq() || record.lastSeq() > wanted.lastSeq()) {
         return;
       }
@@ -97,6 +99,12 @@ final class OwnedRows implements AutoCloseable {
     });
     if (abandoned == null || hasUnknownRows) {
       return !hasUnknownRows;
+    }
+    long reportedSeq = abandoned.reportedSeq();
+    if (reportedSeq != 0
+        && !hasReportedSeq
+        && (oldestSeq < reportedSeq || !hasExpired.getAsBoolean())) {
+      return false;
     }
     Long neededSeq = abandoned.neededSeq();
     if (capture.isCompacted()) {

@@ -26,19 +26,22 @@ public record Repair(
    *     back to it. Zero if they hold none, null if that is not known, and {@link #UNREPORTED} if
    *     they hold only those of any records that follow the last report.
    * @param partial whether Kafka may have lost later ones, whose keys consumers can still hold
+   * @param reportedSeq that of the last record that a report has counted, which must be there; or
+   *     zero
    */
   public record Abandoned(
       long fromSeq,
       @Nullable Long neededSeq,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partial) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partial,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long reportedSeq) {
     public static final long UNREPORTED = Long.MAX_VALUE;
 
     public Abandoned needingNone() {
-      return new Abandoned(fromSeq, 0L, false);
+      return new Abandoned(fromSeq, 0L, false, 0);
     }
 
     public Abandoned orPartial(boolean lost) {
-      return new Abandoned(fromSeq, neededSeq, partial || lost);
+      return new Abandoned(fromSeq, neededSeq, partial || lost, reportedSeq);
     }
   }
 

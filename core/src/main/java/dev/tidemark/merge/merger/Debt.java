@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Debt(Capture capture, @Nullable LaneProgress last, Abandoned records) {
 
+  /** As {@link LaneProgress#doubted}. */
+  public boolean isDoubted() {
+    return records.partial() && !capture.settings().format().hasTruncate();
+  }
+
   SavedLane lane(long seqBase) {
     LaneEmitter.Saved emitted =
         last == null

@@ -96,6 +96,18 @@ final class LaneOutput {
     return last != null && last.settings().keepOnDrop();
   }
 
+  /** See {@code LaneProgress#doubted}. */
+  boolean isDoubted() {
+    Capture last = lane == null ? inherited : capture();
+    return last != null
+        && !last.settings().format().hasTruncate()
+        && switch (count) {
+          case Count.Lost lost -> lost.read();
+          case Count.GivenUp given -> given.records().partial();
+          default -> count instanceof Count.Unreadable;
+        };
+  }
+
   /** The rows of its debt are to stay, as those of a dropped table. */
   void forgive() {
     inherited = null;
@@ -151,7 +163,7 @@ final class LaneOutput {
     // What a fresh copy has left lies below the first seq, but so do a kept namesake's rows.
     long fromSeq = keepsOnDrop() ? emitted.firstSeq() : 1;
     Long neededSeq = emitted.digest().equals(Digest.EMPTY) ? 0 : emitted.firstSeq();
-    Abandoned records = new Abandoned(fromSeq, isStarted() ? neededSeq : null, false);
+    Abandoned records = new Abandoned(fromSeq, isStarted() ? neededSeq : null, false, 0);
     note(new Count.Fresh(seqBase > emitted.seq() ? seqBase : 0, records, emptied));
     jumpEarly();
   }

@@ -49,7 +49,8 @@ final class LaneReporter {
         lane.output.freshSeq(),
         lane.owesDeletes() || (lane.output.isInherited() && !(lane.work() instanceof Work.Retired)),
         null,
-        droppedFrom(lane));
+        droppedFrom(lane),
+        lane.output.isDoubted());
   }
 
   private static @Nullable Attachment droppedFrom(LaneState lane) {

@@ -54,6 +54,12 @@ public final class BlankShard {
       lanes.addAll(own.lanes());
       log.output().schema(lane, lanes.getLast().seq() + 1, own.pos());
     }
+    // A doubt must be in a report from the first, as the checkpoint may be lost again.
+    for (Debt debt : debts) {
+      if (debt.isDoubted() && (debt.last() == null || debt.last().settings() == null)) {
+        lanes.add(LaneProgress.ofDoubt(debt.capture().placement(), last.shard()));
+      }
+    }
     AtomicBoolean committed = new AtomicBoolean();
     log.seek(offset);
     log.afterNextCommit(() -> committed.set(true));

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param disowned whether its table was truncated or renamed, and its rows await their deletes
  * @param parked null unless it is shown as failed because a topic has yet to take some records
  * @param droppedFrom how its table was attached when the log showed its drop; null if it was not
+ * @param doubted whether a sink may hold keys of records that Kafka has lost
  */
 public record LaneProgress(
     Placement placement,
@@ -63,20 +64,60 @@ public record LaneProgress(
     long freshSeq,
     boolean disowned,
     @Nullable Parked parked,
-    @Nullable Attachment droppedFrom) {
+    @Nullable Attachment droppedFrom,
+    boolean doubted) {
 
   /** In this state and with this error, and with no word of what came after {@code pos}. */
-  public LaneProgress cutOff(long pos, TableState last, String why) {
-    return ended(last, why, gap, eventsTo == null ? pos : eventsTo);
+  public LaneProgress cutOff(long pos, TableState last, String why, boolean doubt) {
+    return ended(last, why, gap, eventsTo == null ? pos : eventsTo, doubted || doubt);
+  }
+
+  /** For a lane of which nothing else is known. */
+  public static LaneProgress ofDoubt(Placement table, int shard) {
+    return new LaneProgress(
+        table,
+        table.shards().indexOf(shard),
+        TableState.PENDING,
+        0,
+        0,
+        null,
+        0,
+        0,
+        0,
+        1,
+        Digest.EMPTY,
+        null,
+        0,
+        0,
+        0,
+        false,
+        false,
+        null,
+        false,
+        null,
+        0L,
+        "",
+        0,
+        0,
+        0,
+        0,
+        true,
+        null,
+        null,
+        true);
   }
 
   /** For a lane that has ended. */
   public LaneProgress withGap(Gap lost) {
-    return ended(state, error, lost, eventsTo);
+    return ended(state, error, lost, eventsTo, doubted);
   }
 
   private LaneProgress ended(
-      TableState last, @Nullable String why, @Nullable Gap lost, @Nullable Long lastEventPos) {
+      TableState last,
+      @Nullable String why,
+      @Nullable Gap lost,
+      @Nullable Long lastEventPos,
+      boolean doubt) {
     return new LaneProgress(
         placement,
         lane,
@@ -106,7 +147,8 @@ public record LaneProgress(
         freshSeq,
         disowned && last != TableState.RETIRED,
         null,
-        droppedFrom);
+        droppedFrom,
+        doubt);
   }
 
   /**
@@ -146,7 +188,8 @@ public record LaneProgress(
         // Its deletes may be among the parked records, which a new epoch drops.
         disowned || (before != null && before.owesOldKeys()),
         new Parked(bytes, state),
-        droppedFrom);
+        droppedFrom,
+        doubted);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */
@@ -164,14 +207,6 @@ public record LaneProgress(
    */
   public boolean owesOldKeys() {
     return inherited() || (disowned && (freshSeq != 0 || parked != null));
-  }
-
-  /** Whether it has stopped because its topic lacks records that consumers may have read. */
-  public boolean lacksRecords() {
-    return state == TableState.FAILED
-        && error != null
-        && error.contains("resnapshot --fresh")
-        && parked == null;
   }
 
   /** Whether the lane is deleting what it has emitted, row by row. */

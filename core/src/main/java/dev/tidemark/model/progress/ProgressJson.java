@@ -161,6 +161,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean doubted,
       @Nullable ParkedReport parked,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
@@ -221,6 +222,7 @@ public final class ProgressJson {
           lane.alteredBy(),
           lane.freshSeq(),
           lane.disowned(),
+          lane.doubted(),
           parked == null ? null : new ParkedReport(parked.bytes(), parked.state()),
           placement.shared(),
           lane.paused(),
@@ -304,7 +306,8 @@ public final class ProgressJson {
           freshSeq,
           disowned,
           parked == null ? null : new LaneProgress.Parked(parked.bytes(), parked.state()),
-          droppedFrom);
+          droppedFrom,
+          doubted);
     }
   }
 }

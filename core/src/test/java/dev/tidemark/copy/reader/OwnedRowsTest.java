@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 class OwnedRowsTest {
-  private static final Repair.Abandoned BLANK = new Repair.Abandoned(1, null, false);
+  private static final Repair.Abandoned BLANK = new Repair.Abandoned(1, null, false, 0);
 
   @TempDir private Path spills;
   private final List<TopicReader.Stored> topic = new ArrayList<>();
@@ -74,9 +74,20 @@ class OwnedRowsTest {
     insert(keyless, "1", "a");
 
     assertThat(scan(keyless, BLANK)).isFalse();
-    assertThat(scan(table("t", false, 0), new Repair.Abandoned(1, 1L, false))).isFalse();
-    assertThat(scan(keyless, new Repair.Abandoned(1, 1L, false))).isTrue();
+    assertThat(scan(table("t", false, 0), new Repair.Abandoned(1, 1L, false, 0))).isFalse();
+    assertThat(scan(keyless, new Repair.Abandoned(1, 1L, false, 0))).isTrue();
     assertThat(owned).containsExactly(Image.of(List.of("1", "a")));
+  }
+
+  @Test
+  void aTopicThatLacksItsLastReportedRecordIsDoubted() {
+    Capture table = table("t", false, 0);
+    insert(table, "1", "a");
+    Repair.Abandoned reported = new Repair.Abandoned(1, 1L, false, 2);
+    assertThat(scan(table, reported)).isFalse();
+
+    insert(table, "2", "b");
+    assertThat(scan(table, reported)).isTrue();
   }
 
   private boolean scan(Capture capture, Repair.Abandoned abandoned) {

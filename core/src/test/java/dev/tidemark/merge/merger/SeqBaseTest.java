@@ -54,7 +54,7 @@ class SeqBaseTest {
 
   @Test
   void aTableThatIsRenamedOntoADebtHasTheLostHistorysGap(@TempDir Path spills) {
-    Debt debt = new Debt(JSON, null, new Repair.Abandoned(1, null, false));
+    Debt debt = new Debt(JSON, null, new Repair.Abandoned(1, null, false, 0));
     shard = new ScriptedMerger(spills, MergerState.blank(2, false, List.of(debt), 5000));
     shard.commit(
         new Entry.Altered(1, JSON.shape().relation(), new Description.Usable(JSON.shape()), false),

@@ -77,6 +77,11 @@ class CompactedLossTest {
     repair();
     table.copyAfresh();
     repair();
+    repair();
+    assertThat(shard.lane().error()).endsWith("--emptied");
+    assertThat(shard.lane().doubted()).isTrue();
+    shard.mark(new Mark.FreshCopy(PLACEMENT, 0, true, List.of(), null));
+    repair();
     table.goLive();
     shard.insert("new");
     shard.mark(new Mark.Resnapshot(PLACEMENT));
