@@ -47,17 +47,32 @@ Giving up parked records is no longer a loss of the shard. `pos` may fall once f
 | Only the clock put a base above those that a restored Kafka had forgotten. | Hidden by right clocks | The source keeps the highest base. | `BasesTest` |
 | Giving up parked records counted as damage that no replay can repeat, though it is a mark. | The whole shard halted at a takeover inside a transaction, in 2 of 6,000 seeds | It is replayed. | `LateMarksTest` |
 | A start that was decided before a gap passed the gate that the gap had shut. | A live table failed at its next row, in 1 seed | The relay drops it, and the coordinator tries again. | `LogGatesTest` |
+| **A table was renamed before a new epoch had taken its gate over.** With a route and no gate, it passed for one that is older than the exclusions. | A renamed secret in the journal | No table passes for that while a gate of the last epoch is unclaimed. | `LogGatesTest` |
+| **A dropped table's gate was cleared away, and its log read again.** The second reading, or the first if it was slow, gave it a route. | A listed secret in the journal, in 2 seeds | Such an arrival is refused, and a gate stays until the relay has passed the drop. | `LogGatesTest`, `TableReconcilerTest` |
+| **A later table took a first table's name in a gap that no report had shown yet.** | A renamed secret was read, in 2 seeds | A first table gets its gate only after its shards have reported past the list. | `TableReconcilerTest` |
+| **A new epoch dropped a lane's parked deletes,** and its last report no longer said that it owed them. | Rows stayed in a sink, in 3 seeds | A parked lane's report keeps the debt. | `SeqBaseTest` |
+| **Two placements of one table counted from the epoch's base.** Only a move that was on record at the command got a higher one. | `seq`s used twice, in about 1 of 1,000 seeds | `Placement.baseAfter` adds a stride for each version. | `SeqBaseTest` |
+| A table was renamed onto a lane with a debt, which had heard the rename and so took its name for free. | No gap for the lost history | The gap goes by where the lane's events end. | `SeqBaseTest` |
+| A relay that read the log again took a renamed table for a stranger, and named a placement that had been chosen since. | A false gap from 0, in 1 of 1,000 seeds | A lane that awaits a move heeds no claim. | `LateMarksTest` |
+| One mark retired two placements of a table, and the planner went by name and generation. | Neither retraction ended | It plans one at a time. | `CopyingTest` |
+| A catch-all that was moving counted as exposed to its own old lanes. | The move never began | One that is leaving is not exposed. | `FamilyBarrierTest` |
+| After a lost catalog, the slower of two operators took a shard's later halt for its own. | A running epoch was blanked | The halt must be of an epoch that has not begun. | `LateCommandsTest` |
+| The beginning of an epoch lifted a shard's halt. | A needless new epoch | The halt stays. | `RestoreDetectorTest` |
 
 For the late batches, the slot's confirmation alone could have vouched for the stretch. But after an unnoticed restore of Kafka the shut gate is what prevents a leak, and a batch that is found proves that there was none.
 For the base, the source's clock would only have moved the assumption, and a counter in the source would not outlast a restore of both.
 
 Seed 7667 of b2e96e2a ("the log deletes a row that the copy did not find") had the first table's last cause. It fails at that commit, and passes with only that fix applied.
 
-Four causes were the oracle's. It took a lane that was parked before its start for a refused one, and an arrival of a later history for one of the history that a slow shard was still reporting.
-It let a start's gap grow to its barrier only if the gap began at 0. And it had to learn that the gap after the promotion above begins at 1.
+Our first fix for the two operators compared the halt's text. Another change made that text depend on the loss, and for some minutes no new epoch could follow a lost journal: 1 seed in 100 did not heal.
+
+Other causes were the oracle's. It took a lane that was parked before its start for a refused one, and an arrival of a later history for one of the history that a slow shard was still reporting.
+It let a start's gap grow to its barrier only if the gap began at 0. And it had to learn that the gap after the promotion above begins at 1, and where a `debezium` lane counts afresh on a shard that has not been blank.
 
 ## What remains
 
 - Real damage to a table cannot be replayed. If its shard then commits inside a transaction, which takes one of minutes, and is taken over before that ends, the shard halts. The cure would be to save the damage with the place.
 - The search for a head ends after 1,000 batches, as a Kafka that has gone back has none to be found. More late batches than that still cost a halt or a gap.
+- A route with no gate still means that a table is older than the exclusions, which is inferred and not recorded. A relay that is paused between a new table's gate and its route, until the table has been dropped and forgotten, could leave one while that log can still be read again.
+- A kept catch-all that is detached after its move within the family has been decided has its rows deleted from the root's topic. `FamilyOracle` allows that, as it was not live.
 - If both Kafka and the source are restored, only the operator's clock puts the base above the lost `seq`s. The bench's store keeps no base.

@@ -315,6 +315,7 @@ final class Oracle implements Judge {
       LaneProgress earlier = mirror.progress;
       mirror.progress = lane;
       beginAtBase(id, mirror, lane.freshSeq() - 1);
+      beginAtBase(id, mirror, lane.firstSeq() - 1);
       // The gap of a late start grows until the transactions that were open then have ended.
       if (earlier != null && earlier.settings() != null) {
         require(
