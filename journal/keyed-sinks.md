@@ -21,7 +21,7 @@ A new epoch wipes that memory, and an earlier release never had it. The topic ha
 
 - **Owner** is `OwnedRows`. It scans the lane's partition, and takes each key's latest record. A row that no longer fits the table's columns or key travels as a `StoredKey`, and is deleted under its old bytes.
 - **Debt** is in the blank checkpoint, and not in the catalog. `NewEpoch` commits one lane for each placement that may have rows, with the last report's counts. The coordinator's ordinary start, move and retire marks settle it.
-- **Doubt** is `Abandoned.partial`. The lane deletes what its topic shows, and then counts as unreadable: a truncate event, or a stop until `--emptied`.
+- **Doubt** is `Abandoned.partial`. The lane deletes what its topic shows, and then counts as unreadable: a truncate event, or a stop until `--emptied`. Reports say `doubted`, from the blank one on, so a second loss keeps it. We first read that off the error's text, which a blank report replaces. A topic must also have the last record that a report counted.
 
 | question | chosen | turned down, and why |
 |---|---|---|
@@ -45,8 +45,7 @@ A new epoch wipes that memory, and an earlier release never had it. The topic ha
 
 All of this is from reading, and has no test.
 
-- Doubt is not carried through a second lost history that comes before the table has stopped or been truncated.
-- A topic that loses its last records while the checkpoints are deleted too casts no doubt. Nor does a restore of Kafka that a restore of the source hides.
+- A restore of Kafka that a restore of the source hides casts no doubt, as only the sinks have evidence of it. Doubting at every restore of the source would stop every partitioned table.
 - A kept table that was dropped and made again in the halt is listed, but the operator can only confirm its emptying, or exclude it.
 - `verify` names rows that a forgotten table has left, and no command deletes them.
 - The simulator has no Doubt, and no restore of the source in `debezium`.
