@@ -129,6 +129,9 @@ final class Oracle implements Judge {
   /** For each shard, the epoch in which it last started blank. */
   private final Map<Integer, Integer> blankEpochs = new HashMap<>();
 
+  /** The shards that started blank before their first report, which Kafka might have lost. */
+  private final Set<Integer> neverReported = new HashSet<>();
+
   final Excuses excuses;
 
   /** The tables whose sinks an operator has emptied. */
@@ -291,6 +294,9 @@ final class Oracle implements Judge {
   void blanked(ShardProgress report) {
     world.trace("blank " + report);
     excuses.blanked(report.shard());
+    if (!histories.containsKey(report.shard())) {
+      neverReported.add(report.shard());
+    }
     blankEpochs.put(report.shard(), report.epoch());
     events.blanked(report.shard());
     counted.values().stream()
@@ -411,7 +417,7 @@ final class Oracle implements Judge {
                   && lane.generation() == earlier.generation())
               || excuses.allowsDamage(lane, report.shard())
               || (lane.error().endsWith("--emptied")
-                  && keyless.contains(id.table())
+                  && (keyless.contains(id.table()) || neverReported.contains(report.shard()))
                   && excuses.hasBeenBlank(report.shard()))
               || (KeptRowsOracle.asksWhetherRowsStay(lane)
                   && (lane.eventsTo() != null || lane.gap() != null)

@@ -228,6 +228,8 @@ class CopyingTest {
   void twoPlacementsOfOneTableAreReadThoughOneMarkBeganBoth() {
     Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
     crew.neighbour = new FakeCopy(NO_INDEX, FakeTable.SHAPE, 1);
+    crew.copy.estimatedBytes = 20 * BYTES;
+    crew.neighbour.estimatedBytes = 20 * BYTES;
 
     crew.runUntil(crew.neighbour::complete);
     finish(crew);
