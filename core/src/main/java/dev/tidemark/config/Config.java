@@ -210,6 +210,11 @@ public record Config(
         .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop));
   }
 
+  /** Whether a section that spells its name sets {@code on_drop}. */
+  public boolean namesOnDrop(TableName table) {
+    return keepOnDrop.section(table, List.of()).equals(Optional.of(table.toString()));
+  }
+
   /** With no gate stored. */
   public Gates gates() {
     Set<String> all = new TreeSet<>();

@@ -43,7 +43,8 @@ record Debts(
       Config config, TableName table, List<TableName> parents, List<LaneProgress> lanes) {
     return config.includes(table)
         && !config.keepsOnDrop(table, parents, lanes)
-        && lanes.stream().noneMatch(LaneProgress::keepsOnDrop);
+        // A pattern may yield to a parent that only the lanes knew of.
+        && (config.namesOnDrop(table) || lanes.stream().noneMatch(LaneProgress::keepsOnDrop));
   }
 
   List<Debt> of(ShardProgress report) {
@@ -83,6 +84,7 @@ record Debts(
       owes = !settings.keepOnDrop();
     } else {
       owes = !retired && goWithTheirTable(config, name, record.parents(), lanes);
+      settings = settings.withKeepOnDrop(false);
     }
     Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
     Tombstone earlier = requireNonNullElse(record.tombstone(), Tombstone.of(table, List.of()));

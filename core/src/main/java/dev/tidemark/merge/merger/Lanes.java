@@ -106,11 +106,16 @@ final class Lanes {
 
   /** The other leaves of its family that may get this one's keys as soon as it has gone. */
   List<LaneState> heirsOf(LaneState leaf) {
+    boolean deletes = leaf.retraction() != null || !leaf.output.keepsOnDrop();
     return all().stream()
         .filter(lane -> lane != leaf && lane.placement.family())
         .filter(lane -> lane.placement.topic().equals(leaf.placement.topic()))
         .filter(lane -> !(lane.events() instanceof Events.Vacant))
         .filter(lane -> !lane.hasTable() || lane.table().capture().inheritsKeys())
+        // Most leaves whose bounds were never recorded are no heirs, and one that is frozen would
+        // not be kept whole at its own drop.
+        .filter(lane ->
+            deletes || !lane.hasTable() || lane.table().capture().shape().attachment() != null)
         .toList();
   }
 

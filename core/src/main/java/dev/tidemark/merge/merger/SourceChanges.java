@@ -73,7 +73,12 @@ final class SourceChanges {
     }
     if (lane.output.isOf(relation)
         && (dropped
-            || altered.now().usableShape().filter(lane.output.capture()::endsAt).isPresent())) {
+            || (!lane.placement.parents().isEmpty()
+                && altered
+                    .now()
+                    .usableShape()
+                    .filter(lane.output.capture()::endsAt)
+                    .isPresent()))) {
       lane.output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }
     if (hasName) {

@@ -100,9 +100,10 @@ record MovePlanner(
     Admission admission = record.admission();
     Attachment was = admission == null ? null : admission.attachment();
     boolean leftItsRoot =
-        was == null
-            ? !table.parents().equals(record.parents())
-            : was.root() != table.attachment().root();
+        !record.parents().isEmpty()
+            && (was == null
+                ? !table.parents().equals(record.parents())
+                : was.root() != table.attachment().root());
     boolean gone =
         (admission != null && admission.relation() != table.relation())
             ? Retirements.hasGone(record, existing.get(admission.relation()))

@@ -52,7 +52,9 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
    * root.
    */
   static boolean hasGone(TableRecord record, @Nullable Listing table) {
-    return table == null || record.placement().endsBetween(lastListed(record), table.attachment());
+    return table == null
+        || (!record.parents().isEmpty()
+            && record.placement().endsBetween(lastListed(record), table.attachment()));
   }
 
   /** The log knows the last parents of a table that was attached and dropped between two lists. */

@@ -123,6 +123,19 @@ class MovePlannerTest {
     assertThat(moved.placements()).extracting(Placement::version).containsExactly(0, 1);
   }
 
+  @Test
+  void aPlainTableThatIsAttachedKeepsNoneInItsOwnTopic() {
+    MovePlanner planner = planner("tables.'public.*'.on_drop = 'keep'");
+    TableRecord plain =
+        started(families("").place(name("one"), List.of(), List.of(1)))
+            .with(new Admission(7, Attachment.NONE, List.of()));
+    Listing now = listing(plain, List.of(ROOT), ATTACHED);
+    Placement next = planner.destination(plain, now, false).orElseThrow();
+
+    assertThat(planner.moved(plain, now, next, 0).leaving()).isEqualTo(Leaving.DELETE);
+    assertThat(Retirements.hasGone(plain, now)).isFalse();
+  }
+
   private Optional<Placement> destination(String config, TableRecord record) {
     return planner(config).destination(record, listing(record), false);
   }

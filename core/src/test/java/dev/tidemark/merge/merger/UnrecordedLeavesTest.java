@@ -1,0 +1,62 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two kept leaves whose captures have no attachment, as after an upgrade. One is dropped. */
+class UnrecordedLeavesTest {
+  private static final Capture STAYING = leaf("a", 7);
+  private static final Capture LEAVING = leaf("b", 8);
+
+  private ScriptedMerger shard;
+
+  @BeforeEach
+  void drop(@TempDir Path spills) {
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    for (Capture leaf : List.of(LEAVING, STAYING)) {
+      shard.mark(shard.startOf(leaf));
+      shard.cover();
+      shard.insert(leaf);
+    }
+    shard.commit(new Entry.Altered(1, 8, new Description.Dropped(), true));
+  }
+
+  @Test
+  void theOtherStaysLiveIfNoRowIsDeleted() {
+    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, false));
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  void itStandsStillIfTheyAreDeletedAfterAll() {
+    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, true));
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+  }
+
+  private static Capture leaf(String table, long relation) {
+    TableName name = new TableName("public", table);
+    List<TableName> parents = List.of(new TableName("public", "root"));
+    Placement placement =
+        new Placement(name, "p.root", true, List.of(0), parents).inFamily(List.of(0), null);
+    Capture any = Samples.capture(placement, Format.DEBEZIUM).keepingOnDrop();
+    return any.with(
+        new Shape(name, relation, 9, any.shape().columns(), List.of(0), List.of()), List.of());
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tidemark.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.config.Config;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.output.Samples;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DebtsTest {
+  private static final Capture KEPT =
+      Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM).keepingOnDrop();
+  private static final ShardProgress REPORT =
+      ShardProgress.ending(0, 1, 100, 0, Samples.live(KEPT, 5));
+
+  @ParameterizedTest
+  @CsvSource({"public.t, delete, 1", "public.t, keep, 0", "public.*, delete, 0"})
+  void aKeptTableThatIsGoneIsEmptiedOnlyByItsOwnSection(String section, String onDrop, int count) {
+    Debts debts = new Debts(config(section, onDrop), Map.of(), Set.of(), Map.of(), false);
+
+    assertThat(debts.of(REPORT))
+        .hasSize(count)
+        .noneMatch(debt -> debt.capture().settings().keepOnDrop());
+  }
+
+  @Test
+  @KnownIssue("a kept table's rows stay although a restore has undone its name")
+  void soIsOneThatIsBackUnderItsFormerName() {
+    TableRecord former =
+        TableRecord.of(Samples.placement("p", "former", 0), false)
+            .withRelation(KEPT.shape().relation());
+    Debts debts =
+        new Debts(
+            config("public.*", "keep"),
+            Map.of(former.name(), former),
+            Set.of(former.name()),
+            Map.of(),
+            false);
+
+    assertThat(debts.of(REPORT)).anyMatch(debt -> debt.capture().name().equals(KEPT.name()));
+  }
+
+  private static Config config(String section, String onDrop) {
+    return Config.parse(
+        """
+        name = 'p'
+        kafka.bootstrap = 'k:1'
+        source.url = 'store://s:1'
+        tables.'%s'.on_drop = '%s'
+        """
+            .formatted(section, onDrop));
+  }
+}
