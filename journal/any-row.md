@@ -60,3 +60,9 @@ A control character takes six bytes, so a row or an update of over 94 MiB as JSO
 
 `debezium` spells arrays out, which the rule for rows cannot know. Such a record goes out compressed, or is parked. It was not tried. A relay does not hand its role to a node with a larger heap.
 The simulator has no rows of this size.
+
+## Details, as built
+
+### Staged chunks
+
+An image has at most 32 MiB. In a larger row, `LargeRow` replaces the large values by references, alike for the log and for a read, and their text goes to the topic `_blobs`.

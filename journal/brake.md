@@ -30,7 +30,7 @@ With no node at all, the writers' median moved between 0.9 and 3.8 ms within min
 | And step aside for a checkpoint's syncs (211484f9), with a usual that was too high | 148 | 77 | 55 |
 
 So no fixed rate will do. Between the bad moments the source bears 60 MB/s or more, and in them it bears nothing.
-[Benchmarks](../docs/benchmarks.md#beside-writers) has the present figures. The final code's two runs took 287 and 299 s, where builds an hour older took
+[Benchmarks](figures-0.4.0.md#beside-writers) has the present figures. The final code's two runs took 287 and 299 s, where builds an hour older took
 148 to 315. The hosts and the pacing of chunks had both changed, and we did not separate the two. At 5,000 writes/s, one run of 211484f9's brake took 232 s,
 with a p99 of 18 ms against 8 while following.
 
@@ -87,3 +87,60 @@ received log waits for replay. The age of the last replayed commit was turned do
 Writers are sampled 20 times a second. With three in a transaction on average, a round is uncertain by a quarter, and a rise of the mean by less than
 about 15% is seldom proved. Time that writers spend queued in the application is not seen at all, so a source that is overloaded by itself
 still gets reads at the least rate. Tidemark's own marks count as transactions, which hides some more on a source with few writes.
+
+## Details, as built
+
+### Writers beside a copy in 0.5.0
+
+**A default copy does not keep the writers' p99 within `source.max_slowdown_percent`.** pgbench makes 2,000 transactions a second on PostgreSQL 15, while a table of
+2 million rows is copied. Two commits took turns on an idle virtual machine of 32 AMD EPYC cores: 54d65ec2 has the brake of 0.5.0, and 6ebf1220 still that of 0.4.0.
+
+```sh
+TIDEMARK_POSTGRES_BIN=/usr/lib/postgresql/15/bin RATE=2000 ROWS=2000000 ROUNDS=1 QUIET_SECONDS=15 \
+  service/src/test/scripts/writer-latency.sh 0-3 8-23
+```
+
+| | brake of 0.4.0 | brake of 0.5.0 |
+|---|---|---|
+| Writers' p99 while the nodes only follow, ms | 7.4, 4.6, 5.8 | 5.3, 4.8, 5.1 |
+| Their p99 during the copy, ms | 84.8, 53.9, 19.5 | 62.3, 6.4, 15.1 |
+| Their p50 while the nodes only follow, ms | 2.4, 1.6, 2.3 | 2.0, 1.8, 2.0 |
+| Their p50 during the copy, ms | 2.8, 2.2, 2.0 | 2.0, 2.0, 2.0 |
+| Seconds of reading | 17, 17, 17 | 20, 48, 21 |
+| Worst `tidemark_lag_seconds` | not recorded | not recorded, 0.46, 0.31 |
+
+The ranges of the p99 overlap, so these runs prove no gain. Copies this short do not show what holding a cut for minutes does. The output was not checked.
+
+### Load on the source
+
+The coordinator has a **brake** for each server, which slows that server's reads when it is under strain. It reads these
+signs four times a second. "The usual" is what the sign shows without the copy.
+
+| sign | server | may rise to |
+|---|---|---|
+| The mean time of the application's writes | the primary, on PostgreSQL | the usual plus half of `source.max_slowdown_percent`, plus that percentage of the source's own tail |
+| The median time that a mark takes to commit | the primary | twice the usual, plus 10 ms |
+| The time that received log waits for replay | a standby | twice the usual, plus 250 ms |
+| The fewest of the application's connections that were at work | each | twice the usual, plus 8 |
+
+The source's own tail is how far its slow commits (p95) exceed the median with no copy, counted up to three times the usual.
+If `synchronous_standby_names` is set, commits may wait for a standby, so the primary's brake then holds back the reads of all servers.
+
+When a sign has been too high for longer than its noise explains, which is 0.75 s at the least, the copy all but stops for a
+**control period**. That lasts one to three seconds, or up to seven while writers are still catching up.
+
+| what follows | what the brake does |
+|---|---|
+| The sign stays high. | The strain is the source's own, and becomes the usual. After seven seconds of it, the rate is halved all the same. |
+| The sign falls, and stays low when the copy goes on. | Nothing, as a bad moment has passed. |
+| The sign falls, and rises again with the copy. | It cuts the rate by 28%, or by half if that keeps happening, but never below 4 MiB/s. Beside writers, the rate then stays down for six minutes from the first such cut. With none, it makes the cut up in about 40 s. |
+
+While the application writes, a copy begins with a control period and has another each minute, or sooner if writes become much
+faster than the usual. It starts at 8 MiB/s and can double every 6 s, but stays near 4 MiB/s while many tables are being started.
+Those are started 200 at a time, with a wait of up to 3 s between batches while writes take twice the usual.
+The copy also pauses, for up to seven seconds, while a checkpoint forces its files to disk. Only a superuser or a member of
+`pg_read_all_stats` can see that moment, and for any other role the copy stops about a second later, when writes have slowed.
+A source with no writers and no strain is not capped. Reads only wait, and are never ended.
+
+Each cap is shared among the nodes, and so is `source.max_read_mb_s`, which holds for all servers together. What some nodes leave
+unused goes to the others, so a single read can have all of it.

@@ -2,7 +2,7 @@
 
 ## The problem
 In [the main trial](../docs/trial.md), nodes and brokers received about 1,200 bytes for each row, and the nodes took 13 s of CPU for each
-million rows. The aims were 650 bytes and 6 s, and at best 450 and 3. **The first is met. CPU is not**, and [the benchmarks](../docs/benchmarks.md#the-main-trial) have both figures.
+million rows. The aims were 650 bytes and 6 s, and at best 450 and 3. **The first is met. CPU is not**, and [the benchmarks](figures-0.4.0.md#the-main-trial) have both figures.
 
 ## Compression and layout
 One thread, a chunk of 4 MB, the best of twelve passes on a shared machine. `order` and `prose` are the load's rows. `timed` is an

@@ -83,3 +83,38 @@ The simulator could see none of the first four, as they lie in Kafka or in the a
 | The journal is lost | Progress went back to an old checkpoint's `seq`, and the first transaction after the gap reached neither topic. | The merger heals before it reports or merges. |
 
 All times were taken on a machine shared with other work, and are noisy.
+
+## Details, as built
+
+### What it checks
+
+| promise | rule | class |
+|---|---|---|
+| Exact | A live lane equals the source, as a multiset, at every position where either changes, and says `exact` there. So does any lane at a record marked `exact`. | `RowRules`, `Replay` |
+| Exact during a copy | A row that a record touches then has the source's count, and keeps it until that copy ends. Other rows stay at zero, or frozen in a repair. No count is negative after any record. | `RowRules` |
+| Nothing lost | Outside an announced gap, each change appears exactly once in the table's topic and `early` together, with its `txid` and `ts`. The first report that passes a change without an event has its `gap` or `events_to`. Each transaction that a writer saw acknowledged is in the log. | `BusinessEvents`, `Replay` |
+| Stable | `seq` rises by 1 and `pos` never falls, but at a truncate. `part` counts, and `last` is right. `early` has its own `seq`, and only plain changes. | `LaneRules`, `Deliveries` |
+| Moves | Each placement of a table is judged by itself. The events up to a move belong to the old one, and all later ones to the new. | `FullEvidence`, `Replay` |
+| Resends | A resend has the same partition, key, value and headers. Skipping passed ids under `read_uncommitted` leaves just the committed records. | `ResendRules` |
+| Well formed | Headers match the value, the Kafka key is the primary key, `op` fits the images, and a lane stays in one partition. | `Deliveries` |
+| Blobs | Each reference has pieces in `_blobs` that add up to its hash and its length. | `BlobPieces` |
+| Honest progress | A report's `seq`, `first_seq`, `early_seq`, `rows` and `digest` are those of the topics, and no later record has a `pos` that a report has passed. | `ClaimRules` |
+| Described | `schemas` has each record's topic, format and columns, and each value is of its column's kind. The last schema has the source's columns and key. | `SchemaRules` |
+
+A gap, a truncate or a repair is right after some faults and wrong after others. A test that **declares its causes**,
+as the acceptance trials do, is held to more:
+
+- There is no gap, failed table, repair, truncate, blank start or jump in `seq` without a cause, and `pos` never falls.
+- The gap of a lane that starts blank excuses no event that it had reported before.
+- A table that has had no cause for a repair has no stale row, whatever `progress` says. A repair of a right table emits nothing.
+- From its first report beyond `pending`, a table owes an event or a gap for every change, even while it waits or has failed.
+- A key stays in one lane, and each table has the topic and the format that were asked for.
+
+### Limits
+
+- The checker knows when a copy began only from progress reports, which come a few times a second. Between the two reports around
+  that start, it compares only the rows that records touch, and the records marked `exact`.
+- It learns a row's lane from the output. A row that has come out in no lane is compared only where all the table's lanes are exact.
+- `progress` keeps only a few seconds of reports, so the checker can miss some, as when a broker
+  freezes. It learns that from Kafka, and counts it in the verdict's `skips`. Until the shard's next
+  full report, it judges only the lanes that a report lists. Records are judged all the same.

@@ -62,3 +62,43 @@ The format had been written from Debezium's documented encodings. `DebeziumIT` r
 | Schemas lacked some names, versions and `doc` | them |
 
 What still differs is in docs/from-debezium.md. The Flink job passed unchanged.
+
+## Details, as built
+
+### Rows
+
+- It holds about 100 MB of opened records at most, however well they were compressed, and at least
+  one record of each partition. When a poll opens more than 32 MB, Kafka's consumer logs an error that
+  says it is no fault, and the next poll takes the rest.
+- With many topics it asks each for less at a time, down to 16 KB, unless you set `max.partition.fetch.bytes`. What its memory cannot hold is fetched again,
+  so thousands of topics that compress well are slower to catch up on than a `shared` one.
+- It also holds each distinct list of columns that its tables have had.
+
+### The examples
+
+BillingMirror keeps the tables
+in another PostgreSQL database, duplicates included, and commits only at cuts. It makes the tables and
+follows their columns; a type that its database lacks becomes `text`. While a table is not exact, it may keep a dropped column,
+or have `text` for one whose type is changing. Each row has two more columns:
+its lane, and a hash of its text, by which deletes find it. Dropped columns count against PostgreSQL's limit of 1,600, so a table that reaches it is made anew.
+It keeps its rows, indexes and grants. If it has row security, policies or grants on columns, the mirror stops until you make it anew yourself. A view on it stops the mirror until you drop the view. Its first transaction makes every
+table, so thousands of them need a higher `max_locks_per_transaction`.
+
+The tests in `examples` run both as processes against three nodes on PostgreSQL under load, and kill
+a node and the consumer. The mirror's books must balance at each exact cut that the test sees, and its
+tables must end equal to the source's, through a truncate and changes of schema. The fraud consumer
+must have as many verdicts for each transaction as the source said it changed rows.
+
+### Late consumers
+
+If Kafka has deleted records that it needs, `poll` throws `MissingRecordsException`:
+
+```text
+Kafka no longer holds the records 1 to 1404 of public.scans. Run: tidemark resnapshot public.scans, and open again once it is live.
+```
+
+A record that another program wrote to a topic is passed over. In `progress` and `schemas`, that is any record without the header `pos`. No record after a hole is delivered, and there is no cut at a position that a missing record could belong to. So cuts can pause until the slowest shard reaches the end of a hole. Before it throws, the client asks the brokers again
+for a few seconds, and searches the partition from its start, so that `poll` can take longer than its timeout.
+
+Nothing can bring back the rows of a `RETIRED` table. If some have expired, a consumer of all tables that began after it was retired is left with none of them,
+and finds an `error` in the cut, which BillingMirror prints. If the table has several lanes, one that has delivered rows by then gets a `truncate`, which repeats its last `seq`. Any other consumer of that table throws.

@@ -42,3 +42,38 @@ frozen twice for 4 s, and two were then killed and started again. We counted the
 3.6 s with the gates. Without them the output had not caught up when the run was ended, almost two minutes later (one run each).
 
 So they stay: without them P4 is broken for a superuser, and a relay that is cut off is not replaced.
+
+## Details, as built
+
+### Load on the source
+
+The cluster divides `source.max_connections` like this:
+
+| connections | for |
+|---|---|
+| 2 | the relay: one for the log, and one that watches its role's rights |
+| 2 | the coordinator: one for heartbeat marks and watching the writers, and one for tables |
+| 1 | the watchdog, which [ends reads that writers wait for](../docs/postgresql.md#locks) |
+| 1 | a spare, taken in turns and never for long: a handover, a test connection, a command |
+| the rest | readers, spread evenly over nodes |
+
+A reader's connection is given to another node only after its holder has reported it closed, or the
+coordinator has ended it. A command that runs for over a second, such as `verify`, takes a reader's
+place, so that the spare is free again. A new coordinator opens one connection until its predecessor's
+are gone, and no new relay starts before that.
+
+### Connections
+
+Nodes and commands together hold at most `source.max_connections`. The cluster [shares them out](../docs/cluster.md#load-on-the-source), and the server
+enforces the limit. With the default of 16, the script gives the role a `CONNECTION LIMIT` of 15, and a node or command that finds it reached waits.
+
+The sixteenth connection is the WAL sender, which PostgreSQL does not count. A new relay ends its predecessor's WAL sender, and sees it go, before it
+opens its own. Frozen nodes cannot keep everyone else out, because the server closes a frozen coordinator's first connection after 2 s.
+
+When you change `source.max_connections`, `check` asks for the new limit. While the role's limit is lower than that, or others log in as the role,
+the copy gets fewer readers.
+
+Some roles get no limit. PostgreSQL limits no superuser, and the script limits no role that owns objects, may write to tables, or is in use by
+something else. The cluster then keeps to the limit by itself. It is a [known issue](../docs/known-issues.md) that it can pass it for a moment if two of these events coincide: a command starts, a node
+makes a test connection, the relay or the coordinator moves, or the relay asks why its WAL sender is silent or a message is wrongly signed. With any role, a relay that is frozen
+in the middle of connecting can add a WAL sender for a moment when it wakes.

@@ -44,3 +44,11 @@ schema had the column's new name, so nothing matched.
 Making the test wait for the rename would have left the leak. Schemas give columns by name, so a rename cannot be
 told from a drop. So if no schema has an excluded name, every column that the table has lost counts (013fcb2).
 The price is that a column which was only dropped, from a table with an exclusion, is listed too.
+
+## Details, as built
+
+### purge
+
+- `--yes` waits until the brokers have saved the deletion, as their crash would undo it before then. That takes 7 s on Tidemark's own broker. On others it takes
+  2 s more than `log.flush.start.offset.checkpoint.interval.ms`, which is 60 s by default and if it may not be read, and as a rule at least 32 s. If the records have come back meanwhile, it exits 1.
+  It also waits if it finds nothing to delete, as an earlier `purge` may have been interrupted.

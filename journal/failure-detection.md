@@ -178,3 +178,53 @@ A copy adds to these times. While 64 tables of the store were copied at 100 to 4
 A machine that dies closes no connection, so Kafka has to notice the silence. In six freezes of one broker among three, at 10,000 writes/s,
 Kafka took 8.0 to 11.1 s to give the broker up. The worst lag was 9.5 to 15.1 s, which is 1.1 to 4.1 s more, and no role
 moved. After that, lag stayed under 0.8 s while the broker was away, and under 1.3 s at its return.
+
+## Details, as built
+
+### How nodes talk
+
+Each node sends the coordinator **beats**, which show that it is alive. The coordinator publishes the **cluster state**, which says
+which node has which role. It also names four **deputies**, the nodes that are first in line to succeed it.
+
+| topic | written by | read by | holds |
+|---|---|---|---|
+| `<name>._lead` | the coordinator, 5 times a second | every node | Cluster states and elections. |
+| `<name>._beats` | a node with a role 5 times a second, the coordinator 10 times, any other once | the coordinator | Beats, with each node's load and errors. A record with no value tells `status` that a quota has silenced a node. |
+| `<name>._mail` | planners and readers | nodes with a role | Read tasks and their reports. |
+
+Records expire after five minutes, by the broker's clock. Nothing in these topics decides the
+output. What a node other than the coordinator reads and writes does not grow with the cluster.
+
+### Failures
+
+| event | what happens |
+|---|---|
+| A node dies, freezes or loses Kafka | After 0.8 s of silence its roles move, and the coordinator ends its connections to the source. Nothing else moves. |
+| The coordinator dies, freezes or loses Kafka | After 0.4 s its first deputy writes to `_lead`, to see that Kafka works. If the coordinator is still silent 0.4 s later, the deputy writes a claim to succeed it. Other nodes try later, in turn, and the first claim in the topic wins. The winner leaves all other roles where they are. |
+| A node gets SIGTERM | The node asks for its roles to be moved, works until they are (0.7 s at most), and exits. A relay works on until its successor has taken the log from it (1.5 s at most). A coordinator names its successor. |
+| A node wakes or reconnects | It starts no role and opens no connection until it hears a current cluster state. Then it gets a share like any newcomer. If it was only slow, the coordinator allows it longer silences for the next 30 s. |
+| A node cannot reach the source | When the source has been silent for 0.6 s (5 s for a read), the node makes a test connection. That may take three times as long as its quickest so far, but between 0.7 and 2.5 s. If it fails, the node gives up the roles of relay, coordinator and reader. It keeps its shards, which need no source. The coordinator ends its connections. It gets reads again once a test connection works. |
+| PostgreSQL's log still arrives, but the relay's replies do not | After 2 s the server asks for one. The node takes that for silence, and goes on as in the row above. The relay's connection sets `wal_sender_timeout` to 4 s for this. |
+| No node can reach the source | Nothing moves. `status` shows the error. |
+| A broker dies and closes no connection | While any request has waited for over 0.5 s, the node asks the other brokers about it. Once Kafka has given the broker up, waiting requests are sent again, and new clients avoid it. No role moves in the next 4 s. |
+| A node cannot reach one broker, which the others count as alive | Each node asks every broker a small question once a second. After 10 s with no answer from one, the node gives up all of its roles, unless no other node is better off. `status` and `/healthz` name the broker. It gets work again at the first answer. |
+| A node's disk fails its relay or a merger | Its work moves to other nodes, unless their disks have failed too. `status` and `/healthz` show the error. After a minute it tries a spill of 16 MiB every 10 s, and gets work again once that succeeds. Each new failure doubles that wait, up to 32 minutes. |
+| The link to Kafka is slow | A request is given up only when none of its bytes has moved for its time limit, so a large row takes as long as it needs. |
+| A role meets a passing error, such as a lost connection | It starts over on the same node after 50 ms, and that wait doubles with each failure, up to 1 s. `status` shows the error from the second failure. |
+| A shard has run for twelve hours | It starts over on the same node, which keeps Kafka from forgetting its producer epoch, and logs that this is no fault. |
+| A node meets a bug | The process logs the trace and exits 1. Run nodes under a supervisor that restarts them. |
+
+### Balance
+
+The coordinator spreads the roles by their weight. A shard weighs a tenth of a core plus what its thread has been using. The relay weighs two tenths
+plus its use, so its node gets fewer shards. Shards move in three cases only:
+
+- Their node is gone. Each goes to the lightest node.
+- A node joins, and after its rehearsal takes shards from the heaviest until it has its share.
+- The load is so uneven that, after a move, the new node would still be 0.4 of a core lighter than the old one was. At most one shard moves
+  for this reason every 30 s.
+
+A JVM that has just started needs about a second for its first takeover, as it has yet to load and compile that code. So a new node first
+**rehearses**: it recovers and merges three of the other nodes' shards, and throws the output away. That takes about 3 s, and the node gets no shards until it
+is done or 10 s have passed. If another node dies meanwhile, the new one gets its shards only if all others are clearly busier. In a cluster with over twice
+as many nodes as shards, only the coordinator's four deputies rehearse, and these are idle nodes if there are any.

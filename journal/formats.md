@@ -22,3 +22,18 @@ so it gives the later of two a suffix.
 Arrow's Java library keeps vectors outside the heap and needs JVM flags, and the schema has only four
 types. It is a test dependency, and reads what is written here. Buffers use Zstandard level 1, which
 gives 96 bytes for a 200-byte row; LZ4 was not tried for them.
+
+## Details, as built
+
+### How this is tested
+
+`./mvnw verify -pl compatibility -am -Dtest=None -Dit.test='DebeziumIT,FlinkIT'` runs both of these
+on PostgreSQL 18.
+
+- **Debezium 3.7.1** and Tidemark capture the same copy, inserts, updates, deletes, change of key and
+  new column, over 63 types with their extreme values, in both decimal modes. Every field of every
+  key, value, schema and header must be equal, but for the differences above. Extensions' types, `xml`
+  and arrays of domains are not among them.
+- **Flink 2.2.1** groups, counts and sums two keyless tables under load, one of them mostly identical
+  rows. Its results must equal PostgreSQL's after a merger is killed as the copy begins, after the relay
+  is killed, and after a `TRUNCATE`.

@@ -82,3 +82,13 @@ the brokers are also making 4,000 topics, and each batch of new tables puts a sh
 On 24 stock brokers, 48 tables went at 580 MB/s with a third of the cores idle. `ss` showed that each leader replicated over exactly two
 of its 23 possible connections, because Kafka gives all of a leader's partitions the same followers. Three brokers led nothing, and one led five tables.
 So the choice of leaders became a choice of all replicas (13793ea7). [scale-runs.md](scale-runs.md#on-disks-and-stock-brokers) has the runs.
+
+## Details, as built
+
+### Replicas
+
+The coordinator also looks every five seconds, and a merger before its first write to a topic.
+
+A stock follower fetches from each leader over one connection, which often limits a copy. So Tidemark chooses the brokers for
+tables of 2 MiB or more when it creates several such partitions together. It spreads their bytes over all leaders and all pairs of brokers,
+and puts a partition's replicas in different racks. It does not look at what the brokers hold already. If Kafka refuses the choice, Kafka chooses.

@@ -97,3 +97,9 @@ The simulator now moves secrets in every table but a first one that has no gate 
 
 `operator/unexcluded-column-never-copied` now runs `allow`, as a config no longer lets a column in. `postgres/narrowed-grant-loses-rows`, `postgres/writers-wait-behind-a-pinned-page`
 and `restore/upgrade-during-repair-fails-shard` have one more connection, and so the same number of readers.
+
+## Details, as built
+
+### A cell passes only an open gate
+
+Grants are part of it. No trigger sees a membership go, so the relay journals a commit only once a second connection has vouched for its role's rights.

@@ -5,7 +5,7 @@ With [plain batches](plain-batches.md), following 4,000 topics fitted the promis
 copy beside writers (9 to 18 s), the other tables in the shard of a huge commit, and, against a target of 3 s, a node's death.
 
 Each was traced with timers at every hop, which were not committed. The figures below are single runs on machines whose speed changed
-from minute to minute. [Benchmarks](../docs/benchmarks.md#lag) has the final ones.
+from minute to minute. [Benchmarks](figures-0.4.0.md#lag) has the final ones.
 
 ## Beside a copy
 This is the [main trial](../docs/trial.md) at 15,000 writes/s, in its worst 20 s. The copy ran at 300,000 rows/s or more.

@@ -63,3 +63,10 @@ One live lane with muted output, five inserts to a transaction, the best of 8 ro
 - 17 and 19: a drop destroys unread rows, and a gap hides a truncate. Both end with an `error`.
 - A kept table whose scan is lost from Kafka after its drop, or whose rows are too large for a scan and whose reader dies after the drop, ends as 17 does.
 - After a loss in Kafka, a sink may hold keys of the lost records, and a keyless table's rows are not deleted at all. Only `fresh_seq` tells a sink of those.
+
+## Details, as built
+
+### Generations, repairs and states
+
+A lane's state is four small machines, each with one transition function. `Work` has the states above, and `Events` says whether every change is an event.
+`Rows` says what the source has done to the emitted rows, and `Count` whether the lane can go on from its `seq`.

@@ -54,3 +54,9 @@ The one place is `Resumption`, with `PresentEntries` for what shows later in the
 - A name that was used only within what Kafka lost is in no record, so a later table of that name counts from 1.
 - If both Kafka and the source are restored, only the clock puts the base above the lost seqs.
 - A hole in `early` no longer amends the last reports of forgotten tables. Their `early_seq` shows it.
+
+## Details, as built
+
+### A merger goes on only in its own epoch
+
+Kafka has an unrelated number for fencing writers, which the code and these pages always call the *producer epoch*.

@@ -65,3 +65,18 @@ The script `history/history-run` set `"auto"` by default. Its copy has `"always"
 
 In each commit's first run the machine waited for its host's CPUs (235 s and 19 s), so those say little of the code. In the quiet runs the new code is 2 to 9% slower.
 Three runs cannot tell that from noise. The source is the store, so the relay's watch on its rights is not in these figures.
+
+## Details, as built
+
+### Each record once
+
+A merger writes every record in the Kafka transaction that saves its place in the journal, its report and each partition's next offset.
+Kafka can lose a transaction's markers, so the next one begins only once they are replicated, and a successor writes any that are missing.
+
+A successor first commits a claim to the checkpoints, and believes only a read that has it, as a deposed broker would answer from an old copy. It then expects a commit's marker just before each saved offset.
+Where there is none, the partition has lost records, and its tables fail. Committed records beyond it mean that the checkpoints went back, which halts the shard.
+
+One topic must not hold up a shard. So a record that its topic refuses is **parked** in `_parked`, in the same transaction, with the later ones of its table, and each transaction begins by delivering what it can of them.
+
+A broker's work goes by batches, not by records. So a merger gathers its output for a millisecond for each
+partition that it has records for, up to 250 ms. A merger that is far behind has those changes at hand, and does not wait.

@@ -49,3 +49,30 @@ Two things that the trace and the broker's files showed:
 - The first scan waited 2 s for the `_runs` topic to be taken for missing. It is now made beforehand.
 - 23 pieces on 11 slots left one slot reading alone for a quarter of the scan. The number of pieces
   is now a multiple of the slots. [copy-speed.md](copy-speed.md) has later profiles.
+
+## Details, as built
+
+### The classes
+
+A small table is read with others in a `BatchJob`, and a table with no usable index is read by `ScanJob` and `FoldJob`.
+If such a table has a primary key, each piece is read under a short snapshot of its own. `KeyReconciler` then replaces every row that changed meanwhile with its last image from the window.
+
+### In one scan
+
+1. Readers on all nodes read physical pieces of the table. Each piece is sorted by row hash and stored
+   in the topic `<name>._runs`.
+2. When all pieces are stored, the source is not read again.
+3. Readers fold the runs into chunks, one stretch of the hash axis at a time.
+
+The pieces of a table without a primary key, and those of a repair, share one snapshot. On PostgreSQL,
+the pieces of any other table are read under short snapshots of their own. Each row whose key changed
+during the scan is then taken from the log instead. Such a scan starts over if the table is rewritten,
+as by `VACUUM FULL`.
+
+On PostgreSQL, a table that is larger than `shared_buffers` is also scanned if ranges would read each of
+its pages more than three times, going by 2,000 neighbours in its index.
+
+No rows come out during step 1, and `status` shows what share of the pieces has been stored. The scan survives as long as one of
+its readers does, also when the table's merger moves. Step 3 survives the loss of every node. The scan
+starts over if its last reader dies, if the source restarts, if it has to give way to DDL or a writer, or if the
+table is paused. A shard scans one table at a time.

@@ -71,3 +71,28 @@ secret, so it is the view's comment.
 Debezium may have copied the old table to Kafka, and marks are now encrypted with the secret, so the upgrade
 makes a new one. The old one stays valid for transaction ids below the upgrade's, which keeps the unread log
 readable, and saves every table a repair.
+
+## Details, as built
+
+### Other publications
+
+A conflict can also come later. Suppose that `invoices` is captured, and someone runs `CREATE PUBLICATION billing FOR TABLE invoices (id, amount)`.
+In that same transaction, an event trigger makes a key the table's replica identity again, and warns whoever ran the statement. The application's
+writes go on, and the table fails in Tidemark until you have changed the publication and run the script again. The trigger needs an exclusive lock,
+which holds the table's writers up until that transaction ends, so commit it at once. If the lock is not to be had within half a second, the statement fails, and can be tried again.
+Both are [known issues](../docs/known-issues.md). If the administrator who ran the script may not alter the table, the statement is refused, and its hint says what to run first.
+That covers each table that is published, that the patterns select, or that Tidemark's role has been granted.
+
+A table keeps `REPLICA IDENTITY FULL` when you exclude it or revoke its grant, and nothing records who set that. So the trigger treats any table in this way, captured or not,
+when a command concerns that table or the conflicting publication.
+
+### Upgrading PostgreSQL
+
+An upgrade to 18 brings the rule about generated columns to every publication. Tidemark's own publications are corrected while `pg_upgrade` or a
+plain dump is being restored, so the application can write at once, even if no node is running. If one of your publications now conflicts, the table
+gives way as described above. To capture it again, set `publish_generated_columns = stored` in that publication and run the script.
+A table that the patterns leave out is not touched unless Tidemark's own role may read it, so take the full identity back from those that you have stopped capturing.
+
+The correction is set off when the statistics of an index in Tidemark's schema are restored. `pg_upgrade` has none to restore if you pass
+`--no-statistics`, or if you have not analyzed the database since an earlier upgrade. In those cases, do one of two things before the application
+returns: run the `vacuumdb --analyze-in-stages` that `pg_upgrade` asks for, or start a node. After a dump with `--schema-only`, run the set-up script.

@@ -38,7 +38,7 @@ None of these was built.
   releases refuse the shard and tells the next successor the producer id.
 
 ## Measurements
-The setting is that of [the benchmarks](../docs/benchmarks.md#lag), which have the final figures. Each number is one run's p99 in ms.
+The setting is that of [the benchmarks](figures-0.4.0.md#lag), which have the final figures. Each number is one run's p99 in ms.
 Other trials shared the network, which changed from minute to minute, so only runs in one row compare.
 
 | brokers' socket buffers | what was compared | |

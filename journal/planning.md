@@ -42,3 +42,61 @@ PostgreSQL 18, which an unrelated job may still have been using; shared topics).
 for the snapshot and the read, and 3 for each mark. Batching marks could save a fifth at most, and
 would tie the fates of several tables together.
 On separate machines that proved wrong; see [small-tables.md](small-tables.md).
+
+## Details, as built
+
+### The forecast
+
+```
+First copy of 1000.0 GiB in 2 tables: roughly 5 h 42 min, if the source is idle
+     rate: up to 71.5 MiB/s, bound by the brokers, if the nodes have 2 cores to spare
+     disk: about 1.4 TiB in Kafka as json, counting 3 replicas
+     last: public.giant (900.0 GiB) ends after 5 h 42 min; give it partitions = 2
+   choose: with those partitions it would take roughly 3 h 58 min; neither partitions nor shards can be changed later
+  brokers: they would replicate faster with replica.socket.receive.buffer.bytes=-1 and num.replica.fetchers=4
+```
+
+It measures nothing. It divides the sizes in the source's statistics, so run `ANALYZE` first, by the rates below. Those come from
+[the main trial](figures-0.4.0.md#the-main-trial), on stock brokers with a round trip of 5 ms.
+
+| what | rate |
+|---|---|
+| Each broker, counting at least three | 25 MB/s |
+| Each partition of a table, and each shard | 47 MB/s; a partition gets 22 MB/s beside a thousand topics or more |
+| Each reader, and each core of a node | 40 and 45 MB/s |
+| Starting | 7 s, and a second for each 250 topics |
+| Output on disk, as `json` | 0.48 of the tables' size, for each replica |
+
+A faster network or tuned brokers shorten the copy, and writers lengthen it, as it [gives way to them](../docs/postgresql.md#writers-latency).
+Tables that are bloated, or that PostgreSQL has compressed, have another size than their rows. The disk leaves out later changes, and the room that
+[a scan needs](../docs/copying.md#what-it-costs) for a while. The brokers' settings are shown only if `check` may read them.
+
+### By ranges
+
+A table of four chunks or more is first cut into 16 to 256 regions, from a sample. A read takes the
+first chunk's worth of a free range and hands the rest back as soon as it has found its bound, so
+many nodes work on one table even if the sample was poor.
+
+- A reader reads its next chunk while the last is sorted and staged, if both fit in its memory.
+- Chunks aim at `copy.chunk_mb`. The number of rows follows the size of the rows last read, so wrong
+  statistics affect only the first few reads. A node with little heap for each reader reads smaller chunks.
+- A read that is too large, such as a tie, is sorted on the reader's disk and goes out in buckets of
+  the row hash. If its reader dies, the tie is read again, and only the missing buckets go out.
+- The range above the highest sampled value is read first and whole. A region that grows as fast as
+  it is read is read whole too. So a copy ends however fast the table grows.
+
+### Order
+
+The largest table decides when the copy ends, so tables are started from the largest down. On every
+other turn, a reader takes a chunk of the table with the most left. The turns between go to small tables,
+which therefore never wait for a large one to end. A scan gives way to the small tables and otherwise
+takes every free reader, which keeps it short.
+
+A shard's live changes wait behind the chunks that it is emitting. So each shard limits how many chunks may be on their way from the read to Kafka, and
+adjusts that limit by the lag that it sees. Its largest table may have that many chunks, and at least one. All its other tables together may have one fewer.
+
+The shard with the most rows left in one lane aims to add `copy.added_lag_ms` to the lag. The others aim lower in proportion, down to three tenths of that,
+and so give way to it. Lag of over a second that is there without the copy counts against the allowance, so a copy beside a busy Kafka goes slowly.
+A shard begins with one chunk. While even that waits too long, which is 2.5 s by default, the shard rests between chunks, each time for longer and up to 16 s.
+
+If a reader has made no progress for 3 s, its chunk is also given to another, and the first to finish counts.

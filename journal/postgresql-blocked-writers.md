@@ -62,3 +62,20 @@ cache of it was flushed. The WAL sender waits for catalogs without limit, as sta
 test a read's rows against a writer, except the advisory lock. The last row has no test.
 
 The price is a `DO` statement that a DBA sees running for as long as the pipeline is connected.
+
+## Details, as built
+
+### Locks
+
+The **watchdog** in the server ends a read within about 200 ms in these cases:
+
+- DDL is waiting to lock the table that is being read.
+- A writer or a query is waiting for the read through any chain of locks, such as behind an `ALTER TABLE` that is behind a `CREATE INDEX CONCURRENTLY`.
+- Such a chain leads to a vacuum of the table, and the read's node is taking no rows. The read then keeps a page pinned, which the vacuum may need.
+
+The read goes on while only index builds, vacuums and the DDL of other tables are waiting. A read that was ended is made again later.
+
+The watchdog is a `DO` loop, which `pg_stat_activity` shows as `tidemark_<name> watchdog`. It needs no client, so it works even if every node is
+frozen. No read begins without it, and it stops when the pipeline's last connection has closed. Exempt it from any job that ends long queries.
+If it is ended all the same, the coordinator starts it again, and so does a reader before its next statement.
+They also replace it when the server's clock is set back, as it would sleep for as long as the step.

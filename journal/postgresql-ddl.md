@@ -80,3 +80,46 @@ idle one with 4 cores, in two runs, the triggers took 0.40 and 0.68 s for `ADD C
 rewrite and only just met for the rest.
 
 [partitions.md](partitions.md#no-trigger-for-each-partition) says what was done about it.
+
+## Details, as built
+
+### DDL and set-up
+
+| operation | Tidemark's share |
+|---|---|
+| Publishing and describing 4,000 tables | 3.4 s |
+| An `ALTER TABLE` of an ordinary table | 3 to 5 ms |
+| A `CREATE TABLE`, or a rename, among 4,000 or 40,000 tables | 5 to 6 ms, and about 25 ms each if one transaction creates 4,000 |
+| A `GRANT`, likewise | 1 ms, or 5 ms if it publishes a table |
+| A new partition, or `DETACH PARTITION`, on a table that has 10,000, each with 12 columns | 0.05 to 0.09 s |
+| Adding, dropping, renaming or altering a column of that table, or dropping its key | 0.27 to 0.42 s, of 0.8 to 2.6 s in all |
+| `DROP TABLE` of that table | 0.29 to 0.34 s, of 21 s in all |
+| A rewrite of it by `ALTER COLUMN … TYPE` | 0.48, 0.44 and 0.41 s, of 17 to 23 s in all |
+| A rewrite of it by a new generated column | 0.55, 0.52 and 0.44 s, of 19 to 21 s in all |
+
+The figures for partitions are those of 0.4.0. The triggers now also test each column's grant, which makes their share of `ADD COLUMN` on 3,000 partitions
+about 1.8 times as large. They are the time inside the triggers, in three runs of PostgreSQL 18 on an idle virtual machine with 32 AMD EPYC cores.
+About half of it grows with the number of columns. The others are from 18.6 on a shared machine
+with 32 such cores, so those times are pessimistic. To take them yourself, run the command below on the
+[test class path](../docs/contributing.md#running-a-class-by-hand), with `wal`, `tables` or `partitions 10000`. With `copy` it times the turning of a row of
+`COPY` into an image, which takes 0.3 µs of a node's CPU, or 0.4 µs over TLS.
+
+```sh
+TIDEMARK_POSTGRES_BIN=/usr/lib/postgresql/18/bin java dev.tidemark.source.postgres.PostgresCosts wal
+```
+
+### Needless copies
+
+The triggers keep no state between transactions. Where they cannot tell whether rows changed, they assume so:
+
+- A change to a table's columns, while a prepared transaction has altered one of its types, or their schema or extension.
+- A change to a column or an index, `INHERIT` and `NO INHERIT` included, if the table has got a new file since the transaction's first `ALTER TABLE`.
+  A file from `TRUNCATE`, `CLUSTER` or `SET TABLESPACE` counts only for a table with no TOAST table. If the triggers' owner may not run `lo_create`, any earlier new file counts too.
+- `ADD COLUMN` of a domain with a constraint, for which PostgreSQL writes the table anew.
+- A renamed label or a changed composite type, while an open transaction has added or altered more than 32 columns of enums and composites, counting those of tables that it has attached. All tables that it has altered may be copied again.
+
+[Fingerprints](../docs/schema-changes.md#if-the-triggers-are-off) err the same way, about what happens between two of them:
+
+- `ADD COLUMN`, together with `VACUUM FULL`, `CLUSTER`, `TRUNCATE` or `SET TABLESPACE`.
+- On a table with no TOAST table, one of those four together with `ALTER COLUMN`, or with gaining or losing a parent. The first `VACUUM
+  FULL` or `CLUSTER` after a column was added with a default counts as both.

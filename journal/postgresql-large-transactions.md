@@ -59,3 +59,22 @@ The pause first sat above TLS. TLS hands over one record at a time and the serve
 per message, so the tail slept once per change, and the same million did not arrive in 25 s. Every
 test passed, as none sent many changes over TLS. The pause now sits in the socket below it (11.8 s
 in a cold JVM), and `SetUpIT` sends 200,000 changes that way.
+
+## Details, as built
+
+### Large transactions
+
+| A commit of 3 million rows, which took 6 to 7 s to write | Three runs |
+|---|---|
+| The longest time until the relay has a later commit | 16.9, 15.7, 16.9 s |
+| PostgreSQL alone decodes such a commit, into a `count(*)` | 14.1, 12.0, 13.5 s |
+
+These are from PostgreSQL 18 on a shared machine with 32 cores, at a load average of 45 to 70, so they are pessimistic. `PostgresCosts huge`, run
+[by hand](postgresql-ddl.md#ddl-and-set-up), takes the first. This takes the lag up to the consumer:
+
+```sh
+./tidemark bench --postgres-bin /usr/lib/postgresql/18/bin lag-huge
+```
+
+A WAL sender can be silent for a long time while it works. After 5 s the relay asks the server about it, over the spare connection. It waits as
+long as the sender is at work, and connects again if it is not.

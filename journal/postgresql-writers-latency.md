@@ -36,3 +36,19 @@ we take the tail to come from eleven reads filling their sockets at once. That v
 probably because they sat at that floor; the chosen one was not run there.
 
 [One controller](brake.md) has since replaced this one.
+
+## Details, as built
+
+### WAL
+
+The table gives the bytes of WAL for each row. It leaves out full-page images, which would lower these ratios.
+
+| Write | Default identity | Full identity | Ratio |
+|---|---|---|---|
+| A pgbench transaction | 549 | 678 | 1.23 |
+| Update, 100-byte row | 176 | 296 | 1.7 |
+| Delete, 100-byte row | 70 | 182 | 2.6 |
+| Update, 1,000-byte row | 1,083 | 2,110 | 1.9 |
+| Delete, 1,000-byte row | 88 | 1,107 | 13 |
+| Update of an integer beside a 20 kB out-of-line value | 152 | 20,235 | 133 |
+| Delete of that row | 687 | 20,761 | 30 |

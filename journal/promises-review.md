@@ -1,7 +1,7 @@
 # The manual against the promises
 
 For 0.5.0 we went through every place where two pages disagreed, or where the manual promised less than the five [guarantees](../docs/guarantees.md) are meant to.
-The rule was that the stronger promise stays. Where the system does not keep it, that is a [known issue](../README.md#known-issues) with a test.
+The rule was that the stronger promise stays. Where the system does not keep it, that is a [known issue](../docs/known-issues.md) with a test.
 
 ## Where pages disagreed
 

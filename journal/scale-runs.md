@@ -1,6 +1,6 @@
 # The runs on many machines
 
-These are the full results behind [Sizing](../docs/sizing.md) and [Faults](../docs/faults.md#separate-machines).
+These are the full results behind [Sizing](../docs/sizing.md) and [Faults](silent-broker.md#separate-machines).
 [Running on separate machines](scale.md) tells what was learned from them. The thousand nodes ran a build from just before
 0.1.0, and the other sizing runs builds between 0.1.0 and 0.2.0. So they predate Zstandard, the staging that bypasses
 replication, and plain batches. Only [the last section](#on-disks-and-stock-brokers) is of 0.4.0.
@@ -168,7 +168,7 @@ one node were up to 4.3 s, and the worst was 10.3 s.
 
 ## The load beside the store's benchmark
 
-The [store's figures](../docs/store.md#speed) were taken at a load average of 15 to 19, and its 120,000 writes/s at one of 50.
+The [store's figures](store.md#speed-1) were taken at a load average of 15 to 19, and its 120,000 writes/s at one of 50.
 
 ## On disks and stock brokers
 

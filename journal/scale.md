@@ -1,6 +1,6 @@
 # Running on separate machines
 
-[Sizing](../docs/sizing.md) and [Faults](../docs/faults.md#separate-machines) have the figures. This is
+[Sizing](../docs/sizing.md) and [Faults](silent-broker.md#separate-machines) have the figures. This is
 what the machines showed that one machine had not.
 
 ## Checking more than the disks hold

@@ -97,3 +97,20 @@ That mended half of it. On the same machines the dead node was then found in 4 t
 The likely cause is that the stock consumers of the journal stay with the deposed leader in the same way, and get empty answers. That is neither
 proven nor fixed. Starting the shard over would be simple, but would also happen when a broker is merely silent, where a takeover can cost 30 s.
 The consumer should be replaced in place, as `ControlReader`'s is.
+
+## Details, as built
+
+### A silent broker
+
+A machine that dies closes no connection, so Kafka has to notice the silence, which takes about 9 s on stock settings. No role moves meanwhile.
+
+Kafka can then hold a shard's transactional id for 30 s. The shard logs that it goes on under its spare id,
+and starts over a minute later. It has to wait out the 30 s only if a second broker falls silent within that
+minute, or if it starts over or changes hands while the id is held.
+
+### Separate machines
+
+A broker that is cut off from the other brokers but not from the nodes goes on claiming its partitions, and reports no error. So every two seconds a node asks
+the replicas' brokers which ones are alive, and leaves any other. Output goes on a few seconds after Kafka has elected new leaders.
+
+[The journal](scale-runs.md#faults-on-separate-machines) has single partitions, power cuts and destroyed machines, as timed with earlier releases.

@@ -114,3 +114,17 @@ stays at position 446 while the source reaches only 381. It is neither traced fu
 
 Seeds 39520 and 86659 had failed earlier, at a truncate whose `pos` did not rise. We first blamed the takeover, and then compaction. The simulator had
 deleted those tails itself without telling the oracle, and both passed once it did.
+
+## Details, as built
+
+### The simulator
+
+The simulator is the package `dev.tidemark.simulator` among the tests of `core`. It runs the production relay, merger, planner, reader, election and
+coordinator on simulated time, with a simulated source and Kafka. A seed picks the configuration and the faults: deaths, pauses,
+partitions, lost writes, log expiry, restores, schema changes, lost topics and stray readers. The simulated partitions
+of output keep producer epochs of their own, lose markers and acknowledgements, and forget producers. An
+oracle checks the [guarantees](../docs/guarantees.md) P1 to P3 on each record and each progress report, against the history of the source that it
+names. Each gap, repair and jump in `seq` needs a fault that explains it, and a death, pause or partition explains none. A fault explains them only for the
+tables that it touches, until each is live again, and a gap may take in reported changes only if the fault casts doubt on them. A halt needs a lost history, and is answered by one or two simulated operators, whose
+bases are the only numbers to which `seq` may jump. Then the faults stop, and
+every table must go live. Every fourth seed sets `on_drop = "keep"`, and drops and replaces its tables. The rows that stay must equal their table at its drop, unless its last report has an `error`.

@@ -69,3 +69,14 @@ With later checks at a table's start, the first copy took 40.6 s, and start mark
   copy and twice more in a repair. That took 19 of the coordinator's 41 busy seconds (0b42f581).
 
 `tidemark trial --repair` now times the repair before the check, so the repairs are checked too.
+
+## Details, as built
+
+### In batches
+
+A reader takes up to 128 small tables, about one chunk in all. Their low marks are one commit, their rows
+one query and one write to Kafka, and their high marks another commit. It locks one table at a time and
+waits for no lock. A table that is locked, has changed, or turns out larger than its statistics said is
+left to a read of its own. Repairs are batched in the same way.
+
+Thousands of small tables then take about as long as Kafka needs to create their topics.

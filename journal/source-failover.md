@@ -47,3 +47,17 @@ mid-copy. From the promotion to the first commit of the new primary in the outpu
 1,778, 1,747, 1,540 and 1,615 ms. Every insert was an event, with no gap and no second copy. It was not
 run on separate machines or at the reference load. The simulator promotes a lagging standby in about
 half of its restores.
+
+## Details, as built
+
+### Losing no event
+
+In ten failovers under writes, on one machine, output moved again 0.3 to 0.6 s after the promotion
+when the old primary was shut down, and 1.5 to 1.9 s after it when that fell silent. No event was lost.
+`./mvnw verify -Plong -pl service -am -Dtest=None -Dit.test=SourceFailoverIT` repeats this.
+
+A slot that a cluster manager such as Patroni copies and advances serves as well, on any version, as
+long as it is not ahead of the primary's, and its `restart_lsn` has moved since it was copied. A younger copy
+can skip commits, so Tidemark replaces it. It tells the two apart after the promotion, by looking for the slot's snapshot in
+`pg_logical/snapshots`. For that, the administrator who ran the set-up script must be a superuser or, from version 15 on, a member of `pg_monitor`.
+Tidemark cannot vouch for such a copy in advance.

@@ -66,3 +66,32 @@ one run each. Its own partition is the limit, and staging is in the way only if 
 Their price is a topic whose partitions go offline with their broker, which many operators' alarms watch for. So a small pipeline never
 makes it. Turn `copy.always_replicate` on where such partitions are not allowed. Having the coordinator delete the topic when all
 tables are live was not built: a deposed coordinator could delete it under its successor's copy.
+
+## Details, as built
+
+### Staged chunks
+
+A chunk's rows wait in Kafka between the reader and the merger, arranged by column and compressed. The high mark holds their place and
+their hash, so a repeated write is harmless and a lost one is noticed. With three brokers or more, the reader of a large copy writes each chunk to
+two brokers itself, in the topic `_chunks`, which leaves Kafka's replication free for the output. Otherwise it uses the replicated topic
+`_staging`. [Kafka](../docs/kafka.md#staged-chunks) has the cases.
+
+A commit that has a chunk also saves the merger's state, so no replay needs staging. If a chunk is lost before that commit, and no earlier owner has stored a record from its high mark on, it is read again.
+Otherwise its table fails, as a consumer of uncommitted records must never get two contents under one `seq`.
+
+A chunk waits in Kafka for a moment between its reader and its merger. With three brokers or more, the
+reader writes it to two brokers itself, in different racks if it can. It uses the topic `<name>._chunks`, whose
+partitions have **one replica each**. Two copies are what `min.insync.replicas = 2` vouches for too, and this
+leaves the brokers' replication, which bounds a copy, to the output.
+
+| case | result |
+|---|---|
+| A node has staged less than 8 MiB, there are fewer than three brokers, or Kafka refuses the topic | Chunks go to `<name>._staging`, which is replicated like any other topic. |
+| A broker is down | Its partitions of `_chunks` are offline, and Kafka's metrics say so. The copy goes on with the others. |
+| One copy is lost | The merger reads the other. |
+| Both are out of reach | The shard waits. If those brokers will not come back, delete `_chunks`. |
+| Both are lost before the chunk is merged | It is [read again](../docs/runbook.md#lost-topics). |
+
+You may delete `_chunks` once every table has been live for a minute. The next large copy makes it again.
+Set `copy.always_replicate = true` if your monitoring or your tools for restarting brokers allow no partition with one
+replica. A copy is then slower: see [staging.md](staging.md).

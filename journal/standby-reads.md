@@ -57,7 +57,7 @@ need a second budget. A reader keeps its own connection to the primary instead, 
   Each table is locked in a savepoint, so that a batch cannot fill the lock table that replay needs.
 
 ## Against the aims
-[The manual](../docs/standbys.md#figures) has the runs. The last pair was of 448cce8b.
+[The manual](figures-0.4.0.md#figures) has the runs. The last pair was of 448cce8b.
 
 | aim | result |
 |---|---|
@@ -72,3 +72,13 @@ the trial, whose tables have few shapes, far more than a real database.
 
 The next step for the primary's CPU is to write both stamps inside the marks' transactions, which would halve
 the commits for a chunk. It needs a read's proof to wait for the next low mark, and was not built.
+
+## Details, as built
+
+### Why the rows are exact
+
+Before a read, Tidemark writes a stamp on the primary and waits until the standby shows it. A standby's
+snapshot does not list the running transactions, so Tidemark works them out, and takes another snapshot
+if it cannot be sure. It then writes a second stamp, and the read counts only if the standby shows that
+one too. A server that has left the primary's history never does. The stamps are values of two sequences
+in Tidemark's schema, and cost the primary two small commits for each read.

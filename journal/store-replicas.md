@@ -42,3 +42,17 @@ A test of reads from replicas failed once with "has changed shape", and not in 2
 of another store at a closed replica's port gives exactly that error, because a primary ignored the run that
 a read names. It now refuses such a read. That this was the cause of the one failure is a guess: other
 stores were starting on the same machine, on ports that the kernel chose.
+
+## Details, as built
+
+### Read replicas
+
+Sessions take the replicas in turn for their reads. Marks and the log stay on the primary, so a
+reading session has two connections. Before each read it asks the primary what is visible, and the
+replica waits until it has as much. A replica applies exactly the commits that one of the primary's
+tokens sees, and answers with that token.
+
+A replica copies the primary's stored rows afresh when it starts, when the primary restarts, and
+when the log it needs is gone. The log must last as long as that copy takes. A replica that is down,
+frozen for 10 s, or still behind after 5 s, is left for 10 s; the read goes to the next, and in the end to the
+primary. A replica uses one secret for its primary and for its own clients.

@@ -71,3 +71,95 @@ Each figure is one run of `StoreBenchmark`. The store and its client shared a 32
 
 A core generates about 660 MB of rows a second, and serves about 430 MB with the socket's cost.
 `tidemark load --rate 120000` held its rate for 15 s, with a median commit time of 4 ms.
+
+## Details, as built
+
+### What makes it a fair source
+
+| like a real database | how |
+|---|---|
+| No row ids | The log has whole before- and after-images, one change per copy. Reads give images only. |
+| Logged is not visible | A commit reaches log readers first and snapshots later, in any order. Its row locks are held until then. |
+| The log does not wait | It expires by size or age. A pipeline's confirmed position is a named cursor, which holds nothing back. A tail whose cursor has expired starts at the log's end. |
+| Cursors are a little stale | They are saved ten times a second, so a crash can move one back. |
+| Definitions change | Add a column, drop one, rename, truncate, drop. Adding a column with a value, or dropping one, rewrites every image and logs no row. |
+| One tail | A new tail ends the connection of the old one. |
+
+A truncate or change of definition waits until the table's earlier writers are visible, and a
+snapshot of the table that begins meanwhile waits for it. Open snapshots block nothing.
+
+### Tables and transactions
+
+Types are `INTEGER`, `BOOLEAN`, `DECIMAL`, `DATE`, `TIMESTAMP`, `TEXT` and `JSON`, with values in
+PostgreSQL's text. A table may have a primary key and up to 32 non-unique indexes, fixed when it is
+created. Every index holds whole rows, so each one costs another copy of the table.
+
+A transaction is sent whole. It holds inserts, updates and deletes by predicate with a limit,
+messages and changes of definition. Each operation sees the commits that are visible when it runs.
+A predicate on the whole key, or on every column of a keyless row, is one look-up. Otherwise the
+store uses the best index, or scans. A transaction that meets a lock gives up its own and runs
+again, so it never deadlocks.
+
+| limit | |
+|---|---|
+| Row | 32 MiB |
+| Request | 80 MiB; 4 KiB before login |
+| Log of one transaction | 1 GiB, held twice in the store's heap. Readers need only a block at a time. |
+| Columns of a table | 1,600 |
+| Connections | 4,096 |
+
+### The Java client
+
+```java
+try (StoreClient store = StoreClient.connect("store://127.0.0.1:7400", "example")) {
+  List<ColumnSpec> columns = List.of(new ColumnSpec("depot", ColumnType.INTEGER, true));
+  TableSpec spec = TableSpec.of("public", "scans", columns, List.of(), List.of(List.of(0)));
+  long scans = store.create(List.of(spec)).getFirst().relation();
+
+  store.commit(new Transaction().insert(scans, Image.of(List.of("7")), 200_000));
+  OpenTransaction delete =
+      store.begin(new Transaction().delete(scans, List.of(Condition.same(0, "7")), 1));
+  delete.log();    // log readers get it, and no snapshot sees it
+  delete.finish(); // now they do
+}
+```
+
+The client's `pipeline` sends commits without waiting for each, `snapshot` reads with a token, `log` reads from
+a position, and `expireLog` makes a gap at once.
+
+### Generated tables
+
+A table's starting rows can be computed from a seed, so that it has terabytes and takes no disk:
+
+```java
+GeneratedRows rows = new GeneratedRows(/* seed= */ 1, /* rows= */ 5_000_000_000L);
+store.create(List.of(rows.table("public", "shipments", GeneratedRows.Access.KEYED)));
+```
+
+The rows are distinct, have ten columns and about 200 bytes, and are numbered from 1 in their first
+column. That column either is the key (`KEYED`), has an index (`KEYLESS_INDEXED`) or has neither
+(`KEYLESS`). Real writes are kept on top, and a replica copies only those. The starting rows are not
+in the log; `new RowGenerator(seed).row(id)` gives them to a checker. Such a table cannot be
+rewritten. Its reads touch no disk, so label any figure measured on one.
+
+### Durability
+
+| in the folder | holds |
+|---|---|
+| `log/` | The change log, which is also the only write-ahead log, and the position below which it has expired. A commit is synced before anyone can read it. |
+| `rows/` | RocksDB, flushed only together with a checkpoint that says which commits it has. |
+| `identity` | The folder's id, and a bound above every transaction id handed out. |
+| `cursors` | Each cursor, and its last confirmation. That shows a Kafka that has gone back in time, and tells a restart after the log has expired from a restore. |
+
+Every start replays the commits that the checkpoint lacks, at most about 256 MB of log. A torn last
+write is cut off. Damage below the last sync is reported, at start if it is in the newest file or is
+needed for recovery, and otherwise to the reader that meets it. If the disk fails or fills, the
+store exits with status 1. A crash during a rewrite leaves the half-made copy on disk, unused.
+
+### Speed
+
+The store is meant to be fast enough that it never limits a benchmark of Tidemark; [the journal](store.md#its-rates-in-010) has the rates
+that were last measured. To measure its inserts, reads and log on your machine, start an empty store, and run this on the
+[test class path](../docs/contributing.md#running-a-class-by-hand):
+
+    java dev.tidemark.store.StoreBenchmark store://127.0.0.1:7400

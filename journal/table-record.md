@@ -49,3 +49,22 @@ So a capture with no hashes keeps the old function until its next start. The upg
 
 Issue 12 cannot be closed in place for an old table with several lanes and a bare `numeric` key: 1.0 and 1.00 are in different Kafka
 partitions, and moving either is the very loss. Such a table stops, `upgrade` says so first, and a new `topic` moves it.
+
+## Details, as built
+
+### Balance
+
+A new table that the event triggers announce goes to the shard that its name picks. Any other table goes to the shard that has the smallest share of bytes, writes and tables, and stays
+there. Each of its `partitions` takes a different shard, so there can be no more than `shards`. That
+setting [cannot change](../docs/runbook.md#upgrades-and-changes-of-config) afterwards.
+
+### Tables
+
+The coordinator lists the source's tables each second. It starts new ones in batches of 200, from the
+largest down. It also starts a table again when its merger has
+frozen it, or its format or excluded columns have changed, and retires tables that are dropped or no
+longer included. A table that the source or Kafka refuses fails alone, and is retried.
+
+A [dropped table](../docs/formats.md#dropped-tables) leaves the checkpoints, the reports and the routes. What
+remains of it is its topic, its records in `schemas`, and a tombstone in the catalog with its placement
+and last seqs. Tombstones are written once, and each node keeps them in memory.

@@ -50,3 +50,14 @@ describe, and gives no error. So `purge` asks which rights it has, and refuses u
 Other pipelines' catalogs were read only for topics that do not begin with the pipeline's own name, to save the lookups. But another
 pipeline's template can give any name, so they are now read for every topic that exists and is not yet ours. Archiving a dropped table also freed
 its topic's name while the topic still held records. The archive's filter now has that name too, and its table is brought back first.
+
+## Details, as built
+
+### destroy
+
+A standby's copy of the slot cannot be dropped, so `destroy` waits up to 35 s for PostgreSQL to remove it, and otherwise names it and exits 1.
+While Kafka is down, it sees the nodes on its own machine, and with the embedded broker also those that still have a connection to PostgreSQL.
+If a topic of the pipeline is denied to the Kafka user, it names that topic, deletes none, and exits 1.
+If Kafka or one of those hosts cannot be reached, the rest is still cleaned and the command exits 1; run it again later. It also exits 1 if only a PostgreSQL superuser may
+do the rest, and prints the statements, or if a slot of the pipeline's name is left in another database of one of those hosts. Do destroy a pipeline that you no longer run: its
+replication slot makes PostgreSQL keep its log.

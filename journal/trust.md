@@ -81,3 +81,19 @@ Standbys were asked in that way already, so one query is left. The test withdraw
 
 Seen once, and **not reproduced.** Reading found one path that left a transaction open, an error other than the source's while a snapshot began, but its callers close the connection. That path now rolls back too.
 The design no longer depends on finding them all. The server says after each statement whether a transaction is open, and a snapshot, a token or a mark that finds one closes the connection and fails.
+
+## Details, as built
+
+### What Tidemark creates
+
+| object | what it is for |
+|---|---|
+| A replication slot | It keeps the log for Tidemark. The first node creates it, which waits up to three times for the write transactions that are then open. PostgreSQL can miss DDL while it makes a slot. So the node then makes and removes an empty large object, which renews the slot's view of the catalog, and reads only the log after the last wait. For that, the administrator who ran the set-up script must be allowed `lo_create` and `lo_unlink`, as every role is by default. |
+| A publication | It lists the captured tables. Tidemark adds each through a function that first checks that this can break no write. |
+| 32 spare publications, whose names end in `$1` to `$32` | They take [new tables](../docs/schema-changes.md#new-tables). PostgreSQL lets only one transaction at a time add to a publication, so one would not be enough. |
+| Event triggers | They log schema changes, capture new tables, and [give way to other publications](../docs/postgresql.md#other-publications). They run as the administrator who created them. |
+| A schema, which only Tidemark's role may use | It holds the functions, a view, two materialized views, fourteen sequences and six unlogged tables. One table has [receipts](../docs/postgresql.md#who-can-write-marks) for recent DDL, and one keeps requests such as `pause` in case the slot is lost. Another keeps the patterns of `source.include` if an event trigger of yours refuses Tidemark's `COMMENT`, and the others stay empty. |
+
+One of the views holds the secret that signs Tidemark's messages, because no publication can carry a view's rows away. The other serves
+[an upgrade](../docs/postgresql.md#upgrading-postgresql). Refreshing them changes nothing, but [DDL is refused](../docs/schema-changes.md#when-ddl-is-refused) and marks wait until that transaction ends. Two sequences serve [reads on standbys](standby-reads.md#why-the-rows-are-exact), and one shows [a lost catalog](../docs/runbook.md#lost-topics).
+Three keep the slot's position, in case the slot is lost, and three say from where and on which timeline it can be trusted. Two say from where on [signatures and marks](../docs/postgresql.md#who-can-write-marks) have their present form, and two stand in for comments that could not be written.

@@ -71,3 +71,18 @@ The archive has a topic of its own. `_staging` is trimmed behind the oldest chun
 
 A successor still fetches an index and a block of each part before its first chunk, and there is a part for every 32 MB of
 journal. That is about a hundred parts for an hour of a busy shard, but thousands for a day. Merging old parts would bound it, and was not built.
+
+## Details, as built
+
+### Why a fault costs only time
+
+A successor must also have the open windows. It refills them from the journal. But a table with no usable index is read in one **scan**, whose window can stay open for hours. So the older part of a
+long window is archived in the topic `_windows`, sorted by row hash, and a successor fetches only the share that its next chunk needs.
+
+### In one scan
+
+The merger needs every change to the table since the scan began, which may be hours of them. It saves those in the topic
+`<name>._windows`, each time that its shard's journal has grown by about 32 MB, or by a few seconds' worth if that is more. A merger that takes over reads only that much
+journal again before the shard goes on, and fetches the saved changes as its chunks need them. With 13.5 million changes
+since the scan began, the shard had caught up 1.7, 1.8 and 2.2 s after its merger was killed, while the source was still being read.
+Those are three runs of `LongScanIT` with `-Plong`, on four shared cores.
