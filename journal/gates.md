@@ -93,6 +93,21 @@ So `new-epoch` now stores a shut gate that no table claims if the config has exc
 First tables are exempt until a shard reports a gap, in which another may take a first name (seed 224047). So is a partition with a sibling whose gate denies no more than the lists, as partitions rename their columns together.
 The simulator now moves secrets in every table but a first one that has no gate yet. It still removes disguised secrets, and those of tables with no gate, before a restore's new epoch (50).
 
+### An arrival is not always a birth
+
+A table that was made in a gap waited only if the coordinator's edit gave it its first gate. If a migration renamed it before that, the relay took the arrival for a birth and let it in by its section.
+On real processes, `RENAME pan TO old; ADD pan` in the gap, and a rename of the table after it, put `old` in its topic and in `early` (`new/table-from-a-gap-is-renamed`).
+The window is a second or two, and as long as the migration holds its lock.
+
+| option | verdict |
+|---|---|
+| Doubt every rename of a table with no gate | A shadow table from an excluded name would wait, and lose its events. |
+| A shut gate that no table claims, as after a lost catalog | Makes truly new tables wait, and its search does not wait for a locked table. |
+| Go by the alteration that precedes a rename's arrival | Only a published table has one, and a `GRANT` has none. |
+| **The trigger logs that the table had a selected name before (chosen)** | One short message for each such command. With no gate, the table is then judged as by the coordinator's edit. |
+
+A column with no grant also gave such a table a first gate, which passed it as vetted. With exclusions, an alteration now gives a gate only to a table that is followed.
+
 ## Scripts that were copied
 
 `operator/unexcluded-column-never-copied` now runs `allow`, as a config no longer lets a column in. `postgres/narrowed-grant-loses-rows`, `postgres/writers-wait-behind-a-pinned-page`

@@ -84,6 +84,9 @@ record Columns(Shape wanted, Description description, List<Column> secrets) {
 
   Consumer<LogListener> arrived(Arrival.Past past) {
     return new Gated(gates -> {
+      if (past == Arrival.Past.ELSEWHERE) {
+        gates.wasSelected(all().relation());
+      }
       Passage passage = gates.define(all(), Occasion.Logged.ARRIVAL);
       String refusal =
           description instanceof Description.Refused refused ? refused.reason() : passage.refusal();

@@ -30,6 +30,7 @@ final class GateTransaction {
   private final long journaledPos;
   private final Map<Long, Optional<Gate>> before = new TreeMap<>();
   private final Set<Long> open = new HashSet<>();
+  private final Set<Long> selectedBefore = new HashSet<>();
   private final Set<Long> regranted = new HashSet<>();
   private final Set<Long> shutOut = new HashSet<>();
   private final Set<Long> deniesMore = new HashSet<>();
@@ -60,7 +61,12 @@ final class GateTransaction {
     if (old == null && (!rules.excludesAny() || routed.getAsBoolean())) {
       open.add(relation);
     }
-    Gate next = asDecided(relation, keepingLosses(relation, rules.next(table, occasion), occasion));
+    // Its birth would have given it a gate, had the log shown that. So this is no birth.
+    boolean bornUnseen =
+        old == null && selectedBefore.contains(relation) && !open.contains(relation);
+    Gate own =
+        rules.next(table, bornUnseen ? Occasion.Edit.of(relation, List.of(), List.of()) : occasion);
+    Gate next = asDecided(relation, keepingLosses(relation, own, occasion));
     if (next != null && rules.deniesMore(old, next, table, occasion)) {
       deniesMore.add(relation);
     }
@@ -79,6 +85,10 @@ final class GateTransaction {
     if (gate != null && gate.guards()) {
       view.put(relation, gate.shutUntil(pos));
     }
+  }
+
+  void wasSelected(long relation) {
+    selectedBefore.add(relation);
   }
 
   void revoked() {
@@ -159,8 +169,9 @@ final class GateTransaction {
   private boolean needsGate(TableColumns table, Occasion occasion, BooleanSupplier routed) {
     return occasion instanceof Occasion.Edit
         || view.former(table.name()).map(GateHistory::latest).isPresent()
-        || table.lacksGrant()
-        || (rules.excludesAny() && (occasion == Occasion.Logged.ARRIVAL || routed.getAsBoolean()));
+        || (rules.excludesAny()
+            ? occasion == Occasion.Logged.ARRIVAL || routed.getAsBoolean()
+            : table.lacksGrant());
   }
 
   private boolean staysShut(Gate gate, Occasion occasion) {

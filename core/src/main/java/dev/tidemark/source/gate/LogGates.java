@@ -221,6 +221,11 @@ public final class LogGates {
             table.relation(), next, old == null ? !next.denied().isEmpty() : flips(old, next));
   }
 
+  /** The table's arrival follows, but it had a selected name before that. */
+  public void wasSelected(long relation) {
+    changes().wasSelected(relation);
+  }
+
   /** The log says that the table may have changed, but not how. */
   public void doubt(long relation) {
     changes().doubt(relation);

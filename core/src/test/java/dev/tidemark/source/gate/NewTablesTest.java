@@ -63,6 +63,31 @@ class NewTablesTest {
   }
 
   @Test
+  void evenIfItIsRenamedBeforeTheCoordinatorHasSeenIt() {
+    assertThat(log.arriveAgain(PLAIN).refusal()).contains("tidemark allow s.plain");
+    TableColumns swapped = table(9, "cards 1:id 2:old 3:pan");
+    assertThat(log.arriveAgain(swapped).refusal()).contains("called id or old");
+    assertThat(log.write(swapped)).startsWith("refused");
+
+    log.edit(PLAIN, 1, 2);
+    assertThat(log.write(PLAIN)).isEqualTo("id text");
+  }
+
+  @Test
+  void orGainsAColumnThatHasNoGrantYet() {
+    log.alter(table(8, "plain 1:id 2:text!"));
+
+    assertThat(log.edit(PLAIN).refusal()).contains("tidemark allow s.plain");
+  }
+
+  @Test
+  void aRenameHoldsBackNoTableWhoseBirthWasLogged() {
+    log.create(PLAIN);
+
+    assertThat(log.arriveAgain(table(8, "other 1:id 2:text"))).isEqualTo(Passage.WHOLE);
+  }
+
+  @Test
   void allWaitWhileARenameHasStoppedATable() {
     log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
 

@@ -78,6 +78,13 @@ final class ScriptedLog implements GateStore {
     return define(table, Occasion.Logged.ARRIVAL);
   }
 
+  /** As at a rename from a selected name, or at a grant. */
+  Passage arriveAgain(TableColumns table) {
+    gates.begin(pos + 1);
+    gates.wasSelected(table.relation());
+    return create(table);
+  }
+
   Passage edit(TableColumns table, Integer... allowed) {
     return define(table, Occasion.Edit.of(table.relation(), List.of(), List.of(allowed)));
   }

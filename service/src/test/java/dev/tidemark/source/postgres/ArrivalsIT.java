@@ -12,6 +12,8 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -122,6 +124,54 @@ class ArrivalsIT {
     assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
     assertThat(arrivals(149)).isEqualTo("t149 NONE, last ELSEWHERE");
     assertThat(database.query(writers)).isEqualTo("101");
+  }
+
+  /** The advisory lock stands for the one that another session holds as it extends a catalog. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 101})
+  void aMigrationOutlastsABriefWaitAsItsNextTableIsPublished(int made) {
+    run(BY_DEFAULT, "BEGIN");
+    IntStream.range(0, made).forEach(n -> run("CREATE TABLE t%d (n int)".formatted(n)));
+    database.execute(
+        """
+        CREATE FUNCTION turn() RETURNS event_trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_advisory_xact_lock(1); END';
+        CREATE EVENT TRIGGER turn ON ddl_command_end WHEN TAG IN ('ALTER PUBLICATION')
+        EXECUTE FUNCTION turn()
+        """,
+        "SELECT pg_advisory_lock(1)");
+
+    var next = CompletableFuture.runAsync(() -> run("CREATE TABLE t (n int)", "COMMIT"));
+    String waiting = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    TestDatabase.await(() -> next.isDone() || database.query(waiting).equals("1"));
+    database.execute("SELECT pg_sleep(0.1), pg_advisory_unlock(1)");
+    next.join();
+
+    log.events(session);
+    assertThat(arrivals(made)).isEqualTo("t NONE");
+  }
+
+  /** It is made before the first exclusion, so it has no gate, like one that is made in a gap. */
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE a (n int); GRANT SELECT ON a TO @          | ALTER TABLE a RENAME TO t     | t ELSEWHERE!
+          CREATE TABLE t (n int)                                  | GRANT SELECT ON t TO @        | t NONE!
+          CREATE UNLOGGED TABLE t (n int); GRANT SELECT ON t TO @ | ALTER TABLE t SET LOGGED      | t UNLOGGED!
+          CREATE TABLE tmp_a (n int); GRANT SELECT ON tmp_a TO @  | ALTER TABLE tmp_a RENAME TO t | t ELSEWHERE
+          """)
+  void onlyItsFirstArrivalLetsATablePastTheExclusions(String unseen, String ddl, String arrivals) {
+    run(unseen);
+    log.events(session);
+    int before = log.arrivals().size();
+    database.exclude("cards", Set.of("pan"));
+
+    run(ddl);
+
+    log.events(session);
+    assertThat(arrivals(before)).isEqualTo(arrivals);
   }
 
   @Test

@@ -101,6 +101,7 @@ public final class Messages {
       case 'M' -> marks.read(payload, pos).ifPresent(transaction::addMark);
       case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);
       case 'E' -> transaction.addEdits(payload);
+      case 'K' -> transaction.addKnown(payload);
       case 'U' -> transaction.addRevocation();
       case 'S' -> {
         if (!readsSpares) {

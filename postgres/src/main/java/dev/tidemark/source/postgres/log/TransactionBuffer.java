@@ -114,6 +114,13 @@ final class TransactionBuffer implements AutoCloseable {
     }
   }
 
+  /** Tables that had a selected name before the arrivals that follow. */
+  void addKnown(Slice json) {
+    for (long relation : Payloads.parse(json, long[].class)) {
+      gates.wasSelected(relation);
+    }
+  }
+
   void addRevocation() {
     gates.revoked();
   }

@@ -87,6 +87,8 @@ BEGIN
   IF NOT @name@.latest('@name@.wanted(%s)', relation::oid::text)::boolean THEN
     RETURN NULL;
   ELSIF reason = 'new' AND @name@.in_bulk() THEN
+    -- To give up here fails the migration, so it must outlast a slow extension of a catalog's file.
+    SET LOCAL lock_timeout = '5s';
     RETURN @name@.take_in(relation, reason);
   END IF;
   BEGIN
@@ -109,6 +111,13 @@ BEGIN
   PERFORM @name@.latest('@name@.announce(%L, %L)', array_agg(relation)::text, cause)
   FROM unnest(relations, causes) adopted (relation, cause) WHERE cause IS NOT NULL GROUP BY cause;
   RETURN FOUND;
+END $$;
+
+-- For tables whose arrival is not their first. One that the relay does not know was made in a gap.
+CREATE OR REPLACE FUNCTION @name@.announce_known(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.emit('K', convert_to(to_json(relations::bigint[])::text, 'UTF8'))
+  WHERE relations <> '{}' AND @name@.has_secret();
 END $$;
 
 -- Of the 500 relations with the highest ids up to this one: the lowest id, and then the tables that
@@ -140,6 +149,7 @@ DECLARE
 BEGIN
   LOOP
     found := @name@.latest('@name@.waiting(%L)', found[1]::text);
+    PERFORM @name@.announce_known(found[2:]);
     EXIT WHEN NOT @name@.adopt_all(found[2:], 'granted');
   END LOOP;
 END $$;
@@ -190,13 +200,17 @@ BEGIN
     JOIN jsonb_each(@name@.latest('@name@.standing(%L)', altered::text)::jsonb) after (id, now) USING (id);
     attached := @name@.moved(altered);
   END IF;
+  IF attached <> '{}' THEN
+    attached := @name@.latest('@name@.loose_partitions(%L)', attached::text);
+  END IF;
   IF namespaces IS NOT NULL THEN
     renamed := renamed || @name@.latest('@name@.tables_in(%L)', namespaces::text)::oid[];
   END IF;
+  PERFORM @name@.announce_known(array_agg(id)) FROM unnest(arrived || renamed || attached) id
+  WHERE CASE WHEN id = ANY (created) THEN false ELSE @name@.selected(id) END;
   PERFORM @name@.adopt_all(arrived, 'new') WHERE arrived <> '{}';
   PERFORM @name@.adopt_all(renamed, 'renamed') WHERE renamed <> '{}';
-  PERFORM @name@.adopt_all(@name@.latest('@name@.loose_partitions(%L)', attached::text)::oid[], 'attached')
-  WHERE attached <> '{}';
+  PERFORM @name@.adopt_all(attached, 'attached') WHERE attached <> '{}';
   -- Row-level security comes just after CREATE TABLE, and shows that the grant was not meant.
   PERFORM @name@.latest('@name@.unpublish_all(%L)', ARRAY[relation]::text) FROM unnest(hidden) relation
   WHERE @name@.latest('@name@.unused(%s)', relation::text)::boolean;

@@ -39,6 +39,8 @@ BEGIN
   IF held = 'none' THEN
     RETURN;
   ELSIF held = ANY (usable) THEN
+    -- No transaction can be in its way, but it takes turns with others to extend the catalog's files.
+    SET LOCAL lock_timeout = '5s';
     PERFORM @name@.add_to(held, relation);
     RETURN;
   END IF;
