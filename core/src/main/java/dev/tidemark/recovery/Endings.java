@@ -60,7 +60,8 @@ record Endings(
   }
 
   private boolean ends(TableRecord table) {
-    return !present.contains(table.name()) && shards.containsAll(table.placement().shards());
+    return !present.contains(table.name()) 
+        && table.placements().stream().allMatch(one -> shards.containsAll(one.shards()));
   }
 
   /**

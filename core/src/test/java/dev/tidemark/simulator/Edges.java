@@ -22,6 +22,12 @@ final class Edges {
   private final Set<Truncate> truncates = new HashSet<>();
   private final Map<TableName, Set<Slice>> kept = new HashMap<>();
 
+  /** The leaves whose move within their family was decided before their detach was seen. */
+  final Set<TableName> rejoined = new HashSet<>();
+
+  /** The leaves that have lost rows which were to stay, and have yet to end with an error. */
+  final Set<TableName> unreported = new HashSet<>();
+
   void changed(Database.Half half, boolean attached) {
     changes.merge(half, attached, (one, other) -> one.equals(other) ? one : null);
   }
@@ -33,10 +39,12 @@ final class Edges {
   /** These rows, in place of any others of this name, must stay in the root's topic. */
   void keep(TableName table, Collection<Slice> rows) {
     kept.put(table, Set.copyOf(rows));
+    rejoined.remove(table);
+    unreported.remove(table);
   }
 
   /** For a record of a table's topic, which takes these rows from a sink. */
-  void check(Oracle.Sent sent, Collection<Slice> removed) {
+  void check(Oracle.Sent sent, Collection<Slice> removed, boolean mayNotBeLive) {
     OutputRow row = sent.row();
     TableName table = sent.id().table();
     boolean ofRoot = !sent.placement().topic().equals("simulated." + table);
@@ -51,9 +59,9 @@ final class Edges {
             changes.getOrDefault(half, ofRoot) == ofRoot, "a change in another's topic: %s", sent);
       }
     }
-    require(
-        !ofRoot || removed.stream().noneMatch(kept.getOrDefault(table, Set.of())::contains),
-        "it removes rows that a detached partition was to leave: %s",
-        sent);
+    if (ofRoot && removed.stream().anyMatch(kept.getOrDefault(table, Set.of())::contains)) {
+      require(mayNotBeLive || rejoined.contains(table), "it removes rows that a detached partition was to leave: %s", sent);
+      unreported.add(table);
+    }
   }
 }

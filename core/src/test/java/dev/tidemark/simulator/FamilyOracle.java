@@ -125,13 +125,12 @@ final class FamilyOracle implements Judge {
   }
 
   /**
-   * A gap can hide a detach, and then whether a truncate came before it. After an unannounced drop
-   * a catch-all is copied again, and may not be live at its detach.
+   * After a gap or an unannounced drop a catch-all is copied again, and may not be live at its detach. It must then say so.
    */
   private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
     edges.check(
         sent,
-        setup.keepsOnDrop() && !mayBeLate && database.expiredMicros < 0 ? removed : List.of());
+        setup.keepsOnDrop() ? removed : List.of(), mayBeLate || database.expiredMicros >= 0);
   }
 
   @Override
@@ -147,8 +146,10 @@ final class FamilyOracle implements Judge {
       if (lane.placement().version() > 0
           && !lane.placement().parents().isEmpty()
           && joined.add(lane.placement().id())) {
-        // Its move within the family was decided before any detach, so it was not live then.
-        edges.keep(lane.placement().table(), List.of());
+        edges.rejoined.add(lane.placement().table());
+      }
+      if (lane.state() == TableState.RETIRED && lane.error() != null) {
+        edges.unreported.remove(lane.placement().table());
       }
       if (lane.placement().version() > 0 && lane.state() == TableState.LIVE) {
         world.count("live after a move");
@@ -190,6 +191,7 @@ final class FamilyOracle implements Judge {
 
   /** Each change above the position is one event, unless it lies in a gap that has a cause. */
   void checkEvents(long fromPos, Predicate<TableName> mayHaveGaps) {
+    require(edges.unreported.isEmpty(), "kept rows went with no error: %s", edges.unreported);
     gaps.forEach(
         (table, own) -> require(mayHaveGaps.test(table), "%s has the gaps %s", table, own));
     events.forEach((event, told) -> {

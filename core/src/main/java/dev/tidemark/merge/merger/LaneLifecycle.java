@@ -261,7 +261,7 @@ final class LaneLifecycle {
         output.forgive();
       }
       lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
-      lane.move(new Work.Retired(retire.listedAfter() != null));
+      lane.move(new Work.Retired(retire.listedAfter() != null || (retire.moves() && lane.placement.isTiedLeaf())));
       return;
     }
     agreeOnRows(lane, retire.written());
@@ -269,7 +269,8 @@ final class LaneLifecycle {
       output.note(Rows.Fact.DISOWNED);
     }
     boolean kept = !retire.empties() && retire.listedAfter() != null;
-    if (kept) {
+    boolean leavesRows = kept || (!retire.empties() && retire.moves() && lane.placement.isTiedLeaf());
+    if (leavesRows) {
       output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }
     boolean whole =
@@ -298,7 +299,7 @@ final class LaneLifecycle {
           output.describe(output.capture());
         }
       }
-      lane.move(new Work.Retired(kept && !whole));
+      lane.move(new Work.Retired(leavesRows && !whole));
     }
   }
 

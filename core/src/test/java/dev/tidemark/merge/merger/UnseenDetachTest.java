@@ -134,6 +134,23 @@ class UnseenDetachTest {
     assertThat(shard.records).containsExactly("early 1");
   }
 
+  @Test
+  void oneThatLeavesItsRowsWhileNotLiveEndsWithAnError() {
+    afterAGap();
+    shard.mark(Mark.Retire.ofMove(LEAF, true, false));
+
+    assertThat(shard.lane().error()).contains("left its topic while it was not live");
+  }
+
+  @Test
+  void aLiveOneHasNone() {
+    live(ATTACHED);
+    alter(new Description.Usable(capture(Attachment.NONE).shape()));
+    shard.mark(Mark.Retire.ofMove(LEAF, true, false));
+
+    assertThat(shard.lane().error()).isNull();
+  }
+
   private void afterAGap() {
     live(ATTACHED);
     shard.insert(capture(ATTACHED));

@@ -131,7 +131,7 @@ final class FamilyBarrier {
         names(
                 owing.stream()
                     .filter(lane ->
-                        !isCurrent(lane) && departures.isCatchAll(lane.placement().table())))
+                        lags(lane) && departures.isCatchAll(lane.placement().table())))
             .collect(toSet()),
         names(owing.stream().filter(LaneProgress::owesOldKeys)).collect(toSet()));
   }
@@ -140,7 +140,9 @@ final class FamilyBarrier {
     return lanes.map(lane -> lane.placement().table());
   }
 
-  private static boolean isCurrent(LaneProgress lane) {
-    return lane.state() == TableState.LIVE || lane.state() == TableState.COPYING;
+  private static boolean lags(LaneProgress lane) {
+    return lane.state() != TableState.LIVE
+        && lane.state() != TableState.COPYING
+        && (lane.digest().rows() != 0 || lane.disowned() || lane.parked() != null);
   }
 }

@@ -23,10 +23,12 @@ import org.junit.jupiter.api.Test;
 class FamilyBarrierTest {
   private static final TableName ROOT = new TableName("public", "orders");
   private static final Attachment OLD = new Attachment(100, "a", false, true);
+  private static final Attachment REST = new Attachment(100, "a", true, true);
+  private static final Attachment NEW = new Attachment(100, "b", false, true);
 
   @Test
   void itStartsBesideASibling() {
-    assertThat(starts(ROOT, new Attachment(100, "b", false, true))).isTrue();
+    assertThat(starts(ROOT, NEW)).isTrue();
   }
 
   @Test
@@ -34,6 +36,17 @@ class FamilyBarrierTest {
     TableName renamed = new TableName("public", "orders_old");
 
     assertThat(starts(renamed, new Attachment(200, "b", false, true))).isFalse();
+  }
+
+  @Test
+  void itWaitsForACatchAllThatIsBeingRepaired() {
+    assertThat(starts(ROOT, REST, TableState.REPAIRING, 3, NEW)).isFalse();
+  }
+
+  /** After the loss of one shard, that one may be waiting for the new leaf's deletes. */
+  @Test
+  void butNotForOneWithNoRows() {
+    assertThat(starts(ROOT, REST, TableState.REPAIRING, 0, NEW)).isTrue();
   }
 
   /** A lost history has given its next placement a debt, and the last one is still live. */
@@ -60,6 +73,10 @@ class FamilyBarrierTest {
   }
 
   private static boolean starts(TableName rootOfOlder, Attachment attachment) {
+    return starts(rootOfOlder, OLD, TableState.LIVE, 3, attachment);
+  }
+
+  private static boolean starts(TableName rootOfOlder, Attachment ofOlder, TableState state, long rows, Attachment attachment) {
     Capture older = leaf("older");
     Capture newer = leaf("newer");
     TableRecord record = TableRecord.of(newer.placement(), false).withRelation(8);
@@ -68,11 +85,11 @@ class FamilyBarrierTest {
     TableRecord admitted =
         TableRecord.of(older.placement(), false)
             .withRelation(7)
-            .with(new Admission(7, OLD, List.of()));
+            .with(new Admission(7, ofOlder, List.of()));
     world.write(List.of(admitted.withVersion(1), record.withVersion(1)));
     LaneProgress live = FakeWorld.lane(older, 0, TableState.LIVE, 1);
-    world.lanes.put(older.name(), List.of(FakeWorld.with(live, TableState.LIVE, 3, 0)));
-    Listing stayer = new Listing(older.name(), 7, 1, 1, 0, false, List.of(rootOfOlder), OLD);
+    world.lanes.put(older.name(), List.of(FakeWorld.with(live, state, rows, 0)));
+    Listing stayer = new Listing(older.name(), 7, 1, 1, 0, false, List.of(rootOfOlder), ofOlder);
     Listing comer = new Listing(newer.name(), 8, 1, 1, 0, false, List.of(ROOT), attachment);
 
     Placements placements = new Placements(world, 1);
