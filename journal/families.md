@@ -101,6 +101,16 @@ If the table was still attached at its truncate, and leaves under `"keep"` befor
 
 `detached-partition-changes-kept-rows` seemed to hang. Its rig starts brokers from `target/app`, does not build that, and waits for them with no limit. In a built checkout it passes in 32 s.
 
+## Rare seeds
+
+| seed | cause | outcome |
+|---|---|---|
+| 344271 | One shard's loss buried a table that was moving there, so its old lane in another shard got no mark. | It is buried only with all its placements' shards. |
+| 367596 | After one shard's loss, a new leaf waited for a catch-all with no rows, which waited for that leaf's deletes. | Only a catch-all with rows can lag. |
+| 162596 | A catch-all was detached under `"keep"` as it left and joined. Its rows went, and nothing said so. | It now ends with an `error`, as a drop does, and the oracle demands that. The rows still go. |
+| 344296 | The same, as it paid its debt after a new epoch. | Open, and the seed fails. Ending the deletes at the detach would save only some rows. To save all, the copy must be read first, and outlive the detach. |
+| 244616 | No leaf had ever matched the pattern, so a plain table got its topic. | The last point below. The workload no longer has it. |
+
 ## What remains
 
 - **3.** If only the leaves have a key and a sink strips `__dbz__physicalTableIdentifier`, it can lose a row: two rows hold one id, the source's last word on that id is a delete, and the sink has one slot, so no order of true events leaves the other row there.
