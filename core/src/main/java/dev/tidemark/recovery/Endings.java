@@ -60,7 +60,7 @@ record Endings(
   }
 
   private boolean ends(TableRecord table) {
-    return !present.contains(table.name()) 
+    return !present.contains(table.name())
         && table.placements().stream().allMatch(one -> shards.containsAll(one.shards()));
   }
 

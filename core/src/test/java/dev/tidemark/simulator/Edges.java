@@ -60,7 +60,10 @@ final class Edges {
       }
     }
     if (ofRoot && removed.stream().anyMatch(kept.getOrDefault(table, Set.of())::contains)) {
-      require(mayNotBeLive || rejoined.contains(table), "it removes rows that a detached partition was to leave: %s", sent);
+      require(
+          mayNotBeLive || rejoined.contains(table),
+          "it removes rows that a detached partition was to leave: %s",
+          sent);
       unreported.add(table);
     }
   }

@@ -125,12 +125,12 @@ final class FamilyOracle implements Judge {
   }
 
   /**
-   * After a gap or an unannounced drop a catch-all is copied again, and may not be live at its detach. It must then say so.
+   * After a gap or an unannounced drop a catch-all is copied again, and may not be live at its
+   * detach. It must then say so.
    */
   private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
     edges.check(
-        sent,
-        setup.keepsOnDrop() ? removed : List.of(), mayBeLate || database.expiredMicros >= 0);
+        sent, setup.keepsOnDrop() ? removed : List.of(), mayBeLate || database.expiredMicros >= 0);
   }
 
   @Override

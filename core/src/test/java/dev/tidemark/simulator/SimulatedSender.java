@@ -149,7 +149,12 @@ final class SimulatedSender {
       } else if (progress != null) {
         topics.report = progress;
         if (progress.full()) {
-          topics.lanes.values().removeIf(lane -> broker.hasLeft(lane.placement()));
+          // As in LatestProgress, but that the final check wants a dropped table's last report.
+          topics
+              .lanes
+              .values()
+              .removeIf(
+                  lane -> lane.state() != TableState.RETIRED || broker.hasLeft(lane.placement()));
         }
         progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().id(), lane));
         broker.judge.reported(progress, Places.boot(commit.place()));

@@ -261,7 +261,9 @@ final class LaneLifecycle {
         output.forgive();
       }
       lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
-      lane.move(new Work.Retired(retire.listedAfter() != null || (retire.moves() && lane.placement.isTiedLeaf())));
+      lane.move(
+          new Work.Retired(
+              retire.listedAfter() != null || (retire.moves() && lane.placement.isTiedLeaf())));
       return;
     }
     agreeOnRows(lane, retire.written());
@@ -269,7 +271,8 @@ final class LaneLifecycle {
       output.note(Rows.Fact.DISOWNED);
     }
     boolean kept = !retire.empties() && retire.listedAfter() != null;
-    boolean leavesRows = kept || (!retire.empties() && retire.moves() && lane.placement.isTiedLeaf());
+    boolean leavesRows =
+        kept || (!retire.empties() && retire.moves() && lane.placement.isTiedLeaf());
     if (leavesRows) {
       output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Says how far a lane has come, as the progress topic shows it. */
 final class LaneReporter {
   private static final String INCOMPLETE =
-      "it %s while it was not live, so the rows that its topic keeps may be incomplete or out of date; look in early for changes that awaited a copy";
+      " while it was not live, so the rows that its topic keeps may be incomplete or out of date; look in early for changes that awaited a copy";
 
   private LaneReporter() {}
 
@@ -64,7 +64,9 @@ final class LaneReporter {
   static @Nullable String error(LaneState lane) {
     return switch (lane.work()) {
       case Work.Failed failed -> failed.reason();
-      case Work.Retired(boolean incomplete) when incomplete -> INCOMPLETE.formatted(lane.events().left(Events.Departure.MOVED) ? "left its topic" : "was dropped");
+      case Work.Retired(boolean incomplete) when incomplete ->
+          (lane.events().left(Events.Departure.MOVED) ? "it left its topic" : "it was dropped")
+              + INCOMPLETE;
       default -> null;
     };
   }

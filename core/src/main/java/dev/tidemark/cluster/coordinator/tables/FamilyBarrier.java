@@ -130,8 +130,7 @@ final class FamilyBarrier {
                 lane -> lane.state() != TableState.FAILED && !departures.stays(lane.placement())),
         names(
                 owing.stream()
-                    .filter(lane ->
-                        lags(lane) && departures.isCatchAll(lane.placement().table())))
+                    .filter(lane -> lags(lane) && departures.isCatchAll(lane.placement().table())))
             .collect(toSet()),
         names(owing.stream().filter(LaneProgress::owesOldKeys)).collect(toSet()));
   }

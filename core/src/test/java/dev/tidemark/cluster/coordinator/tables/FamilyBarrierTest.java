@@ -76,7 +76,12 @@ class FamilyBarrierTest {
     return starts(rootOfOlder, OLD, TableState.LIVE, 3, attachment);
   }
 
-  private static boolean starts(TableName rootOfOlder, Attachment ofOlder, TableState state, long rows, Attachment attachment) {
+  private static boolean starts(
+      TableName rootOfOlder,
+      Attachment ofOlder,
+      TableState state,
+      long rows,
+      Attachment attachment) {
     Capture older = leaf("older");
     Capture newer = leaf("newer");
     TableRecord record = TableRecord.of(newer.placement(), false).withRelation(8);
