@@ -99,13 +99,16 @@ final class Moves {
 
   /** In place of a confirmed start, a table that is leaving gets the lanes that take its events. */
   Decision review(Decision decision) {
-    return decision.mark() instanceof Mark.Start start
-            && placements.isLeaving(start.placement().table())
-        ? new Decision(
-            start.placement(),
-            new Mark.Created(start.capture(), false, false, false, null, start.describedAfter()),
-            0)
-        : decision;
+    if (!(decision.mark() instanceof Mark.Start start)
+        || !placements.isLeaving(start.placement().table())) {
+      return decision;
+    }
+    // The move may have begun before a lost history, in which these lanes had early records.
+    Tombstone base = NewTablePlacer.namesake(start.placement(), null, start.seqBase(), true);
+    return new Decision(
+        start.placement(),
+        new Mark.Created(start.capture(), false, false, false, base, start.describedAfter()),
+        0);
   }
 
   /**

@@ -100,7 +100,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   }
 
   /** After a lost history, any name may have records in Kafka that the catalog does not know of. */
-  private static @Nullable Tombstone namesake(
+  static @Nullable Tombstone namesake(
       Placement placement, @Nullable Tombstone buried, long seqBase, boolean afresh) {
     Tombstone last = buried == null ? Tombstone.of(placement, List.of()) : buried;
     return buried == null && seqBase == 0 ? null : last.above(seqBase, afresh);
