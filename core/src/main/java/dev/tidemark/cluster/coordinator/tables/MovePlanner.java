@@ -99,8 +99,9 @@ record MovePlanner(
     }
     Admission admission = record.admission();
     Attachment was = admission == null ? null : admission.attachment();
+    // With no start on record, any rows are those of an earlier table of its name.
     boolean leftItsRoot =
-        !record.parents().isEmpty()
+        (admission == null || !record.parents().isEmpty())
             && (was == null
                 ? !table.parents().equals(record.parents())
                 : was.root() != table.attachment().root());

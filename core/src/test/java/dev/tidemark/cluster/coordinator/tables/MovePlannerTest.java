@@ -134,6 +134,9 @@ class MovePlannerTest {
 
     assertThat(planner.moved(plain, now, next, 0).leaving()).isEqualTo(Leaving.DELETE);
     assertThat(Retirements.hasGone(plain, now)).isFalse();
+    assertThat(planner.moved(plain.with((Admission) null), now, next, 0).leaving())
+        .as("those of a namesake")
+        .isEqualTo(Leaving.KEEP);
   }
 
   private Optional<Placement> destination(String config, TableRecord record) {
