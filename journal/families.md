@@ -106,6 +106,7 @@ If the table was still attached at its truncate, and leaves under `"keep"` befor
 | seed | cause | outcome |
 |---|---|---|
 | 2211 | A new epoch cut a move short. Its second `Created` had no base, so early seqs were used again. | It has the epoch's base, as a relay's has. |
+| 2230 | A new epoch buried a renamed table's former name. A late mark gave that a lane, which stayed pending while the table existed. | A buried name's idle lanes are always forgotten. |
 | 344271 | One shard's loss buried a table that was moving there, so its old lane in another shard got no mark. | It is buried only with all its placements' shards. |
 | 367596 | After one shard's loss, a new leaf waited for a catch-all with no rows, which waited for that leaf's deletes. | Only a catch-all with rows can lag. |
 | 284956 | The simulator's view kept a blank lane that had been forgotten, which the real one drops at a full report. | The model was wrong. |

@@ -109,10 +109,14 @@ final class DroppedTableCleaner {
           record.isBuried()
               ? record.tombstone()
               : Tombstone.of(record.placement(), record.relations());
-      if (table != null
-          && table.relations().stream().noneMatch(existing::contains)
-          && (record.isBuried() || isRetired(record.placement(), own))) {
-        found.add(withSeqs(table, own));
+      if (table == null) {
+        return;
+      }
+      // A new epoch also buries the former name of a table, and a late mark can give that a lane.
+      List<Long> gone = table.relations().stream().filter(one -> !existing.contains(one)).toList();
+      if (record.isBuried()
+          || (gone.equals(table.relations()) && isRetired(record.placement(), own))) {
+        found.add(withSeqs(table.withRelations(gone), own));
       }
     });
     return found;
