@@ -165,6 +165,7 @@ public final class TableReconciler implements AutoCloseable {
     Placement placement = placements.of(table.name());
     return placement == null
         || !placements.isFirst(table.name())
+        || placements.isRouted(table.relation())
         || sightings.isReported(table, placement.shards());
   }
 

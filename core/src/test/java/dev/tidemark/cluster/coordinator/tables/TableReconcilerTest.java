@@ -88,6 +88,18 @@ class TableReconcilerTest {
     assertThat(world.gates()).hasSize(1);
   }
 
+  /** Else another mark would stop or repair it first, while its changes still have the values. */
+  @Test
+  void butOneThatIsFollowedGetsItsFirstExclusionAtOnce() {
+    world.create("cards", 100);
+    settle();
+
+    keeper = keeper("[tables.'public.cards']\nexclude_columns = ['id']");
+    step();
+
+    assertThat(world.gates()).hasSize(1);
+  }
+
   /** The relay may be about to give it a route, and a route with no gate lets all columns pass. */
   @Test
   void aDroppedTablesGateStaysUntilTheRelayHasPassedTheDrop() {
