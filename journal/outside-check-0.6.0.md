@@ -1,125 +1,87 @@
-# An outside check of 0.6.0: partitions, kept rows, new tables, new epochs, parking and the upgrade
+# The outside check of 0.6.0
 
-A tester who wrote none of this code ran real processes for twenty minutes: PostgreSQL 18, one broker, one or two nodes, and tables of 10 to 30 rows.
-The first runs were at f7f54bb1, and those of the upgrade at about 4fa0c385. The judge was a script that shares no code with Tidemark. It read each topic with `kcat`, applied
-it as a sink that goes by Kafka key does (or by counts, for `json` and keyless tables), and compared that with a `SELECT` of the root. It also looked for a key in two Kafka partitions,
-and counted the insert events of marked rows in all topics and `early`. Unless it says otherwise, the config was:
+A tester, a model that wrote none of the code, recorded what writers sent and consumers got while nodes, brokers and the source failed, and checked that against each promise.
+The rigs have 3 nodes, 3 brokers, and 120 to 150 transactions a second. They record a `read_committed`, a `read_uncommitted` and a late consumer. The truth is a second replication slot,
+with a dump inside each DDL. The judges share no code with Tidemark, and caught every fault that was planted in their records. [The older scripts](outside-scripts.md) have their own page.
 
-```toml
-[output]
-format = "debezium"
-topic = "lab.{root}"
-```
+The machine was shared, with a load of 15 to 290 on 32 cores. So times here are upper bounds.
+
+## The promises
+
+| promise of the brief or [the manual](../docs/guarantees.md) | how it is checked |
+|---|---|
+| P1: a live table equals the source at each position. In a copy a count is zero or the source's, and never negative. | At every position and `exact` record, for each lane |
+| P2: no saved change is lost. Each is one event, in new and swapped tables from the first row. | Each half of each change in the log, and the writers' record against the log |
+| A gap only where the source has discarded the log | Any other gap fails, even an empty one. |
+| P3: stable ids, log order, once for `read_committed`, and identical resends | Every record of the three consumers |
+| P4: no writer waits a second, and at most `max_connections` | Sampled five to ten times a second |
+| P5: under 5 s while healthy | From each commit to its arrival, but for a fault and the 10 s after it. The year's rig, with its large transactions, allows 20 s. |
+| `progress` has the true `seq`, `rows` and `digest`. | Every report of a live lane |
+| A healed fault needs no operator. | No command is run for one. |
+| A restore stops the pipeline, says so, and is exact after one command. | A cold backup is put back under running nodes, with a node killed before and after `new-epoch`. |
+| A refused record is parked. Kept rows stay. A sink by key ends equal. | The topic's limit is lowered for a while. Each topic is replayed by offset and key. |
+
+## The runs
+
+"Changes" has partition trees in `{root}` topics, tables of three lanes, and swaps. "Year" has migrations, maintenance and switchovers. Both have default settings, but for formats, topics, `partitions` and `on_drop`.
+"History" has overlapping faults, `arrow` and tiny chunks.
+
+| commit | rig and seed | faults | migrations | records | result |
+|---|---|---|---|---|---|
+| 8dcb411c | Year 7101, 7102, 7103 | 32 | 172 | 1,158,563 | Held; lag away from faults at most 1.6 s |
+| 8dcb411c | The ordinary migrations | 0 | 62 | 118,209 | Held, with [two excused gaps](outside-scripts.md#the-years-checker) |
+| 8dcb411c | History 1 | 22 | 0 | | Held |
+| 8dcb411c | Changes, six runs, most aimed at brokers | 67 | 381 | 1,191,433 | **All failed:** finds 1 to 3, and the kept rows of a detached partition |
+| 265663c5 | History 7203, with dropped slots | 18 | 0 | | **Stuck:** find 4 |
+| 28228886 | The same, with the command run twice | 18 | 0 | 110,968 | Held |
+| 713e3970 | The brief's tables: 200,000 identical rows, and 3 million of one value in four lanes. Reads were capped. | 3 | 0 | 3,248,147 | P1 to P4 held |
+| 88103013 | Changes 7111, with nine pauses of a broker | 9 | 72 | 204,595 | Held |
+
+Two attempts to run several rigs at once timed out, at 265663c5 and 88103013. In the first, parked records were stuck by find 2. In the second the load was 290, a rig took 120 s to start,
+and three partitions were still moving after 100 s.
 
 ## Finds
 
-None was fixed in this check. All are in [the known issues](../docs/known-issues.md#wrong-rows-and-lost-events). **`verify` exited 0 on 1, 2, 4, 5 and 6**, and was not run on 3.
-Those with a table `t` begin from:
+1. **After a topic had refused a record as too large, it got a record or two in each request for good.** The merger remembered the refused size. So its shard's other tables lagged by 38 s, with no fault and nothing in the log.
+   On its own, a later commit of 2,000 rows took 12 s, and 0.5 s in the control. Fixed in 1fa74ee4, after which it took 1.6 s.
+2. **Parked records followed over two minutes after their topic was mended.** The rest after a refusal was ten times as long as the try, and a try can wait for a frozen broker. Since ecda106e it goes by bytes.
+3. **A table that took a name and left it within seconds got a gap, though no event was missing.** That happened six times in four runs, mostly while a broker's fault held the coordinator up. The seed that showed three passes at 88103013. The cause was not proved.
+4. **`new-epoch --accept-gap` exited 0 and the pipeline stopped again,** if the source had restarted once more during the stop. Changed in 6b4f497a.
 
-```sql
-CREATE TABLE t (id int PRIMARY KEY, v text) PARTITION BY RANGE (id);
-CREATE TABLE t_1 PARTITION OF t FOR VALUES FROM (0) TO (100);
-CREATE TABLE t_2 PARTITION OF t FOR VALUES FROM (100) TO (200);
-INSERT INTO t SELECT i, 'old' FROM generate_series(0, 109) i WHERE i % 100 < 10;
-```
+Reading also showed that `_parked` could be [trimmed inside a batch](deposed-leaders.md#a-trim-inside-a-batch). That was not seen to happen, and was changed in ecda106e.
 
-### 1. The upgrade deletes live rows from a sink
+### The lag after a broker's pause
 
-Under 0.5.0, with `t` live:
+An earlier run had 8 to 15 s of lag for a minute after one pause, and replicas that were out of sync for 120 s. Its logs were not kept.
 
-```sql
-ALTER TABLE t DETACH PARTITION t_1;
-CREATE TABLE t_3 PARTITION OF t FOR VALUES FROM (0) TO (100);
-INSERT INTO t SELECT i, 'new' FROM generate_series(0, 9) i;
-```
+- **The lag was most likely find 1.** In that run's plan, a topic refuses records just before the pause. Ten refusals with a pause each gave lasting lag again, and a refusal with no pause was enough.
+- **The replicas are not explained.** After each of 46 more pauses, all were in sync within seconds. The trim of `_parked` could do it, and would fit that plan.
+- *A wrong guess* was the followers' "marked as failed". They logged it 163 times in one run, and recovered.
 
-The sink equals `t`. Stop the node, run `upgrade` (which asks for no `--yes`) and the script, and start. `t_1` now moves to its own topic, and its deletes take all ten of `t_3`'s rows from the sink.
-The same happens if a root was renamed and a new one took its name and keys, and with DDL while the nodes are stopped for the upgrade:
-
-```sql
-BEGIN;
-ALTER TABLE t DETACH PARTITION t_1; ALTER TABLE t DETACH PARTITION t_2;
-INSERT INTO t_1 SELECT * FROM t_2; DROP TABLE t_2;
-ALTER TABLE t ATTACH PARTITION t_1 FOR VALUES FROM (0) TO (200);
-COMMIT;
-```
-
-**Cause.** The upgrade admits every leaf with an unknown attachment, and the old triggers' log has none. So a leaf that holds a departed one's keys stays live, and the barrier holds only starts.
-0.5.0's check of keys after late deletes is gone.
-
-**Remedy, seen to work:** `resnapshot --fresh` of the table's present partitions, once they are live. **A fix** would have the upgraded leaves of a family leave and join again if any of its leaves departs before its attachment is known.
-There is no marked test, as that needs an old release's topics.
-
-### 2. The upgrade leaves leaf-only keys as they were
-
-Under 0.5.0:
-
-```sql
-CREATE TABLE lk (id int, v text, p int) PARTITION BY LIST (p);
-CREATE TABLE lk_1 PARTITION OF lk (PRIMARY KEY (id)) FOR VALUES IN (1);
-CREATE TABLE lk_2 PARTITION OF lk (PRIMARY KEY (id)) FOR VALUES IN (2);
-INSERT INTO lk VALUES (1, 'a', 1);
-```
-
-Upgrade and start. Then `INSERT INTO lk VALUES (1, 'c', 2); DELETE FROM lk WHERE v = 'c'`. The keys are still `{"id":1}`, and the sink loses `'a'`.
-The live lanes are not started again, so they keep their old captures. `resnapshot --fresh` of both leaves deletes the old keys and brings `__dbz__physicalTableIdentifier`. No marked test.
-
-### 3. A detached partition whose topic a pattern gives
-
-Suspected in a review, and confirmed here. With `[tables."public.t_*"] topic = "x"`: detach `t_1`, create `t_3` with its range, insert one of its keys, wait until all is live, and drop `t_1`. The sink loses the row.
-The pattern still matches the detached table, so it stays in the topic, outside the family.
-
-### 4 to 6. DDL that a new epoch does not see
-
-Kill the nodes, delete `lab._checkpoints` or `lab._catalog`, run the DDL, start a node, and run `new-epoch --yes` once it has stopped.
-
-| | DDL | what stays | cause |
-|---|---|---|---|
-| 4 | `ALTER TABLE t DETACH PARTITION t_1`; or an attach, or a new name for the root | All of the table's rows, in the topic that it left, though `new-epoch` lists it as emptied. Also in `json`. Attaching it again did not remove them. | The old lane is blank, so `LaneOutput.empty` finds nothing to do at the move's `Retire`. |
-| 4 | `DROP TABLE t_1` | Its rows, in the root's topic | By design a table that is gone keeps its records. But a sink's table is the root, which is not gone. |
-| 5 | `ALTER TABLE p DROP CONSTRAINT p_pkey, ADD PRIMARY KEY (v)`, on a plain table | Every old key | A blank lane makes its deletes with the present key: `{"v":…}` for a record that had `{"id":…}`. Only other *columns* stop it. |
-| 6 | `DROP TABLE p`, and after the epoch a new `p` | The old rows beside the new, with `on_drop = "delete"`. `json` gets its truncate. | The tombstone says that rows were left, so the namesake takes them for kept. |
-
-`OpenBugsOfKeyedSinksIT` shows 3 to 6. Emptying the sink before the command should avoid 4 to 6, as all present rows are then emitted again. That was not run.
-A keyless `debezium` table also has each row twice after a new epoch, in a sink that ignores `fresh_seq`. The manual says so.
-
-## What held
-
-| what | how | result |
-|---|---|---|
-| Partitions | 16 migrations: detach (also concurrently), drop, drop and create under one name, exchange, split and merge, swapped and changed names, a truncated, dropped or exchanged `DEFAULT`, new columns, a detached subtree, `partitions = 2`, a renamed root whose name is reused. Each reused old keys where it could. Run live, with a kill a second later; with the node down; and in a gap. | Every topic equal, and no key in two Kafka partitions. Outside the gap, 172 of 172 events came once, with no gap. |
-| The same, before `new-epoch` | | 9 of 16 equal. The other seven are find 4. |
-| Random partition DDL | 197 migrations in 75 s on six roots (two with two lanes), beside a writer that inserts, deletes and moves rows. Two nodes, three kills. | All 28 topics equal, and 2,764 of 2,764 inserts came once. Three leaves announced a gap, whose cause was not traced. |
-| Parking | 26 tables in `debezium` and `json` with a refused record. While parked: `TRUNCATE`, drop, drop and create, rename, new columns, a kept drop, two lanes, a leaf's drop, detach and split, a kill, and `--fresh`. Then the limit was raised. | All equal. Only the two tables that were given `--fresh` had a gap. |
-| Rows over 32 MiB | 34 and 40 MB, in both formats and with no key: a change of key, a new column, an update of another column, a new copy, `TRUNCATE`, a kill | `verify` exact. The blobs were not fetched. |
-| Kept rows | A default, a change of type or a `TRUNCATE`, then a drop once live; a dropped and a detached leaf; namesakes; a new epoch afterwards | All stayed. |
-| The truncate event | Half of the topic deleted, then `TRUNCATE`, a drop, or a new default on a keyless table | All equal. |
-| New tables | Nine ways in two formats, live and with the node down: savepoints, a prepared transaction, renames, `SET SCHEMA`, `REPEATABLE READ`, a `DO` block, drop and create | Eight were equal, and only the one with a `TRUNCATE` had a gap, as documented. The ninth, of a role that owned nothing at set-up, failed for its grant, with the remedy. |
-| A new epoch, otherwise | Swapped tables, a compacted topic, two lanes, a renamed leaf, a kill three seconds after the command | Equal. |
-| The upgrade from 0.5.0 | Over 200 tables, one paused and one stopped for its schema, after a kill. The 16 migrations and 8 of plain tables in both formats: under 0.5.0, in the stop, after the script, and after the start. | Equal but for finds 1 and 2. After the script, 260 of 260 events came once. Before it, tables that were renamed, swapped or made again lacked events, and had gaps. |
-
-**A wrong guess.** A leaf that takes the name of one from before a new epoch might delete the keys which the topic shows under that name, though a sibling now has them. It deleted none, which is find 6.
+A pause alone cost up to about 14 s, as [Faults](../docs/faults.md) says. Pauses that followed each other within seconds cost 20 s, and 30 s at the highest load.
 
 ## Not tried
 
-A real restore of the source or of Kafka (each lost history was a deleted topic), `on_lost_history = "restart"`, several brokers, `arrow`, a stock sink, denied topics, large tables,
-a drop during a kept table's copy, parked records at a new epoch, and upgrades from before 0.5.0.
+Losses in Kafka and `on_lost_history = "restart"` under recorded load, log expiry, an unplanned failover, power loss, compaction, a stock sink, the store, and the brief's rate or number of tables.
 
-## The record against the promises
+## Earlier checks
 
-A second tester, a model that wrote none of the code, recorded what writers sent and consumers got, with 3 nodes and 3 brokers at 120 to 150 transactions a second. The largest table had 20,000 rows.
+Two testers tried the first version of the redesign (f7f54bb1 to e310445d), and found these wrong rows. `verify` exited 0 on those of the first seven that it was run on. [Keyed sinks](keyed-sinks.md) and [families](families.md) have the fixes.
+All but the last need keyed `debezium` tables, and most a `{root}` topic.
 
-| commit | faults | migrations | records | result |
-|---|---|---|---|---|
-| 8427b204 | 7 and a restore | 56 | 289,823 | both finds below |
-| 8427b204 | 24, of which 11 were commands and transactions | 0 | 299,992 | held |
-| bf5b4aff | 16 | 105 | 295,667 | held |
-| e310445d | 15 and a restore | 64 | 313,175 | the first find only |
+| | steps | what a sink by key got |
+|---|---|---|
+| 1 | Under 0.5.0, detach a partition and give its keys to a new one. Upgrade. | The old one's deletes took the new one's rows. |
+| 2 | Upgrade partitions whose primary keys are their own. | One's delete took another's row. |
+| 3 | Detach a partition whose topic a pattern gives, reuse a key, and drop it. | The same |
+| 4 | Lose the checkpoints, and detach, attach or drop a partition before `new-epoch`. | Its rows stayed. |
+| 5 | The same with a new primary key | Every old key stayed. |
+| 6 | The same with a drop, and a namesake afterwards | Old rows beside the new |
+| 7 | Attach a partition, restore the source, and run `new-epoch`. | 329 undone rows stayed. |
+| 8 | Under `on_drop = "keep"`, detach a partition and empty it at once. | None of 50 kept rows was left, in three cases of four. |
 
-- **A keyed `debezium` partition that has moved into a `{root}` topic gets no deletes at `new-epoch`.** A sink by key kept 329 rows that the restore had undone, and `verify` exited 0.
-- **Under `on_drop = "keep"`, `DETACH` followed at once by `TRUNCATE` or `DELETE` reaches the kept rows,** with no fault. None of 50 was left in three cases of four.
-- Not explained: after one broker's pause, two followers stayed out of sync for 120 s and lag was 8 to 15 s, on a loaded machine. Later runs left that fault out. And parked records once followed 26 to 34 s after their topic was mended, amid other faults.
-- Not tried: failover, a lost slot, losses in Kafka, power loss, compaction, and any scale.
+Much held then: 16 kinds of partition migration and 197 random ones, parking in 26 tables, rows over 32 MiB, eight ways to make a table, the upgrade of 200 tables from 0.5.0 otherwise,
+and the rest of four recorded runs with 62 faults, two restores and 1.2 million records.
 
 ## The main job
 
