@@ -17,6 +17,9 @@ public final class Restarter {
   private Optional<Halt> seen = Optional.empty();
   private long nextMillis = Long.MIN_VALUE;
 
+  /** It lasts through the halt of the operator's own command, which must not be overtaken. */
+  private boolean hasDeclined;
+
   public Restarter(Config config) {
     this.config = config;
   }
@@ -28,8 +31,12 @@ public final class Restarter {
     nextMillis = nowMillis + INTERVAL_MILLIS;
     Optional<Halt> before = seen;
     seen = epoch.halt();
-    if (config.excludesColumns() && seen.equals(Optional.of(Halt.LOST_CATALOG))) {
-      if (!seen.equals(before)) {
+    boolean had = hasDeclined;
+    hasDeclined =
+        seen.isPresent()
+            && (had || (config.excludesColumns() && seen.get().equals(Halt.LOST_CATALOG)));
+    if (hasDeclined) {
+      if (!had) {
         LOG.warn("Only the catalog knew which excluded columns were renamed, so nothing restarts");
       }
     } else if (seen.isPresent() && (seen.get().isOfAll() || seen.equals(before))) {

@@ -90,6 +90,9 @@ final class Excuses {
 
   private boolean hasRefusedWrites;
 
+  /** Whether a table waits because the first that its gate knows of it is a rename. */
+  private boolean renamedUngated;
+
   private record Live(long generation, long micros) {}
 
   /** A shard's last saved state, and a position below its last transaction. */
@@ -166,9 +169,15 @@ final class Excuses {
 
   void gated(GateHistory record) {
     Gate gate = record.latest();
-    if (database.triggerFailed
-        && gate != null
-        && gate.cells().stream().anyMatch(Gate.Cell::waits)) {
+    if (gate == null || gate.cells().stream().noneMatch(Gate.Cell::waits)) {
+      return;
+    }
+    renamedUngated |=
+        record.version() == 1
+            && database.wipes.stream()
+                .anyMatch(
+                    wipe -> wipe.relation() == record.relation() && wipe.pos() == record.lastPos());
+    if (database.triggerFailed || renamedUngated) {
       database.heldBack.add(record.name());
     }
   }

@@ -9,13 +9,14 @@ import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
+import dev.tidemark.recovery.Restarter;
 import dev.tidemark.source.Session;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LateCommandsTest {
   private final World world = new World(0);
-  private final Config config = Setup.draw(world, false, false).config();
+  private final Config config = Setup.draw(world, false, true).config();
   private final Database database = new Database(world);
   private final Broker broker =
       new Broker(world, new Oracle(world, database, true), config.shards());
@@ -62,6 +63,26 @@ class LateCommandsTest {
     assertThat(broker.binding.halt()).isEmpty();
     assertThat(broker.binding.boot()).isEqualTo(3);
     assertThat(broker.binding.provedPos()).isEqualTo(150);
+  }
+
+  @Test
+  void aRestarterThatHasLeftALossToTheOperatorDoesNotOvertakeTheCommand() {
+    world.stormy = false;
+    broker.catalogLost = true;
+    Catalog.Binding underWay = others.with(new History(0, true, Halt.ofAll("it is unfinished")));
+
+    world.spawn(
+        host,
+        () -> {
+          Restarter restarter = new Restarter(config);
+          restarter.step(command(), 0);
+          broker.catalogLost = false;
+          broker.binding = underWay;
+          restarter.step(command(), 5000);
+        });
+    world.runUntil(() -> false, 10_000);
+
+    assertThat(broker.binding).isEqualTo(underWay);
   }
 
   private NewEpoch command() {

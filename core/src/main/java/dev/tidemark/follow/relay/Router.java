@@ -95,7 +95,8 @@ final class Router implements LogListener {
     }
     int[] shards =
         switch (mark) {
-          case Mark.Created created -> routes.ofArrival(created.capture());
+          // The lanes that the name has moved from must hear it too, and no route need name them.
+          case Mark.Created created when created.placement().version() > 0 -> allShards;
           case Mark.ForTable one -> Routes.lanes(one.placement());
           default -> allShards;
         };

@@ -1,6 +1,5 @@
 package dev.tidemark.follow.relay;
 
-import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
@@ -57,14 +56,6 @@ final class Routes {
   /** With the lanes of the name that it has now, which must not take that name for vacant. */
   int[] of(long relation, Description now) {
     return union(of(relation), now.table().map(shardsByName::get).orElse(NONE));
-  }
-
-  /** The lanes that a name has moved from may have heard that this table takes it. */
-  int[] ofArrival(Capture table) {
-    int[] own = lanes(table.placement());
-    return table.placement().version() == 0
-        ? own
-        : union(own, of(table.shape().relation(), new Description.Usable(table.shape())));
   }
 
   private static int[] union(int[] some, int[] others) {

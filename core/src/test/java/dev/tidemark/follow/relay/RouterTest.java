@@ -9,6 +9,9 @@ import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -17,6 +20,7 @@ import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,11 +56,24 @@ class RouterTest implements JournalWriter {
     assertThat(told).containsExactly(0);
   }
 
+  @Test
+  void allHearItIfTheNameHasMoved() {
+    Capture moved = Samples.capture(TAKEN.withVersion(1, 0), Format.JSON);
+    log(router ->
+        router.mark(Slice.of(new Mark.Created(moved, false, false, false, null).encode())));
+
+    assertThat(told).containsExactly(0, 1, 2);
+  }
+
   private static Description usable(TableName name) {
     return new Description.Usable(new Shape(name, RELATION, 1, List.of(), List.of(), List.of()));
   }
 
   private void alter(Description now) {
+    log(router -> router.altered(RELATION, now, false));
+  }
+
+  private void log(Consumer<Router> entry) {
     Batch.Lineage lineage = Fixtures.lineage(1, 2, 3, 4, 5);
     try (Outbox outbox = new Outbox(this, spills)) {
       Batcher batcher =
@@ -64,7 +81,7 @@ class RouterTest implements JournalWriter {
       List<Route> routes = List.of(new Route(RELATION, FORMER), new Route(RELATION + 1, TAKEN));
       Router router = new Router(batcher, _ -> true, shards(), routes, Long.MAX_VALUE);
       router.begin(10, 5, 0);
-      router.altered(RELATION, now, false);
+      entry.accept(router);
       router.commit();
       batcher.flush(true);
     }
@@ -83,7 +100,7 @@ class RouterTest implements JournalWriter {
   @Override
   public void append(int shard, byte[] batch) {
     for (Entry entry : BatchParser.parse(Slice.of(batch)).entries()) {
-      if (entry instanceof Entry.Altered) {
+      if (entry instanceof Entry.Altered || entry instanceof Entry.Marked) {
         told.add(shard);
       }
     }
