@@ -107,11 +107,12 @@ If the table was still attached at its truncate, and leaves under `"keep"` befor
 |---|---|---|
 | 2211 | A new epoch cut a move short. Its second `Created` had no base, so early seqs were used again. | It has the epoch's base, as a relay's has. |
 | 2230 | A new epoch buried a renamed table's former name. A late mark gave that a lane, which stayed pending while the table existed. | A buried name's idle lanes are always forgotten. |
+| 2274 | After one shard's loss, its blank lane remembered kept rows, for which the other lane was emptied again and again. | Such rows no longer count as written. |
 | 344271 | One shard's loss buried a table that was moving there, so its old lane in another shard got no mark. | It is buried only with all its placements' shards. |
 | 367596 | After one shard's loss, a new leaf waited for a catch-all with no rows, which waited for that leaf's deletes. | Only a catch-all with rows can lag. |
 | 284956 | The simulator's view kept a blank lane that had been forgotten, which the real one drops at a full report. | The model was wrong. |
 | 162596 | A catch-all was detached under `"keep"` as it left and joined. Its rows went, and nothing said so. | It now ends with an `error`, as a drop does, and the oracle demands that. The rows still go. |
-| 344296 | The same, as it paid its debt after a new epoch. | Open, and the seed fails. Ending the deletes at the detach would save only some rows. To save all, the copy must be read first, and outlive the detach. |
+| 344296, 3795 | The same, as it paid its debt after a new epoch. | Open, and the seeds fail. Ending the deletes at the detach would save only some rows. To save all, the copy must be read first, and outlive the detach. |
 | 244616 | No leaf had ever matched the pattern, so a plain table got its topic. | The last point below. The workload no longer has it. |
 
 ## What remains

@@ -25,8 +25,11 @@ final class Edges {
   /** The leaves whose move within their family was decided before their detach was seen. */
   final Set<TableName> rejoined = new HashSet<>();
 
-  /** The leaves that have lost rows which were to stay, and have yet to end with an error. */
-  final Set<TableName> unreported = new HashSet<>();
+  /** The leaves that have lost rows which were to stay. */
+  final Set<TableName> lacking = new HashSet<>();
+
+  /** The leaves that have been retired with an error since their detach. */
+  final Set<TableName> reported = new HashSet<>();
 
   void changed(Database.Half half, boolean attached) {
     changes.merge(half, attached, (one, other) -> one.equals(other) ? one : null);
@@ -40,7 +43,8 @@ final class Edges {
   void keep(TableName table, Collection<Slice> rows) {
     kept.put(table, Set.copyOf(rows));
     rejoined.remove(table);
-    unreported.remove(table);
+    lacking.remove(table);
+    reported.remove(table);
   }
 
   /** For a record of a table's topic, which takes these rows from a sink. */
@@ -64,7 +68,7 @@ final class Edges {
           mayNotBeLive || rejoined.contains(table),
           "it removes rows that a detached partition was to leave: %s",
           sent);
-      unreported.add(table);
+      lacking.add(table);
     }
   }
 }

@@ -149,7 +149,7 @@ final class FamilyOracle implements Judge {
         edges.rejoined.add(lane.placement().table());
       }
       if (lane.state() == TableState.RETIRED && lane.error() != null) {
-        edges.unreported.remove(lane.placement().table());
+        edges.reported.add(lane.placement().table());
       }
       if (lane.placement().version() > 0 && lane.state() == TableState.LIVE) {
         world.count("live after a move");
@@ -191,7 +191,10 @@ final class FamilyOracle implements Judge {
 
   /** Each change above the position is one event, unless it lies in a gap that has a cause. */
   void checkEvents(long fromPos, Predicate<TableName> mayHaveGaps) {
-    require(edges.unreported.isEmpty(), "kept rows went with no error: %s", edges.unreported);
+    require(
+        edges.reported.containsAll(edges.lacking),
+        "kept rows went with no error: %s",
+        edges.lacking);
     gaps.forEach(
         (table, own) -> require(mayHaveGaps.test(table), "%s has the gaps %s", table, own));
     events.forEach((event, told) -> {

@@ -1,6 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -22,8 +23,11 @@ record PendingTable(
     return basis(lanes);
   }
 
+  /** A lane that was retired with no start only remembers kept rows, which no mark takes back. */
   static boolean written(List<LaneProgress> lanes) {
-    return lanes.stream().anyMatch(lane -> lane.digest().rows() != 0);
+    return lanes.stream()
+        .filter(lane -> lane.state() != TableState.RETIRED || lane.settings() != null)
+        .anyMatch(lane -> lane.digest().rows() != 0);
   }
 
   static long basis(List<LaneProgress> lanes) {
