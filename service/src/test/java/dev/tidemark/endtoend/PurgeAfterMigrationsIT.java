@@ -246,11 +246,8 @@ class PurgeAfterMigrationsIT {
 
   /** In a new epoch, a restricted table that no gate has known waits for the operator. */
   private static void startAndAllow(Secrets secrets, String table) {
-    Rig rig = secrets.rig;
-    rig.startNodes();
-    Programs.await(
-        table + " waits", () -> rig.run("status").out().contains("tidemark allow " + table));
-    rig.run("allow", table).succeeded();
+    secrets.rig.startNodes();
+    secrets.allowOnceItWaits(table);
     secrets.awaitLive();
   }
 

@@ -73,6 +73,12 @@ final class Secrets implements AutoCloseable {
         .await("every table is live", () -> rig.run("status", "--wait-live", "5").code() == 0);
   }
 
+  void allowOnceItWaits(String table) {
+    rig.watch()
+        .await(table + " waits", () -> rig.run("status").out().contains("tidemark allow " + table));
+    rig.run("allow", table).succeeded();
+  }
+
   void await(String table, Predicate<LaneProgress> wanted) {
     rig.watch().await(table + " is as expected", () -> lanes(table).stream().anyMatch(wanted));
   }

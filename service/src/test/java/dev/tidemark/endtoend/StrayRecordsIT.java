@@ -46,7 +46,8 @@ class StrayRecordsIT {
     rig.startNodes();
 
     Recovery.beginNewEpoch(rig, "catalog");
-    rig.run("status", "--wait-live=120").succeeded();
+    secrets.allowOnceItWaits("public.cards");
+    secrets.awaitLive();
     rig.run("purge", "--yes").succeeded();
     assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
   }
