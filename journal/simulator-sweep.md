@@ -49,7 +49,7 @@ Giving up parked records is no longer a loss of the shard. `pos` may fall once f
 | A start that was decided before a gap passed the gate that the gap had shut. | A live table failed at its next row, in 1 seed | The relay drops it, and the coordinator tries again. | `LogGatesTest` |
 | **A table was renamed before a new epoch had taken its gate over.** With a route and no gate, it passed for one that is older than the exclusions. | A renamed secret in the journal | No table passes for that while a gate of the last epoch is unclaimed. | `LogGatesTest` |
 | **A dropped table's gate was cleared away, and its log read again.** The second reading, or the first if it was slow, gave it a route. | A listed secret in the journal, in 2 seeds | Such an arrival is refused, and a gate stays until the relay has passed the drop. | `LogGatesTest`, `TableReconcilerTest` |
-| **A later table took a first table's name in a gap that no report had shown yet.** | A renamed secret was read, in 2 seeds | A first table gets its gate only after its shards have reported past the list. | `TableReconcilerTest` |
+| **A later table took a first table's name in a gap that no report had shown yet.** | A renamed secret was read, in 2 seeds. The simulated coordinator saw no gap in any report then, so neither proves this race. | A first table gets its gate only after its shards have reported past the list. | `TableReconcilerTest` |
 | **A new epoch dropped a lane's parked deletes,** and its last report no longer said that it owed them. | Rows stayed in a sink, in 3 seeds | A parked lane's report keeps the debt. | `SeqBaseTest` |
 | **Two placements of one table counted from the epoch's base.** Only a move that was on record at the command got a higher one. | `seq`s used twice, in about 1 of 1,000 seeds | `Placement.baseAfter` adds a stride for each version. | `SeqBaseTest` |
 | A table was renamed onto a lane with a debt, which had heard the rename and so took its name for free. | No gap for the lost history | The gap goes by where the lane's events end. | `SeqBaseTest` |
@@ -58,6 +58,8 @@ Giving up parked records is no longer a loss of the shard. `pos` may fall once f
 | A catch-all that was moving counted as exposed to its own old lanes. | The move never began | One that is leaving is not exposed. | `FamilyBarrierTest` |
 | After a lost catalog, the slower of two operators took a shard's later halt for its own. | A running epoch was blanked | The halt must be of an epoch that has not begun. | `LateCommandsTest` |
 | The beginning of an epoch lifted a shard's halt. | A needless new epoch | The halt stays. | `RestoreDetectorTest` |
+| Kafka was restored under a running `new-epoch`, whose next write then stood anew. | Wrong rows, as its debts had placements that the catalog had lost | It reads the binding before each shard. | `LateCommandsTest` |
+| A table arrived under a name that was moving, and no route led to the old lane's shard. | A false gap | Every shard hears such an arrival. | `RouterTest` |
 
 For the late batches, the slot's confirmation alone could have vouched for the stretch. But after an unnoticed restore of Kafka the shut gate is what prevents a leak, and a batch that is found proves that there was none.
 For the base, the source's clock would only have moved the assumption, and a counter in the source would not outlast a restore of both.

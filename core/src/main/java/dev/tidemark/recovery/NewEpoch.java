@@ -116,6 +116,10 @@ public final class NewEpoch {
     catalog.bury(endings.tombstones(catalog.tables().values(), lanes));
     for (ShardProgress report : reports) {
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
+        // In a Kafka that has been restored meanwhile, the write could stand anew.
+        if (!catalog.binding().equals(Optional.of(based))) {
+          throw overtaken();
+        }
         // This writes, so no replica that is behind can answer.
         bind(based);
         BlankShard.commit(

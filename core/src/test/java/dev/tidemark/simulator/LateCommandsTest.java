@@ -85,6 +85,41 @@ class LateCommandsTest {
     assertThat(broker.binding).isEqualTo(underWay);
   }
 
+  /** Its debts would be of placements that the catalog no longer has. */
+  @Test
+  void aCommandUnderWhichKafkaIsRestoredBlanksNoShard() {
+    world.stormy = false;
+    Catalog.Binding halted = others.with(others.history().with(Halt.ofAll("it is lost")));
+    broker.binding = halted;
+    Catalog.Binding restored = halted.with(halted.history());
+    world.spawn(
+        host,
+        () -> {
+          Session session = new SimulatedSource(database, host).connect(host.name);
+          NewEpoch epoch =
+              new NewEpoch(
+                  config,
+                  new SimulatedRemains(broker, host),
+                  session,
+                  "simulated",
+                  world::wallMillis);
+          assertThatThrownBy(() -> epoch.begin(epoch.prospect()))
+              .hasMessageContaining("changed meanwhile");
+        });
+    world.spawn(
+        host,
+        () -> {
+          while (broker.binding.revision() <= restored.revision()) {
+            world.sleep(1);
+          }
+          broker.binding = restored;
+        });
+    world.runUntil(() -> false, 10_000);
+
+    assertThat(broker.binding).isEqualTo(restored);
+    assertThat(broker.shards).allMatch(shard -> shard.state == null);
+  }
+
   private NewEpoch command() {
     Session session = new SimulatedSource(database, host).connect(host.name);
     return new NewEpoch(

@@ -1,6 +1,5 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.copy.staging.StagingWriter;
@@ -114,8 +113,17 @@ record SimulatedPipeline(Broker broker, Host host)
     List<LaneProgress> lanes = List.copyOf(topics(shard).lanes.values());
     return Optional.ofNullable(topics(shard).report)
         .map(last ->
-            Fixtures.report(
-                shard, last.epoch(), last.pos(), last.commitMicros(), last.changes(), true, lanes));
+            new ShardProgress(
+                shard,
+                last.epoch(),
+                last.pos(),
+                last.commitMicros(),
+                last.changes(),
+                true,
+                lanes,
+                last.paused(),
+                null,
+                last.gap()));
   }
 
   @Override
