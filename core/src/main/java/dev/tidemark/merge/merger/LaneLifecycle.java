@@ -4,6 +4,7 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Tombstone;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class LaneLifecycle {
       case Mark.Blocked blocked -> blocked(lane, blocked);
       case Mark.Named named -> named(lane, named);
       case Mark.Watch watch -> watch(lane, watch);
-      case Mark.Attached attached -> lane.confirmAttachment(attached.relation());
+      case Mark.Attached attached -> attached(lane, attached);
       case Mark.Refuse refuse -> {
         if (heeds(lane, refuse.basis())) {
           lane.note(new Events.Claim(refuse.relation(), false));
@@ -111,6 +112,19 @@ final class LaneLifecycle {
 
   static Optional<LaneCopy> copyOf(LaneState lane, long generation) {
     return lane.copies().filter(copy -> copy.generation() == generation).findFirst();
+  }
+
+  /** A leaf that knows its attachment is no longer repaired at each DDL in its family. */
+  private static void attached(LaneState lane, Mark.Attached mark) {
+    lane.confirmAttachment(mark.relation());
+    if (lane.placement.family() && lane.isLive() && lane.follows(mark.relation())) {
+      Capture old = lane.table().capture();
+      if (old.shape().attachment() == null && old.equals(lane.output.capture())) {
+        Capture next = old.with(old.shape().withAttachment(mark.attachment()), old.chunkColumns());
+        lane.setTable(next);
+        lane.output.setCapture(next);
+      }
+    }
   }
 
   private static void scanned(LaneState lane, Mark.Scanned scan) {

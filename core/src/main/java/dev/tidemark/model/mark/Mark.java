@@ -10,6 +10,7 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
@@ -111,8 +112,13 @@ public sealed interface Mark {
   record Named(Placement placement, long relation, @Nullable Tombstone namesake, boolean moving)
       implements ForTable {}
 
-  /** A list has shown this leaf under its parents, and the log would show a detach since. */
-  record Attached(Placement placement, long relation) implements ForTable {}
+  /**
+   * A list has shown this leaf under its parents, and the log would show a detach since.
+   *
+   * @param attachment null if another table in its topic may have keys in its range
+   */
+  record Attached(Placement placement, long relation, @Nullable Attachment attachment)
+      implements ForTable {}
 
   /**
    * A start will follow. It is void if the log shows DDL on this relation, or a gap, before it.

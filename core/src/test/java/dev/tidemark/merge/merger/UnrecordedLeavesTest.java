@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -26,28 +27,44 @@ class UnrecordedLeavesTest {
   private ScriptedMerger shard;
 
   @BeforeEach
-  void drop(@TempDir Path spills) {
+  void start(@TempDir Path spills) {
     shard = new ScriptedMerger(spills, MergerState.EMPTY);
     for (Capture leaf : List.of(LEAVING, STAYING)) {
       shard.mark(shard.startOf(leaf));
       shard.cover();
       shard.insert(leaf);
     }
-    shard.commit(new Entry.Altered(1, 8, new Description.Dropped(), true));
   }
 
   @Test
   void theOtherStaysLiveIfNoRowIsDeleted() {
-    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, false));
+    drop(false);
 
     assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
   }
 
   @Test
   void itStandsStillIfTheyAreDeletedAfterAll() {
-    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, true));
+    drop(true);
 
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+  }
+
+  @Test
+  void onceItKnowsItsAttachmentNeitherThatNorItsOwnDdlStopsIt() {
+    Attachment attachment = new Attachment(100, "a", false, true);
+    shard.mark(new Mark.Attached(STAYING.placement(), 7, attachment));
+
+    drop(true);
+    Shape same = STAYING.shape().withAttachment(attachment);
+    shard.commit(new Entry.Altered(1, 7, new Description.Usable(same), false));
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  private void drop(boolean empties) {
+    shard.commit(new Entry.Altered(1, 8, new Description.Dropped(), true));
+    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, empties));
   }
 
   private static Capture leaf(String table, long relation) {

@@ -118,7 +118,7 @@ class UnseenDetachTest {
   @Test
   void oneThatIsConfirmedBeforeItsFirstChangeStaysLive() {
     afterAnUpgrade();
-    shard.mark(new Mark.Attached(LEAF, RELATION));
+    shard.mark(new Mark.Attached(LEAF, RELATION, null));
     shard.reopen();
     shard.insert(capture(null));
 
@@ -128,7 +128,7 @@ class UnseenDetachTest {
   @Test
   void aNamesakesAttachmentConfirmsNothing() {
     afterAnUpgrade();
-    shard.mark(new Mark.Attached(LEAF, RELATION + 1));
+    shard.mark(new Mark.Attached(LEAF, RELATION + 1, null));
     shard.insert(capture(null));
 
     assertThat(shard.records).containsExactly("early 1");

@@ -1,12 +1,16 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tells the lanes of an earlier release's leaves that those are still attached. A lane that misses
@@ -18,17 +22,43 @@ final class UpgradedLeaves {
   /** Call before their records learn their attachments. */
   static void confirm(Collection<Listing> tables, Placements placements, Session session) {
     List<byte[]> marks = new ArrayList<>();
+    Map<String, Boolean> tidy = new HashMap<>();
     for (Listing table : tables) {
       TableRecord record = placements.record(table.name());
       if (record != null
           && isUnconfirmed(record, table.relation())
           && record.isSettled(table.relation(), table.parents(), table.attachment())) {
-        marks.add(new Mark.Attached(record.placement(), table.relation()).encode());
+        Placement leaf = record.placement();
+        boolean ownsItsRange =
+            tidy.computeIfAbsent(leaf.topic(), topic -> hasOnlyMembers(topic, tables, placements));
+        marks.add(
+            new Mark.Attached(leaf, table.relation(), ownsItsRange ? table.attachment() : null)
+                .encode());
       }
     }
     if (!marks.isEmpty()) {
       session.mark(marks);
     }
+  }
+
+  /** An earlier release let a leaf take over a range before the last had deleted its keys. */
+  private static boolean hasOnlyMembers(
+      String topic, Collection<Listing> tables, Placements placements) {
+    Map<TableName, TableRecord> others = new HashMap<>();
+    placements.records().stream()
+        .filter(record -> !record.isBuried())
+        .filter(record -> record.placements().stream().anyMatch(one -> one.topic().equals(topic)))
+        .forEach(record -> others.put(record.name(), record));
+    for (Listing table : tables) {
+      TableRecord record = others.get(table.name());
+      if (record != null
+          && record.placement().parents().equals(table.parents())
+          && record.placement().family()
+          && record.isSettled(table.relation(), table.parents(), table.attachment())) {
+        others.remove(table.name());
+      }
+    }
+    return others.isEmpty();
   }
 
   private static boolean isUnconfirmed(TableRecord record, long relation) {
