@@ -4,18 +4,19 @@ These 58 entries of 0.5.0's README were wrong rows, lost events and leaks. [reco
 This page is a second opinion, by a model that wrote none of the changes. It compares each test at 74157148 with the one of 0.5.0 (35a32f09), and asks whether it shows the outcome for the original trigger.
 
 The verdicts come from reading. Twelve of the unit test classes of `core` that the table names were also run, at b8debe63, and passed. No test on real processes was run for this page.
+A second reader, who also wrote none of the changes, judged the changes to tests from d5c6e607 to 141d5591, and ran nothing.
 Rows marked † were not judged here: they repeat what their authors reported.
 
 | outcome | meaning | count |
 |---|---|---|
-| gone | The trigger does no harm any more. | 31 |
-| stop | A table, a command or the pipeline stops and says why. | 13 |
-| remainder | A narrower case is left. | 8 |
+| gone | The trigger does no harm any more. | 28 |
+| stop | A table, a command or the pipeline stops and says why. | 12 |
+| remainder | A narrower case is left, as planned. | 5 |
 | limit | It stays, and the manual says so. | 6 |
-| not shown | No test has the claimed outcome for the original trigger. | 0 |
+| open | A narrower case is left, which the plan does not allow. | 7 |
 
-Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 5 and 15 fall short of the plan.
-The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` or the parent names. Testers have since seen [wrong rows](#wrong-rows-that-testers-saw) outside that.
+Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 15, 18, 22, 27, 30, 33 and 53 fall short of the plan.
+[Known issues](../docs/known-issues.md#wrong-rows-and-lost-events) has those cases, and the wrong rows that were found since.
 
 ## The 58
 
@@ -35,25 +36,25 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 | 12 | An old table's key gains trailing zeros | stop | `MovePlannerTest.soDoesATableWhoseEqualNumbersAreInDifferentLanes`. With one lane it is gone. The remedy passed on 0.4.0's topics, in `upgrade-partitions.sh apart`. |
 | 13 | A kept table is swapped in a gap | stop | `KeptRowsTest.aSwapInAGapIsRepairedThoughTheOldTableIsGone`, `EmptyingIT.aKeptNameThatIsTakenInAGapAsksWhatBecomesOfItsRows` |
 | 14 | A kept table's drop meets a loss in Kafka | stop | In two parts: `LostShardTest.itStopsAndThenGoesOnAboveTheBase`, `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord`. The last report's figures may still be off, but it has an `error`. |
-| 15† | A drop just after the parent got `"keep"` | gone | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`, `FamiliesIT.aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep` |
+| 15† | A drop just after the parent got `"keep"` | open | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`, `FamiliesIT.aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep`. Left: an attach, a detach and a drop between two lists. |
 | 16 | A drop just after the parent got `"delete"` | gone | `RetirementsTest.itTakesItsParentsDelete` |
 | 17 | A kept table is dropped while not live | limit | `KeptRowsTest.earlyChangesReachTheTopicOfADroppedTable`, still marked |
-| 18 | A kept table is dropped in its new copy | gone | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. |
+| 18 | A kept table is dropped in its new copy | open | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. Left: `debezium` loses all its rows if the copy follows a new epoch (`KeptDebtTest`, marked). |
 | 19 | A kept table's `TRUNCATE` lies in a gap | limit | `UnseenTruncateTest.itIsEmptiedAllTheSame`, still marked |
 | 20 | A kept table that 0.4.0 forgot | gone | `OldStateTest.keptRowsAreCountedInTheirTombstoneAndInANamesakeThatHasYetToStart`, `UpgradeIT.outputGoesOnAsThatReleaseWouldHave` |
 | 21 | Two roots exchange names | gone | `FamiliesIT.twoRootsExchangeTheirTopicsWithTheirNames` |
-| 22 | A table comes and goes unseen | gone | `OpenBugsOfConsumersIT.aTableThatCameAndWentIsKnownToConsumers` |
+| 22 | A table comes and goes unseen | open | `OpenBugsOfConsumersIT.aTableThatCameAndWentIsKnownToConsumers`. Left: the same under the old triggers, in the stop for an upgrade. |
 | 23 | A table is excluded or kept in the stop for a restore | gone | `NewEpochIT.afterTheSourceIsReplacedAbsentTablesKeepTheirRecordsAndTheOthersAreCopied`. A retirement that Kafka loses has no test of its own. |
 | 24 | Kafka goes back to when a kept table was empty | gone | `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord` |
 | 25 | A kept table's id is reused, and checkpoints are lost | gone | As 23. It loses no checkpoints, and does not assert that the id is reused. No lane crosses an epoch, so neither should matter. |
 | 26 | Expired rows' deletes fail, and the table is excluded | stop | `KeptRowsTest.itIsNotRetiredInSilenceIfThoseDeletesFail`, `KeptRowsTest.inATopicOfItsOwnATruncateTakesThePlaceOfThoseDeletes` |
-| 27 | Source and Kafka are both restored | gone | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. It needs a right clock. |
+| 27 | Source and Kafka are both restored | open | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. It needs a right clock. Left: that, and the lost keys in a `debezium` sink. |
 | 28 | A `"stop"` table is altered during a loss | stop | As 23, which replaces the source where the trigger is a loss in Kafka. `new-epoch` names the table, and `--yes` copies it with its new columns. |
 | 29 | The slot is dropped, and Kafka restored | limit | `SlotPositionIT.theLastConfirmationOutlastsTheSlot`, still marked |
-| 30 | Most brokers are cut off and replaced | gone | `TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOther` as in 0.5.0, and `evenIfThatOtherIsOutOfReach`. Only one real broker has been cut off (`MovedLeaderIT`). |
+| 30 | Most brokers are cut off and replaced | open | `TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOther` as in 0.5.0, and `evenIfThatOtherIsOutOfReach`. Only one real broker has been cut off (`MovedLeaderIT`). Left, by reading: two groups that are cut off in turn. |
 | 31 | Another pipeline makes a running one's topic again | stop | `TopicsIT.soDoesARunningNode`, `RemadeTopicIT.oneThatHasRecordsIsTakenOnlyAtTheOperatorsWord` |
 | 32 | The client of 0.3.0 misses a forgotten table | limit | none. The option that avoided it is gone. |
-| 33 | A refilled hole expires before a takeover | stop | `RefilledHoleTest.soIsOneThatNoOwnerHasSeen` |
+| 33 | A refilled hole expires before a takeover | open | `RefilledHoleTest.soIsOneThatNoOwnerHasSeen`. It overfills the hole. Left: a write that fills it exactly goes unnoticed. |
 | 34 | `"auto"`: a batch lands on a hole | gone | `DefaultsTest.noConfigTakesOutputOutOfTransactions` |
 | 35 | `"auto"`: a held-up request comes twice | gone | the same |
 | 36† | Another table excludes a renamed column's name | gone | `LogGatesTest.anotherTablesExclusionsDoNotConcernIt` |
@@ -73,7 +74,7 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 | 50† | Names are exchanged in the stop for an upgrade | remainder | `OldGatesTest.otherNamesHoldTheTableBack`, `LogGatesTest.aNewEpochTakesTheGateOverOnlyIfAllNamesAreAsTheyWere` |
 | 51† | `purge` misses a dropped partition's old name | stop | `PurgeAfterMigrationsIT.aDroppedPartitionKeepsItsRowsUntilTheOperatorDeletesThem`. The exact triggers were not rebuilt. |
 | 52† | So it does with no known relative | stop | `PurgeAfterMigrationsIT.soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed`. Nor was this one. |
-| 53† | `pg_read_all_data` forges marks | remainder | `ForgeryIT`, `ForgedDdlIT` |
+| 53† | `pg_read_all_data` forges marks | open | `ForgeryIT`, `ForgedDdlIT`. The planned remainder was a gap or a copy. Left: wrong rows and a leak (`ForgeryIT.andAWellFormedOne`, marked). |
 | 54† | Kafka and the source forget the exclusions | remainder | `KafkaGoesBackIT.aRenameStopsItsTableUntilTheConfigAloneWouldKeepTheColumnOut` |
 | 55† | A failover undoes an excluded column's drop | gone | `LogGatesTest.aFailoverThatUndoesADropLetsNothingThroughThoughItIsDroppedAgain` |
 | 56† | A secret is copied to a new table in a gap | gone | `LateRelayIT.soItIsIfThatLogIsLost`. The table waits. |
@@ -91,19 +92,22 @@ The outcomes of 3 to 5 and 21 hold within one epoch, for a topic that `{root}` o
 
 ## Tests that are weaker
 
-These guard less than their predecessors, and the fault model does not ask for that.
+These guard less than their predecessors, or leave out a case that failed, and no decision asks for that. The first review's eleven are mended, but for the last item here.
 
-1. Restored: `PatternFamiliesIT` has topics by pattern and keys with schemas, and `FamilySimulation` draws patterns.
-2. Mended: the marked test of 30 is back as it was, and passes.
-3. Restored: the two partitions of `FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired` have one id again.
-4. **`RenamedAndUnpublishedTest.orIfItsTriggersLogNoArrival`: closed.** The gap is now the new name's: `OpenBugsOfOutputIT.aTableThatIsRenamedWithNoArrivalHasAGapUnderItsNewName`, and the simulator draws such renames.
-5. **`Excuses.allowsDamage`** let any table of a shard fail, with any error, once that shard had lost output or staging. [Mended](simulator-sweep.md#narrower-excuses): only a table's own loss excuses it, with that loss's error.
-6. **`Excuses.predatesAnEpoch`** excused a halt after a failover to a standby from before the last `new-epoch`. Mended: the excuse and the halt are gone (`SourceFailoverIT.aStandbyThatHasNotHeardOfTheLastEpochNeedsNoOperator`).
-7. **`Oracle`** let `pos` fall at every jump, and accepted any halt, once the source had been restored. Mended: a restore excuses one fall, and halts until the next epoch.
-8. **The simulator's faults.** `debezium` seeds lose the catalog again, and the checkpoints too. Seeds that restore Kafka have clocks that are up to 2 h off again, as the source keeps the last base.
-9. Settled. `FreshCopyIT.aTableThatWasDroppedMeanwhileIsEmptied` demands an empty sink again, and `Simulation.endedWithItsHistory` holds only under `"keep"`.
-10. Mended: the checker holds a blank lane to the events that it had reported, asks for the cause of a blank start, and judges the causes of a table that has moved.
-11. Mended: the cases of `HolesTest` and `KeptRowsTest` are back, and `OldGatesTest` reads the saved catalog. Rows of 32 MiB at 256 MB now stop the relay instead of being repaired, which `LargeRowsIT` tests with one table and with eight. Switching partitions to `debezium` is back, in `PatternFamiliesIT`.
+1. **A wait for `allow` that was not decided.** A restricted table now waits after a lost catalog, a new epoch that no gate knows it in, or a birth in a gap. Two cases each of `KafkaGoesBackIT` and `PurgeAfterMigrationsIT`, `StrayRecordsIT` (a441e465) and one outside script run that second command. `MovingExclusionsIT` likewise runs `new-epoch` where `"restart"` used to go on by itself. Their ends are as strict.
+2. **`ArrivalOracle`, by `heldBack`.** After one failed trigger or one rename of a table with no gate, any name whose gate waits owes no events for the whole run, also after `allow`. Seeds 186727, 6343 and 9655 were excused so.
+3. **`Excuses.givenUp`** excuses a table's missed events and truncates for the whole run. It used to cover the shard, so it is also narrower.
+4. **`EventOracle`** gives an arrived table all of its shard's gaps, and skips the lanes of a report at position 0.
+5. **`Stops`** passes the halt of `new-epoch` by its text. A lost journal or an expired log, with any restart, excuses a halt of all. `Faults` counts a trim past an aborted offset as damage, which excuses a needless stop.
+6. **`FamilyOracle` on kept rows.** They may go after a gap, an unannounced drop or a move within the family. Each demands an `error`, except in a run that loses a history. It also allows the stop for `--keep-rows`, where it allowed none.
+7. **`PartitionTrees`** always begins with a leaf that matches the pattern, so seed 244616 cannot recur. It showed a change in the wrong topic. Whether a sink's rows would have been wrong was not found out.
+8. **`Secrets`** moves no secret in a table with no gate before the first list (seed 321115). It still draws more than at d5c6e607. `dropForgotten` and `dropDisguised` remove such secrets before a restore or a new epoch, so the waits of item 1 are hardly tried there.
+9. **`Oracle` and `FamilySimulation` after a lost history.** These draws are new, but a family's events are not checked in them, nor a `debezium` table's old rows under `"keep"` or after `--emptied`.
+10. **`TopicMetadataTest.aReplicaMayBeSilentOnceKafkaHasGivenItUp`** expects a wait that its predecessor forbade. A node that is cut off from one living broker used to go on, as the fault model asks.
+11. **`PartitionGoesBackIT`** no longer asserts that a hole leaves other topics' forgotten tables alone. That filter has no test.
+12. **`LargeRowsIT`** has rows of 32 MiB at 256 MB only in `json`, as a long test that was not run, and it expects a stop where 0.5.0 repaired. `MergerTest` lost its guard at 94 MiB, and nothing tries a `debezium` array beyond that.
+
+Items 2 to 5 mostly take over a tester's verdicts. Family seeds 3795 and 344296 failed with no excuse, for the open case of 18, and CI does not run them.
 
 ## Tests that are looser by a decision, or as strict
 
@@ -111,27 +115,33 @@ These guard less than their predecessors, and the fault model does not ask for t
   `LostChunkAndRestoredKafkaTest` ends at the stop, and `LostShardTest` has the remedy.
 - **Gone with their mechanism:** the tests and simulated faults of `"auto"`, of salvage, of restated rows, and of replaying an old journal by old rules.
 - **By the new rules for marks and gates:** three cases of `DisclosureIT` expect other outcomes, each as exactly as before. The one of a generated column stops short of `allow`.
-- **Narrow new excuses:** an overflow mark may come late, an empty `debezium` lane may begin above a base, and an unstarted lane may count early records that a restore undid. 
+- **Narrow new excuses:** an empty `debezium` lane may begin above a base, and an unstarted lane may count early records that a restore undid. 
 - **For the remainder of 37:** the outside script of a year's migrations accepts a gap that holds only the rows of `CREATE TABLE AS`, or no logged change.
 - **As strict or stricter:** `PassingDenialIT`, `DeniedTopicsIT`, `TopicLimitsIT`, `NewPartitionsIT`, `SourceFailoverIT`, `RetentionIT`, `PartitionGoesBackIT`, `KeptRowsOracle`, and the rule that `seq` jumps only to a chosen base.
   `EventsIT`, `SecretsIT`, `ProgressSkipIT`, `LostMarkersIT` and `MovedLeaderIT` changed only their set-up. `SetUpIT` counts the relay's new connection.
   `RestartInANewHistoryTest` waits up to 1 s more for a transaction that the restore can undo, with the same seeds and assertions. For a keyless table the oracles accept any lane function that its lanes have named, but all lanes must agree.
+- **A wait in `KafkaGoesBackIT.aRelayThatGetsNoConnectionForItsProofGoesOnWithoutConfirming`** (4c340f4d), after it had failed in CI. It comes before the fault, waits for a condition, and changes no assertion or limit, so the test is as strict.
+  The product is unchanged: a dead node's watchdog can keep its connection while any other of the pipeline's is open, and this test no longer meets that.
+- **Also as strict:** `UpgradeIT` readopts the saved release's topics and now asserts that none is refused (5447c2e2), though only the scripts outside CI show that an upgrade keeps the real ids. dc05df4a only adds a test.
+  84ae6286 changes no assertion, but brokers in tests now run without the optimizing compiler. `StagingCodecTest`, `ForgedDdlIT` and `SimulatedSender` follow what the product does.
+- **A stop for `--emptied`, as decided, and the same end:** `NewEpochIT`, `LostDeletesIT`, `CompactionIT` and `CompactedLossTest`. The checker's rules are stricter.
 
 ## Open points
 
 These are what the authors and testers reported when each finished. Few have a marked test, and a later commit may have closed some. A seed draws differently at another commit.
 
-### Wrong rows that testers saw
+Those that give a wrong row, a lost event or a leak are also in [Known issues](../docs/known-issues.md#wrong-rows-and-lost-events). Most of its entries with no test come from reading, and their remedies were not tried.
 
-All are in `debezium`, with a sink that goes by key, and were seen on real processes. So is the pattern's topic, above.
+### The simulator
 
-- Those of a new epoch are [closed](keyed-sinks.md).
+- At 141d5591 the sweep of 100,000 seeds had not been run. Seeds 0 to 18,999 had six failures: three were fixed, one was the model's, and two were excused. [More](simulator-sweep.md#what-remains).
+- Many of the new tests were not run against the code without their fix.
 
 ### Lost histories
 
 - [keyed-sinks.md](keyed-sinks.md#what-is-left) has what is left for sinks that go by key.
 - A name that was used only within what Kafka lost counts from 1 again. After a restore of both Kafka and the source, only the operator's clock puts the base above the lost `seq`s.
-- After a lost catalog in a pipeline with exclusions, every table without `exclude_columns` waits for `allow`.
+- After a lost catalog in a pipeline with exclusions, tables wait for `allow`, also those with `exclude_columns`.
 - `LongTrialsIT.withLostTopics` has passed once on PostgreSQL, under the stricter checker. Its case on the store has not been run.
 - From reading: if catalog, progress, journal and checkpoints are all lost, tables fail as another program's.
 - Issue 79 stays, as that search is the only detector of a catalog that goes back with its receipts.
@@ -140,13 +150,13 @@ All are in `debezium`, with a sink that goes by key, and were seen on real proce
 
 - Parking holds a refused record several times in memory, outside `LargeRowLock`. One shard with records of 64 MiB fits in 512 MB. Several at once were not tried.
 - A remade topic that is still empty is adopted unasked, though its live tables fail.
-- Not run by its author: the copy's benchmark (a shard now has one sender, not two), 30 with most real brokers cut off, and giving up parked `debezium` records in the simulator. The outside scripts on a reused topic and on a stop that outlasts retention gave no result.
+- Not run by its author: the copy's benchmark (a shard now has one sender, not two), 30 with most real brokers cut off, and giving up parked `debezium` records in the simulator.
 
 ### Lanes and emptying
 
 - `resnapshot --fresh` of a compacted topic that also has a retention does not notice expired keys.
 - 18 ends as 17 if Kafka loses the scan after the drop, or if rows are too large to scan and their reader dies after it.
-- The truncate event is not simulated, and no stock sink was run against it. A drop during the folds was not run on real processes.
+- No stock sink was run against the truncate event. A drop during the folds was not run on real processes.
 - `LaneMachines` has no unit test. `LaneState`, `LaneCopy` and `Merger` have over 300 lines each.
 
 ### Families and moves
