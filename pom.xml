@@ -32,7 +32,7 @@
     <postgres.platform>linux-amd64</postgres.platform>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- Test classes run side by side in this many JVMs per core, and in at least one. -->
-    <test.forks>0.25C</test.forks>
+    <test.forks>0.34C</test.forks>
     <!-- A test's JVMs live for seconds, too few to earn back what the optimizing compiler costs. -->
     <compiler.tier>1</compiler.tier>
     <!-- Where ClassArchive keeps its file. Making that pays only in a full run. -->
