@@ -2,6 +2,8 @@ package dev.tidemark.copy.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.row.Image;
@@ -30,6 +32,7 @@ class OwnedRowsTest {
   @TempDir private Path spills;
   private final List<TopicReader.Stored> topic = new ArrayList<>();
   private final List<Slice> owned = new ArrayList<>();
+  private boolean expired;
 
   @Test
   void aKeyThatASiblingHasTakenIsNotDeleted() {
@@ -90,6 +93,30 @@ class OwnedRowsTest {
     assertThat(scan(table, reported)).isTrue();
   }
 
+  @Test
+  void soIsOneWhoseFirstKeyHasExpired() {
+    assertThat(scanAfterAnExpiry(false)).isFalse();
+  }
+
+  @Test
+  @KnownIssue("a fresh copy overlooks the keys that have expired from a compacted topic")
+  void evenIfItIsCompacted() {
+    assertThat(scanAfterAnExpiry(true)).as("whether all keys pass for known").isFalse();
+  }
+
+  private boolean scanAfterAnExpiry(boolean compact) {
+    Capture plain = table("t", false, 0);
+    Settings settings =
+        Fixtures.settings(Format.DEBEZIUM, false, false, false, false, compact, false);
+    Placement own = new Placement(plain.name(), "topic", false, List.of(0));
+    Capture table = new Capture(plain.shape(), own, settings, List.of());
+    insert(table, "1", "a");
+    insert(table, "2", "b");
+    topic.removeFirst();
+    expired = true;
+    return scan(table, new Repair.Abandoned(1, 1L, false, 2));
+  }
+
   private boolean scan(Capture capture, Repair.Abandoned abandoned) {
     owned.clear();
     Repair.Records all = new Repair.Records(0, 1, Long.MAX_VALUE, true);
@@ -106,7 +133,7 @@ class OwnedRowsTest {
               }
             })) {
       topic.forEach(rows::accept);
-      return rows.finish(() -> false);
+      return rows.finish(() -> expired);
     }
   }
 

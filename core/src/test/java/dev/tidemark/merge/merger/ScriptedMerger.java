@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Gives a merger one entry in each transaction, and notes what it emits. Ids equal positions. */
-final class ScriptedMerger extends MutedOutput {
+public final class ScriptedMerger extends MutedOutput {
   /** The records of tables' topics and of early, each as its kind and its seq. */
   final List<String> records = new ArrayList<>();
 
@@ -33,7 +33,7 @@ final class ScriptedMerger extends MutedOutput {
   long pos;
   private final Path spills;
 
-  ScriptedMerger(Path spills, MergerState state) {
+  public ScriptedMerger(Path spills, MergerState state) {
     this.spills = spills;
     pos = Math.max(100, state.transaction().pos());
     merger = open(state);
@@ -49,16 +49,16 @@ final class ScriptedMerger extends MutedOutput {
     return read;
   }
 
-  LaneProgress lane() {
+  public LaneProgress lane() {
     return merger.report(pos, true).lanes().getFirst();
   }
 
-  Mark.Start startOf(Capture capture) {
+  public Mark.Start startOf(Capture capture) {
     return Fixtures.start(capture, 0, pos, false, 0, 0);
   }
 
   /** Ends the present copy, repair or retraction with a chunk that has no rows. */
-  void cover() {
+  public void cover() {
     LaneProgress lane = lane();
     long generation = merger.copies().stream().mapToLong(CopyView::generation).sum();
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
@@ -80,11 +80,11 @@ final class ScriptedMerger extends MutedOutput {
     commit(new Entry.Row(1, capture.shape().relation(), capture.shape().layout(), null, row));
   }
 
-  void mark(Mark mark) {
+  public void mark(Mark mark) {
     commit(new Entry.Marked(1, Mark.decode(Slice.of(mark.encode()))));
   }
 
-  void commit(Entry... entries) {
+  public void commit(Entry... entries) {
     pos++;
     merger.accept(new Entry.Begin(pos, pos, 7));
     List.of(entries).forEach(merger::accept);

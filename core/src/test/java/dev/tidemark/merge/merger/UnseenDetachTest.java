@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
@@ -149,6 +150,31 @@ class UnseenDetachTest {
     shard.mark(Mark.Retire.ofMove(LEAF, true, false));
 
     assertThat(shard.lane().error()).isNull();
+  }
+
+  @Test
+  @KnownIssue("a kept partition that is detached during its copy leaves only some of its rows")
+  void aRowThatAwaitedTheCopyReachesTheRootsTopic() {
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(capture(ATTACHED).keepingOnDrop()));
+    shard.insert(capture(ATTACHED));
+    alter(new Description.Usable(capture(Attachment.NONE).shape()));
+    shard.mark(Mark.Retire.ofMove(LEAF, true, false));
+
+    assertThat(shard)
+        .satisfiesAnyOf(
+            _ -> assertThat(shard.records).contains("change 1"),
+            _ -> assertThat(shard.lane().state()).isNotEqualTo(TableState.RETIRED));
+  }
+
+  @Test
+  @KnownIssue("a kept partition keeps the rows that a truncate just after a gap has removed")
+  void aLaterDetachShowsThatTheTruncateTookTheRows() {
+    afterAGap();
+    truncate();
+    alter(new Description.Usable(capture(Attachment.NONE).shape()));
+
+    assertThat(keepsItsRows()).isFalse();
   }
 
   private void afterAGap() {

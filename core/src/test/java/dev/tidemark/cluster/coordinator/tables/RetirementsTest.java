@@ -2,22 +2,30 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Listing;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +35,7 @@ class RetirementsTest {
       Samples.capture(
           new Placement(new TableName("days", "one"), "p.t", false, List.of(0)), Format.JSON);
   private static final List<TableName> PARENTS = List.of(new TableName("public", "scans"));
+  private static final Attachment ATTACHED = new Attachment(5, "1", false, true, PARENTS);
 
   @ParameterizedTest
   @CsvSource(
@@ -74,6 +83,33 @@ class RetirementsTest {
         .returns(null, Mark.Retire::listedAfter);
     assertThat(retire(config, false, Set.of()).empties()).isTrue();
     assertThat(retire(config, true, Set.of()).empties()).isFalse();
+  }
+
+  @Test
+  void aParentThatOnlyTheLogShowedCounts(@TempDir Path spills) {
+    assertThat(dropBetweenTwoLists(spills, ATTACHED).empties()).isFalse();
+  }
+
+  @Test
+  @KnownIssue("a table that is attached, detached and dropped at once takes its own on_drop")
+  void evenIfTheTableIsDetachedBeforeItsDrop(@TempDir Path spills) {
+    assertThat(dropBetweenTwoLists(spills, ATTACHED, Attachment.NONE).empties()).isFalse();
+  }
+
+  private static Mark.Retire dropBetweenTwoLists(Path spills, Attachment... logged) {
+    Shape plain = DAY.shape().withAttachment(Attachment.NONE);
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(DAY.with(plain, List.of())));
+    shard.cover();
+    for (Attachment attachment : logged) {
+      Description now = new Description.Usable(plain.withAttachment(attachment));
+      shard.commit(new Entry.Altered(1, plain.relation(), now, false));
+    }
+    shard.commit(new Entry.Altered(1, plain.relation(), new Description.Dropped(), false));
+    Config config = config("tables.'public.scans'.on_drop = 'keep'");
+    return new Retirements(config, Map.of(), new Token(1, List.of()))
+        .choose(TableRecord.of(DAY.placement(), false), List.of(shard.lane()))
+        .orElseThrow();
   }
 
   private static Mark.Retire retire(String keys, boolean kept, Set<Long> existing) {

@@ -2,6 +2,7 @@ package dev.tidemark.kafka.protocol.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -66,6 +67,23 @@ class TopicMetadataTest {
                 new Node(0, "b0", 9092),
                 broker -> broker.id() < 2 ? ledBy(0, List.of(0, 1, 2), 3) : null))
         .isEmpty();
+  }
+
+  /** Broker 2 took over from 0, and was then cut off in its turn. */
+  @Test
+  @KnownIssue("two groups of brokers that were cut off in turn confirm a replaced leader")
+  void norDoTwoGroupsThatWereCutOffInTurn() {
+    List<MetadataResponse> answers =
+        TopicMetadata.askAround(
+            new Node(0, "b0", 9092),
+            broker ->
+                switch (broker.id()) {
+                  case 0, 1 -> ledBy(0, List.of(0, 1, 2), 5);
+                  case 2 -> ledBy(2, List.of(2, 3, 4), 5);
+                  default -> null;
+                });
+
+    assertThat(leaders(answers)).isEmpty();
   }
 
   private static List<Integer> leadersHeard(Set<Integer> reachable) {
