@@ -51,7 +51,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 27 | Source and Kafka are both restored | open | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. It needs a right clock. Left: that, and the lost keys in a `debezium` sink. |
 | 28 | A `"stop"` table is altered during a loss | stop | As 23, which replaces the source where the trigger is a loss in Kafka. `new-epoch` names the table, and `--yes` copies it with its new columns. |
 | 29 | The slot is dropped, and Kafka restored | limit | `SlotPositionIT.theLastConfirmationOutlastsTheSlot`, still marked |
-| 30 | Most brokers are cut off and replaced | open | `TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOther` as in 0.5.0, and `evenIfThatOtherIsOutOfReach`. Only one real broker has been cut off (`MovedLeaderIT`). Left, by reading: two groups that are cut off in turn. |
+| 30 | Most brokers are cut off and replaced | open | `TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOther` as in 0.5.0, and `evenIfThatOtherIsOutOfReach`. Only one real broker has been cut off (`MovedLeaderIT`). Left: two groups that are cut off in turn (`norDoTwoGroupsThatWereCutOffInTurn`, marked). |
 | 31 | Another pipeline makes a running one's topic again | stop | `TopicsIT.soDoesARunningNode`, `RemadeTopicIT.oneThatHasRecordsIsTakenOnlyAtTheOperatorsWord` |
 | 32 | The client of 0.3.0 misses a forgotten table | limit | none. The option that avoided it is gone. |
 | 33 | A refilled hole expires before a takeover | open | `RefilledHoleTest.soIsOneThatNoOwnerHasSeen`. It overfills the hole. Left: a write that fills it exactly goes unnoticed. |
@@ -140,7 +140,7 @@ Those that give a wrong row, a lost event or a leak are also in [Known issues](.
 ### Lost histories
 
 - [keyed-sinks.md](keyed-sinks.md#what-is-left) has what is left for sinks that go by key.
-- A name that was used only within what Kafka lost counts from 1 again. After a restore of both Kafka and the source, only the operator's clock puts the base above the lost `seq`s.
+- After a restore of both Kafka and the source, only the operator's clock puts the base above the lost `seq`s.
 - After a lost catalog in a pipeline with exclusions, tables wait for `allow`, also those with `exclude_columns`.
 - `LongTrialsIT.withLostTopics` has passed once on PostgreSQL, under the stricter checker. Its case on the store has not been run.
 - From reading: if catalog, progress, journal and checkpoints are all lost, tables fail as another program's.

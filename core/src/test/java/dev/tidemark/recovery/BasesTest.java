@@ -2,6 +2,7 @@ package dev.tidemark.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -40,6 +41,18 @@ class BasesTest {
     long forgotten = Bases.choose(source, List.of(), 0, NOW + 7_200_000);
 
     assertThat(Bases.choose(source, List.of(), 0, NOW)).isGreaterThan(forgotten + 1_000_000);
+  }
+
+  @Test
+  @KnownIssue("seqs go back if Kafka and the source are both restored and the clock is behind")
+  void andOneThatTheSourceHasLostToo() {
+    AtomicLong kept = new AtomicLong();
+    LongUnaryOperator source = base -> kept.accumulateAndGet(base, Math::max);
+    long backup = kept.get();
+    long forgotten = Bases.choose(source, List.of(), 0, NOW + 7_200_000);
+    kept.set(backup);
+
+    assertThat(Bases.choose(source, List.of(), 0, NOW)).isGreaterThan(forgotten);
   }
 
   @Test
