@@ -2,6 +2,8 @@ package dev.tidemark.bytes;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4BlockInputStream;
 import net.jpountz.lz4.LZ4BlockOutputStream;
@@ -27,17 +29,20 @@ public final class Envelope {
   private Envelope() {}
 
   public static byte[] seal(int version, Slice... body) {
-    int size = 1 + Integer.BYTES;
-    for (Slice part : body) {
-      size += part.length();
-    }
-    ByteWriter out = new ByteWriter(size);
-    out.writeByte(version);
-    for (Slice part : body) {
-      out.write(part);
-    }
-    out.writeInt(checksum(out.slice()));
+    List<Slice> parts = sealInParts(version, body);
+    ByteWriter out = new ByteWriter(parts.stream().mapToInt(Slice::length).sum());
+    parts.forEach(out::write);
     return out.array();
+  }
+
+  /** For a body that is too large to copy. */
+  public static List<Slice> sealInParts(int version, Slice... body) {
+    List<Slice> parts = new ArrayList<>(List.of(body));
+    parts.addFirst(Slice.of(new byte[] {(byte) version}));
+    ByteWriter end = new ByteWriter(Integer.BYTES);
+    end.writeInt(checksum(parts));
+    parts.add(end.slice());
+    return parts;
   }
 
   /**
@@ -64,7 +69,7 @@ public final class Envelope {
       return false;
     }
     ByteReader in = new ByteReader(sealed);
-    return checksum(in.read(sealed.length() - Integer.BYTES)) == in.readInt();
+    return checksum(List.of(in.read(sealed.length() - Integer.BYTES))) == in.readInt();
   }
 
   public static byte[] sealJson(int version, Object value) {
@@ -104,9 +109,9 @@ public final class Envelope {
     return new ByteReader(sealed).readByte();
   }
 
-  private static int checksum(Slice content) {
+  private static int checksum(List<Slice> content) {
     CRC32C crc = new CRC32C();
-    crc.update(content.array(), content.offset(), content.length());
+    content.forEach(part -> crc.update(part.array(), part.offset(), part.length()));
     return (int) crc.getValue();
   }
 }

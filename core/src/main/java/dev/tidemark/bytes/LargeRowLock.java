@@ -1,5 +1,6 @@
 package dev.tidemark.bytes;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
  */
 public final class LargeRowLock {
   private static final long LARGE_BYTES = Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 80);
+  private static final long BORROW_MILLIS = 250;
   private static final ReentrantLock LOCK = new ReentrantLock(true);
   private static final ScopedValue<Boolean> IN_STEP = ScopedValue.newInstance();
 
@@ -25,7 +27,7 @@ public final class LargeRowLock {
     try {
       return ScopedValue.where(IN_STEP, true).call(step::get);
     } finally {
-      release();
+      giveBack();
     }
   }
 
@@ -53,6 +55,25 @@ public final class LargeRowLock {
 
   /** For a long step, at a point where it holds nothing large. */
   public static void release() {
+    if (IN_STEP.isBound()) {
+      giveBack();
+    }
+  }
+
+  /**
+   * For work outside a step that can be put off. It waits only briefly, as the holder may be
+   * waiting for this thread. The lock is kept until {@link #giveBack}.
+   */
+  public static boolean borrow() {
+    try {
+      return isHeld() || LOCK.tryLock(BORROW_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  public static void giveBack() {
     if (isHeld()) {
       LOCK.unlock();
     }

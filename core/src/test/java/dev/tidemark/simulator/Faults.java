@@ -231,9 +231,10 @@ final class Faults {
     excuses.lose(place.partition(), Lost.OUTPUT);
     boolean whole = world.chance(0.3);
     long start = partition.log.end() - (whole ? 0 : world.random.nextInt(3));
-    // Nothing shows whether aborted offsets that no owner has seen had filled a hole.
+    // After an election, nothing shows whether aborted offsets that no owner saw filled a hole.
     boolean hides =
-        partition.log.get(start - 1).filter(OutputPartition.Stored::aborted).isPresent();
+        partition.elections > 1
+            && partition.log.get(start - 1).filter(OutputPartition.Stored::aborted).isPresent();
     if (whole || hides || place.topic().equals(Broker.PARKED)) {
       excuses.stops.damage(place, tablesIn(partition));
     }

@@ -17,6 +17,9 @@ final class OutputPartition {
   /** Differs in a topic that was made again. */
   int topicId = 1;
 
+  /** Rises whenever it may have lost records. */
+  int elections = 1;
+
   /** The records that its owner has written in a transaction that is yet to be committed. */
   final List<Oracle.Sent> uncommitted = new ArrayList<>();
 
@@ -55,6 +58,7 @@ final class OutputPartition {
     return () -> {
       records.run();
       topicId = savedId;
+      elections++;
       holes.clear();
       holes.addAll(savedHoles);
     };
@@ -63,6 +67,7 @@ final class OutputPartition {
   /** Loses its last offsets. A consumer that comes later must then meet a truncate first. */
   void goBack(int offsets) {
     for (Stored lost : log.goBackTo(log.end() - offsets)) {
+      elections++;
       if (lost.record() != null && !lost.aborted() && !lost.record().early()) {
         world.count("committed record lost");
         holes.add(lost.record().id());

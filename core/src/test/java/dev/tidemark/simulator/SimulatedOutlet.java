@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Outlet;
 import dev.tidemark.merge.delivery.Track;
@@ -70,7 +71,7 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
     if (producer.isOwner()) {
       partition.uncommitted.addAll(records);
     }
-    return new Written(partition.topicId, offset, offset + records.size());
+    return new Written(partition.topicId, offset, offset + records.size(), partition.elections);
   }
 
   /** Call within a request to the broker. */
@@ -109,7 +110,10 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
         items.add(item(stored.record(), offset));
       }
     }
-    return items;
+    if (items.isEmpty()) {
+      throw new HoleException(parked());
+    }
+    return broker.world.chance(0.1) ? List.of() : items;
   }
 
   @Override

@@ -77,7 +77,9 @@ final class SimulatedProducer implements Takeover.Partitions {
     broker.travel(host);
     destinations.forEach(one ->
         ends.put(
-            one, new Offsets.Next(broker.partition(one).topicId, broker.partition(one).log.end())));
+            one,
+            new Offsets.Next(broker.partition(one).topicId, broker.partition(one).log.end())
+                .after(broker.partition(one).elections)));
     ends.keySet().removeIf(broker.refusals::denies);
     return ends;
   }

@@ -137,6 +137,38 @@ class LargeRowsIT {
   }
 
   @Test
+  void soAreThoseOfSeveralShardsAtOnce() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).set("shards", 8).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute(
+          forEachTable(
+              "CREATE TABLE t# (id int, note text); ALTER TABLE t# REPLICA IDENTITY FULL, ALTER note SET STORAGE EXTERNAL;"));
+      rig.startNodes();
+      assertThat(rig.run("status", "--wait-live=60").code()).isZero();
+      TopicAccess topics = new TopicAccess(rig);
+      List<String> names = List.of(forEachTable("rig.public.t# ").strip().split(" ", -1));
+      names.forEach(name -> topics.refuseWrites(name, true));
+      server.execute(
+          forEachTable("INSERT INTO t# VALUES (1, repeat('x', 20 << 20));"),
+          forEachTable("UPDATE t# SET id = 2;"));
+      rig.watch()
+          .await(
+              "all are parked",
+              () ->
+                  rig.run("status", "--json").out().split("records are kept", -1).length
+                      > names.size());
+      names.forEach(name -> topics.refuseWrites(name, false));
+
+      rig.watch().await("all are live", () -> rig.run("status", "--wait-live=10").code() == 0);
+      for (String name : names) {
+        List<String> ops = new ArrayList<>();
+        topics.forEachRecord(name, record -> ops.add(record.value().split("\"", 9)[7]));
+        assertThat(ops).containsExactly("insert", "update");
+      }
+    }
+  }
+
+  @Test
   void purgeDeletesTheBlobsOfAColumnThatIsExcludedLater() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
@@ -93,6 +95,25 @@ class PartitionGoesBackIT {
     assertThat(untouched.seqs()).containsExactly(1L, 2L, 3L, 4L, 5L);
     assertThat(untouched.findings.holes().tables()).isEmpty();
     assertThat(untouched.findings.overtaken()).isEmpty();
+  }
+
+  @Test
+  void abortedRecordsThatExpireUnseenAreAHoleOnlyAfterAnElection() throws Exception {
+    Case one = new Case("expired", "public.t");
+    one.takeOver().answerWith(1);
+    Lane lane = new Lane(Samples.capture(one.table, Format.JSON), 0);
+    one.log.output().change(lane, insert(2, 20, image("2")), RecordFlags.LAST);
+    ((KafkaShardLog) one.log).flush();
+    one.abortAndExpire(3);
+    assertThat(one.takeOver().findings.holes()).isEqualTo(Holes.NONE);
+
+    copy(List.of(one));
+    one.takeOver().answerWith(2);
+    one.takeOver();
+    putBack(List.of(one));
+    assertThatThrownBy(() -> one.commitUpTo(3, 10)).hasMessageContaining("lost its last records");
+    one.abortAndExpire(12);
+    assertThat(one.takeOver().findings.holes().tables()).containsExactly("public.t");
   }
 
   /** Kafka writes a commit's marker even to a partition that has refused all its records. */
@@ -252,6 +273,17 @@ class PartitionGoesBackIT {
     void answerWith(long seq) {
       commitUpTo(seq, seq);
       await(() -> seqs().contains(seq));
+    }
+
+    /** The open transaction, once it has come so far. Whoever fences it looks at nothing. */
+    void abortAndExpire(long offset) throws Exception {
+      var partition = new TopicPartition(table.topic(), 0);
+      try (var consumer = Clients.stockConsumer(Map.of("bootstrap.servers", broker.bootstrap()))) {
+        await(() -> consumer.endOffsets(List.of(partition)).get(partition) == offset);
+        pipeline.openShard(0, "node").close();
+        await(() -> consumer.endOffsets(List.of(partition)).get(partition) > offset);
+      }
+      deleteRecords();
     }
 
     void deleteRecords() throws Exception {

@@ -16,11 +16,11 @@ import java.util.Set;
  * commit marker. Committed records beyond it show that the checkpoints have gone back instead.
  *
  * <p>Once offsets are deleted that no takeover has seen, nothing shows whether they filled a hole,
- * so they count as one.
+ * so they count as one if there has been an election.
  */
 public final class CommitScan {
   private final Offsets.Next saved;
-  private final long end;
+  private final Offsets.Next end;
   private final Set<Long> openProducers = new HashSet<>();
   private long next;
   private long lastPos;
@@ -28,7 +28,7 @@ public final class CommitScan {
   private boolean isOvertaken;
 
   /** {@code end} is the word of the true leader, after all transactions have ended. */
-  CommitScan(Offsets.Next saved, long end) {
+  CommitScan(Offsets.Next saved, Offsets.Next end) {
     this.saved = saved;
     this.end = end;
     next = saved.offset() - 1;
@@ -41,7 +41,7 @@ public final class CommitScan {
 
   /** Reading begins here: at {@link #from}, or at the nearest offset that the partition has. */
   public void begin(long offset) {
-    wentBack |= offset > Math.max(next, saved.seen());
+    wentBack |= offset > Math.max(next, saved.seen()) && !end.hasLeadersOf(saved);
     moveTo(offset, offset);
   }
 
@@ -66,7 +66,7 @@ public final class CommitScan {
 
   /** Whether to stop before this offset. */
   public boolean isDone(long offset) {
-    return wentBack || offset >= end;
+    return wentBack || offset >= end.offset();
   }
 
   boolean wentBack() {
@@ -79,12 +79,12 @@ public final class CommitScan {
 
   /** No record beyond the saved offset has a higher position, nor had one that is gone. */
   long lastPos() {
-    return next < end ? Long.MAX_VALUE : lastPos;
+    return next < end.offset() ? Long.MAX_VALUE : lastPos;
   }
 
   /** The saved offset, with all that has been read as seen. */
   Offsets.Next checked() {
-    return saved.seenTo(next);
+    return saved.seenTo(next).after((next < end.offset() ? saved : end).elections());
   }
 
   /** Retention or compaction may have taken aborted records before {@code offset}. */

@@ -48,7 +48,8 @@ final class Ledger {
       if (written.offset() == written.end()) {
         next.computeIfPresent(to, (_, at) -> at.seenTo(written.end() + 1));
       } else {
-        next.put(to, new Offsets.Next(written.topicId(), written.end() + 1));
+        next.put(
+            to, new Offsets.Next(written.topicId(), written.end() + 1).after(written.elections()));
       }
     });
     uncommitted.clear();

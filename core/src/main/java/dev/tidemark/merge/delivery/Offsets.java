@@ -15,7 +15,7 @@ import java.util.TreeMap;
  *
  * <pre>
  * body      = partitions | partition* | backlog*
- * partition = sized topic | index | topic id: 4 | offset | seen - offset | released: 1
+ * partition = sized topic | index | topic id: 4 | offset | seen - offset | released: 1 | elections
  * backlog   = sized topic | index | sized table | from | end | bytes | sized reason
  * </pre>
  */
@@ -29,20 +29,31 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
    *     again; zero if it is not known
    * @param seen that marker has been found, and nothing committed from there up to this
    * @param isReleased whether all its lanes have retired since, so that its topic may be deleted
+   * @param elections a count, from when this was right, that rises whenever the partition or that
+   *     of the checkpoints gets a leader; zero if it is not known
    */
-  public record Next(int topicId, long offset, long seen, boolean isReleased) {
+  public record Next(int topicId, long offset, long seen, boolean isReleased, long elections) {
     static final Next START = new Next(0, 0);
 
     public Next(int topicId, long offset) {
-      this(topicId, offset, offset, false);
+      this(topicId, offset, offset, false, 0);
     }
 
     Next seenTo(long end) {
-      return new Next(topicId, offset, Math.max(seen, end), isReleased);
+      return new Next(topicId, offset, Math.max(seen, end), isReleased, elections);
     }
 
     Next released() {
-      return new Next(topicId, offset, seen, true);
+      return new Next(topicId, offset, seen, true, elections);
+    }
+
+    public Next after(long count) {
+      return new Next(topicId, offset, seen, isReleased, count);
+    }
+
+    /** Only a new leader can lack records that were acknowledged. */
+    boolean hasLeadersOf(Next saved) {
+      return isInTopicOf(saved) && elections != 0 && elections == saved.elections;
     }
 
     boolean isInTopicOf(Next other) {
@@ -66,6 +77,7 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
       out.writeVarLong(at.offset());
       out.writeVarLong(at.seen() - at.offset());
       out.writeByte(at.isReleased() ? 1 : 0);
+      out.writeVarLong(at.elections());
     });
     backlogs.forEach((track, backlog) -> {
       track.to().write(out);
@@ -86,7 +98,9 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
       int topicId = in.readInt();
       long offset = in.readVarLong();
       offsets.next.put(
-          destination, new Next(topicId, offset, offset + in.readVarLong(), in.readByte() != 0));
+          destination,
+          new Next(
+              topicId, offset, offset + in.readVarLong(), in.readByte() != 0, in.readVarLong()));
     }
     while (in.hasMore()) {
       offsets.backlogs.put(

@@ -51,7 +51,9 @@ public interface Outlet<R> {
 
   /**
    * The first few megabytes of the committed records that are parked between these offsets. Empty
-   * if the first of those offsets is gone.
+   * if there is no memory for the first just now.
+   *
+   * @throws HoleException if any of those offsets is gone
    */
   List<Item<R>> read(long from, long end);
 

@@ -106,7 +106,7 @@ final class Parking<R> {
               ready.stream().mapToLong(Backlog::from).min().orElseThrow(),
               ready.stream().mapToLong(Backlog::end).max().orElseThrow());
       if (read.isEmpty()) {
-        throw new HoleException(outlet.parked());
+        return;
       }
       leftBytes -= read.stream().mapToLong(Item::bytes).sum();
       drain(due, read);

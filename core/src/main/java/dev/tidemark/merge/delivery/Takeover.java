@@ -99,7 +99,7 @@ public final class Takeover {
           if (end.lacks(at)) {
             wentBack.add(one);
           } else if (end.isInTopicOf(at)) {
-            scans.put(one, new CommitScan(at, end.offset()));
+            scans.put(one, new CommitScan(at, end));
             partitions.trust(one);
           } else if (at.isReleased()) {
             // A table that was dropped and forgotten is watched for as long as its topic lasts.
@@ -137,7 +137,8 @@ public final class Takeover {
   /** A topic that was made again, and may be, has nothing to agree with. */
   private boolean agrees(Destination one, Offsets.Next saved, long end) {
     Offsets.Next now = partitions.ends(Set.of(one)).getOrDefault(one, Offsets.Next.START);
-    CommitScan scan = new CommitScan(saved, end);
+    CommitScan scan =
+        new CommitScan(saved, new Offsets.Next(now.topicId(), end).after(now.elections()));
     if (now.isInTopicOf(saved)) {
       partitions.read(Map.of(one, scan));
     }

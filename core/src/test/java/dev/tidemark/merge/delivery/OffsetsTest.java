@@ -15,11 +15,12 @@ class OffsetsTest {
     byte[] saved =
         Envelope.seal(
             2,
-            Slice.of(HexFormat.of().parseHex("01027403ffffffff80010201" + "0274030261050709026e")));
+            Slice.of(
+                HexFormat.of().parseHex("01027403ffffffff8001020104" + "0274030261050709026e")));
     Destination to = new Destination("t", 3);
     Offsets offsets =
         new Offsets(
-            new TreeMap<>(Map.of(to, new Offsets.Next(-1, 128, 130, true))),
+            new TreeMap<>(Map.of(to, new Offsets.Next(-1, 128, 130, true, 4))),
             new TreeMap<>(Map.of(new Track(to, "a"), new Backlog(5, 7, 9, "n"))));
 
     assertThat(Offsets.decode(Slice.of(saved))).isEqualTo(offsets);

@@ -54,12 +54,52 @@ class RefilledHoleTest {
   }
 
   @Test
-  @KnownIssue("aborted records that expire unseen cannot be told from a hole that they have filled")
   void evenIfNoOwnerHasSeenThem() {
     kafka.abort(5);
     kafka.deleteAll();
 
     assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void alsoAfterAnElectionThatAnOwnerHasSeen() {
+    kafka.elections++;
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+    kafka.abort(5);
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  @KnownIssue("an election that loses nothing cannot be told from one that does")
+  void orOneThatNoneHas() {
+    kafka.elections++;
+    kafka.abort(5);
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void anUnknownCountOfElectionsExcusesNothing() {
+    kafka.saved.next().replaceAll((_, at) -> at.after(0));
+    kafka.loseTheLastCommit();
+    kafka.elections = 0;
+    kafka.abort(5);
+    kafka.deleteAll();
+
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  @KnownIssue("the partition looks like an idle one whose records have expired")
+  void aHoleThatIsFilledExactlyIsKnownToo() {
+    kafka.loseTheLastCommit();
+    kafka.abort(1);
+    kafka.deleteAll();
+
+    assertThat(takeOver().tables()).containsExactly("public.t");
   }
 
   @Test
@@ -108,11 +148,13 @@ class RefilledHoleTest {
     private final List<Stored> log =
         new ArrayList<>(List.of(Stored.RECORD, Stored.COMMIT, Stored.RECORD, Stored.COMMIT));
     private int topicId = 1;
+    private int elections = 1;
     private int start;
     private Offsets saved = new Offsets(new TreeMap<>(ends(Set.of(TOPIC))), new TreeMap<>());
 
     void loseTheLastCommit() {
       log.subList(2, 4).clear();
+      elections++;
     }
 
     void abort(int records) {
@@ -126,7 +168,7 @@ class RefilledHoleTest {
 
     @Override
     public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
-      return Map.of(TOPIC, new Offsets.Next(topicId, log.size()));
+      return Map.of(TOPIC, new Offsets.Next(topicId, log.size()).after(elections));
     }
 
     @Override

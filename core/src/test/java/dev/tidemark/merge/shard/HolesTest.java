@@ -135,6 +135,17 @@ class HolesTest {
   }
 
   @Test
+  void aHoleInAnotherTopicDoesNotBringItBack() {
+    dropAndForget();
+    int described = shard.described.size();
+
+    find(new Holes(Set.of("another"), Set.of(), false));
+
+    assertThat(shard.lastReport().orElseThrow().lanes()).isEmpty();
+    assertThat(shard.described).hasSize(described);
+  }
+
+  @Test
   void itsRemedyEmptiesItsTopicAgain() {
     dropAndForget();
     find(IN_ITS_TOPIC);

@@ -1,7 +1,5 @@
 package dev.tidemark.kafka.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
@@ -12,10 +10,12 @@ import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Outlet;
 import dev.tidemark.merge.delivery.Written;
 import dev.tidemark.model.progress.ShardProgress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +33,8 @@ record KafkaOutlet(
     OpenTransaction transaction,
     Supplier<Optional<ShardProgress>> reports)
     implements Outlet<LooseRecord> {
+  /** All of one write are encoded at once, which would be another copy of a large record. */
+  private static final int BATCHES_AT_ONCE = 4;
 
   @Override
   public Map<Destination, Appended> append(Map<Destination, List<Item<LooseRecord>>> records) {
@@ -62,10 +64,16 @@ record KafkaOutlet(
     TopicPartition parked = partition(Topic.PARKED);
     List<LooseRecord> pieces =
         records.stream().flatMap(item -> ParkedRecords.cut(item).stream()).toList();
-    return requireNonNull(
-        transaction
-            .store(new HashMap<>(Map.of(parked, batches(parked, pieces))), _ -> {})
-            .get(parked));
+    Deque<PendingBatch> left = batches(parked, pieces);
+    List<Written> stored = new ArrayList<>();
+    while (!left.isEmpty()) {
+      Deque<PendingBatch> some = new ArrayDeque<>();
+      while (some.size() < BATCHES_AT_ONCE && !left.isEmpty()) {
+        some.add(left.remove());
+      }
+      stored.addAll(transaction.store(new HashMap<>(Map.of(parked, some)), _ -> {}).values());
+    }
+    return stored.stream().reduce(Written::and).orElseThrow();
   }
 
   @Override
@@ -73,6 +81,9 @@ record KafkaOutlet(
     TopicPartition parked = partition(Topic.PARKED);
     ParkedRecords read = new ParkedRecords();
     reads.exactly(parked, from, end, piece -> read.add(piece.offset(), piece.key(), piece.value()));
+    if (read.items().isEmpty() && !read.isPutOff()) {
+      throw new HoleException(parked());
+    }
     return read.items();
   }
 

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.read.TailReader;
 import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.kafka.protocol.send.Elections;
 import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.topics.Topics;
@@ -15,6 +16,7 @@ import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -31,6 +33,7 @@ record KafkaPartitions(
     BrokerClient brokerClient,
     Topics topics,
     OpenTransaction transaction,
+    Elections elections,
     Map<TopicPartition, Set<String>> tables,
     TopicPartition parked,
     TopicPartition journal,
@@ -49,7 +52,10 @@ record KafkaPartitions(
 
   @Override
   public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
-    return Destinations.ends(brokerClient, destinations);
+    brokerClient.confirmLeaders(List.of(elections.checkpoints()));
+    Map<Destination, Offsets.Next> ends = Destinations.ends(brokerClient, destinations);
+    ends.replaceAll((one, end) -> end.after(elections.of(partition(one))));
+    return ends;
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Committer;
+import dev.tidemark.kafka.protocol.send.Elections;
 import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
@@ -65,6 +66,7 @@ public final class KafkaShardLog implements ShardLog {
   private final Transactions transactions;
   private final Clients clients;
   private final BrokerClient brokerClient;
+  private final Elections elections;
   private final OpenTransaction transaction;
   private final Delivery<LooseRecord> delivery;
   private final Sender sender;
@@ -103,7 +105,9 @@ public final class KafkaShardLog implements ShardLog {
                   this::written, () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
       var upkeep = new ShardTopics(topics, tables, this::captures);
-      transaction = new OpenTransaction(brokerClient, brokerClients, transactions, upkeep);
+      elections = new Elections(brokerClient, partition(Topic.CHECKPOINTS));
+      transaction =
+          new OpenTransaction(brokerClient, brokerClients, transactions, upkeep, elections);
       delivery =
           new Delivery<>(
               new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports));
@@ -176,6 +180,7 @@ public final class KafkaShardLog implements ShardLog {
               brokerClient,
               topics,
               transaction,
+              elections,
               tablesByPartition(started),
               partition(Topic.PARKED),
               partition(Topic.JOURNAL),

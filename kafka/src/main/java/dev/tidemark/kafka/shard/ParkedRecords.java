@@ -3,6 +3,7 @@ package dev.tidemark.kafka.shard;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
@@ -35,19 +36,43 @@ final class ParkedRecords {
   private ByteWriter pieces = new ByteWriter(256);
   private long firstOffset;
   private long bytes;
+  private boolean isPutOff;
 
   static List<LooseRecord> cut(Item<LooseRecord> item) {
-    ByteWriter body = new ByteWriter((int) item.bytes());
-    item.track().to().write(body);
-    item.record().write(body);
-    byte[] sealed = Envelope.seal(VERSION, body.slice());
+    ByteWriter head = new ByteWriter(256);
+    item.track().to().write(head);
+    List<Slice> values = inPieces(Envelope.sealInParts(VERSION, item.record().partsAfter(head)));
     var pos =
         item.record().headers().stream().filter(one -> one.getKey().equals(Headers.POS)).toList();
     List<LooseRecord> pieces = new ArrayList<>();
-    for (int from = 0; from < sealed.length; from += PIECE_BYTES) {
-      int length = Math.min(PIECE_BYTES, sealed.length - from);
-      Slice key = from + length < sealed.length ? GOES_ON : null;
-      pieces.add(new LooseRecord(key, new Slice(sealed, from, length), pos));
+    for (Slice value : values) {
+      pieces.add(new LooseRecord(pieces.size() + 1 < values.size() ? GOES_ON : null, value, pos));
+    }
+    return pieces;
+  }
+
+  /** Only a piece that spans several parts is a copy. */
+  private static List<Slice> inPieces(List<Slice> parts) {
+    List<Slice> pieces = new ArrayList<>();
+    ByteWriter open = new ByteWriter(256);
+    for (Slice part : parts) {
+      for (int at = part.offset(); at < part.end(); ) {
+        Slice next =
+            new Slice(part.array(), at, Math.min(PIECE_BYTES - open.length(), part.end() - at));
+        at = next.end();
+        if (next.length() == PIECE_BYTES) {
+          pieces.add(next);
+        } else {
+          open.write(next);
+        }
+        if (open.length() == PIECE_BYTES) {
+          pieces.add(open.slice());
+          open = new ByteWriter(256);
+        }
+      }
+    }
+    if (open.length() > 0) {
+      pieces.add(open.slice());
     }
     return pieces;
   }
@@ -57,7 +82,8 @@ final class ParkedRecords {
     firstOffset = pieces.length() == 0 ? offset : firstOffset;
     pieces.write(Slice.of(value));
     if (key != null) {
-      return true;
+      isPutOff = LargeRowLock.isLarge(pieces.length()) && !LargeRowLock.borrow();
+      return !isPutOff;
     }
     ByteReader in = new ByteReader(Envelope.open("a parked record", VERSION, pieces.slice()));
     pieces = new ByteWriter(256);
@@ -67,6 +93,11 @@ final class ParkedRecords {
         new Item<>(new Track(to, record.table()), record, record.bytes(), firstOffset, offset + 1));
     bytes += record.bytes();
     return bytes < READ_BYTES;
+  }
+
+  /** Whether it has ended at a large record, as another thread is at work on one. */
+  boolean isPutOff() {
+    return isPutOff;
   }
 
   List<Item<LooseRecord>> items() {

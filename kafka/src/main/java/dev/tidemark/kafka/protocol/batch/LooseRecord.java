@@ -9,10 +9,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +49,18 @@ public record LooseRecord(
     return record;
   }
 
-  public void write(ByteWriter out) {
-    out.writeSized(key);
-    out.writeSized(value);
+  /** What the writer has and then this record, in parts, so that a large value is not copied. */
+  public Slice[] partsAfter(ByteWriter head) {
+    head.writeSized(key);
+    head.writeVarLong(value == null ? 0 : value.length() + 1L);
+    ByteWriter tail = new ByteWriter(OVERHEAD_BYTES);
     for (Map.Entry<Slice, Slice> header : headers) {
-      out.writeSized(header.getKey());
-      out.writeSized(header.getValue());
+      tail.writeSized(header.getKey());
+      tail.writeSized(header.getValue());
     }
+    return Stream.of(head.slice(), value, tail.slice())
+        .filter(Objects::nonNull)
+        .toArray(Slice[]::new);
   }
 
   public void addTo(BatchBuilder batch) {
@@ -78,6 +84,8 @@ public record LooseRecord(
   }
 
   private static @Nullable Slice slice(@Nullable ByteBuffer bytes) {
-    return bytes == null ? null : Slice.of(Utils.toArray(bytes));
+    return bytes == null
+        ? null
+        : new Slice(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
   }
 }

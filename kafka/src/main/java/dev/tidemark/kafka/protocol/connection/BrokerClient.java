@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,6 +48,9 @@ public final class BrokerClient implements AutoCloseable {
   /** A write that only waited for a lost broker's replicas is answered within this. */
   private static final int GRACE_MILLIS = 250;
 
+  /** The {@code metadata.version} of Kafka 4.0. */
+  private static final short KAFKA_4 = 25;
+
   /** What a broker says of a topic, when it leaves out a partition that is not to be waited for. */
   private static final Set<Errors> NOT_THERE =
       Set.of(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.TOPIC_AUTHORIZATION_FAILED);
@@ -54,6 +58,7 @@ public final class BrokerClient implements AutoCloseable {
   private final Set<Node> used = new HashSet<>();
   private final SizeLimits sizeLimits = new SizeLimits(this);
   private final Metrics metrics = new Metrics();
+  private final ApiVersions apiVersions = new ApiVersions();
   private final BrokerMonitor brokerMonitor;
   private final MetadataCache metadata;
   private final NetworkClient client;
@@ -78,7 +83,7 @@ public final class BrokerClient implements AutoCloseable {
             metrics,
             "link",
             context,
-            new ApiVersions(),
+            apiVersions,
             MonotonicTime.CLOCK,
             1,
             metadata,
@@ -163,6 +168,17 @@ public final class BrokerClient implements AutoCloseable {
   /** A hash of the topic's id as it was last heard of, or zero. */
   public int topicId(String topic) {
     return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID).hashCode();
+  }
+
+  /**
+   * As it was last heard of. Empty before Kafka 4.0, where a broker that restarts quickly can go on
+   * under the same epoch (KAFKA-18106).
+   */
+  public Optional<Integer> leaderEpoch(TopicPartition partition) {
+    return Optional.ofNullable(apiVersions.getFinalizedFeaturesInfo().finalizedFeatures)
+        .map(features -> features.get("metadata.version"))
+        .filter(version -> version >= KAFKA_4)
+        .flatMap(_ -> metadata.currentLeader(partition).epoch);
   }
 
   /** Why {@link #leaders} left this partition out. */

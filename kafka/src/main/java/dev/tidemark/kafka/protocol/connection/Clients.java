@@ -68,8 +68,18 @@ public final class Clients implements AutoCloseable {
     if (closed) {
       throw new PipelineException("the pipeline is closed");
     }
-    return admins.computeIfAbsent(
-        role, _ -> connect(() -> MonotonicTime.impose(Admin.create(properties.apply(role)))));
+    return admins.computeIfAbsent(role, _ -> connect(() -> newAdmin(properties.apply(role))));
+  }
+
+  /**
+   * Kafka's admin client allows an hour for a handshake. A paused broker accepts connections, so it
+   * would use up each call's time, and stay the client's choice after Kafka has given it up.
+   */
+  private Admin newAdmin(Map<String, Object> properties) {
+    Admin admin = Admin.create(properties);
+    ClientFields.set(
+        ClientFields.get(admin, "client"), "defaultRequestTimeoutMs", settings.lookupMillis());
+    return MonotonicTime.impose(admin);
   }
 
   public BrokerClient brokerClient(String role) {

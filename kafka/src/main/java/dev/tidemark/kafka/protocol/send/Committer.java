@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.send;
 
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.Outcome;
 import dev.tidemark.merge.delivery.Delivery;
@@ -13,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
@@ -33,9 +36,24 @@ public record Committer(
       TopicPartition reports,
       Function<Offsets, PendingBatch> offsets) {}
 
+  /** A large row may yet be parked, so its merger keeps the {@link LargeRowLock} to the end. */
   @Override
   public void work(Sender.Turn turn) {
-    delivery.deliver(new Steps(turn));
+    AtomicLong largeBytes = new AtomicLong();
+    LongConsumer release =
+        bytes -> {
+          if (LargeRowLock.isLarge(bytes)) {
+            largeBytes.addAndGet(bytes);
+          } else {
+            turn.release().accept(bytes);
+          }
+        };
+    try {
+      delivery.deliver(new Steps(new Sender.Turn(turn.queues(), turn.afterCommit(), release)));
+    } finally {
+      LargeRowLock.giveBack();
+    }
+    turn.release().accept(largeBytes.get());
   }
 
   @Override

@@ -44,6 +44,7 @@ public final class OpenTransaction implements AutoCloseable {
   private final BrokerClient brokerClient;
   private final Transactions transactions;
   private final Upkeep upkeep;
+  private final Elections elections;
   private final Writes writes;
   private final Map<TopicPartition, Long> ends = new HashMap<>();
   private final Set<TopicPartition> vetted = new HashSet<>();
@@ -53,10 +54,12 @@ public final class OpenTransaction implements AutoCloseable {
       BrokerClient brokerClient,
       BrokerClientPool spareClients,
       Transactions transactions,
-      Upkeep upkeep) {
+      Upkeep upkeep,
+      Elections elections) {
     this.brokerClient = brokerClient;
     this.transactions = transactions;
     this.upkeep = upkeep;
+    this.elections = elections;
     writes =
         new Writes(
             brokerClient,
@@ -87,6 +90,8 @@ public final class OpenTransaction implements AutoCloseable {
                 partition,
                 Writes.leaveOut(requireNonNull(queues.remove(partition)), why, release)));
     brokerClient.leaders(fresh); // Learns their ids, even if only spare clients write there.
+    Map<TopicPartition, Long> electedBefore =
+        queues.keySet().stream().collect(Collectors.toMap(at -> at, elections::of));
     Map<TopicPartition, Outcome> sent = writes.store(queues, release);
     requireFit(
         sent.keySet().stream()
@@ -100,7 +105,12 @@ public final class OpenTransaction implements AutoCloseable {
       if (at != null) {
         ends.put(partition, at.end());
         // A spare client may have last heard of an earlier topic of that name.
-        at = new Written(brokerClient.topicId(partition.topic()), at.offset(), at.end());
+        at =
+            new Written(
+                brokerClient.topicId(partition.topic()),
+                at.offset(),
+                at.end(),
+                requireNonNull(electedBefore.get(partition)));
       } else {
         at = nothingAtTheEnd(Destinations.of(partition));
       }
