@@ -59,8 +59,8 @@ final class ArrivalOracle {
     for (Owed write : database.owed) {
       world.count("event of a new table");
       Oracle.require(
-          excuses.givenUp.contains(write.table())
-              || database.heldBack.contains(write.table())
+          excuses.givenUp.covers(write.table(), write.pos())
+              || excuses.heldBack.covers(write.table(), write.pos())
               || events.hasAll(write.table(), write.pos(), laneCounts.get(write.table())),
           "a change to a new table has no event: %s",
           write);

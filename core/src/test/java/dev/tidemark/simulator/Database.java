@@ -115,9 +115,6 @@ final class Database {
   boolean hasSecrets;
   boolean secretsMoved;
 
-  /** The names that have waited for an operator, as a failed trigger may have hidden a secret. */
-  final Set<TableName> heldBack = new HashSet<>();
-
   boolean triggerFailed;
   String identity = "first";
   long pos = 100;

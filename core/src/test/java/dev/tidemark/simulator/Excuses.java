@@ -29,7 +29,10 @@ final class Excuses {
   final Stops stops;
 
   /** The tables whose parked records an operator has given up. */
-  final Set<TableName> givenUp = new HashSet<>();
+  final Spells givenUp;
+
+  /** Those that have waited for an operator, as an unseen birth may have hidden a secret. */
+  final Spells heldBack;
 
   /** What Kafka has lost of one shard. */
   enum Lost {
@@ -104,6 +107,8 @@ final class Excuses {
     this.canTruncate = canTruncate;
     this.database = database;
     stops = new Stops(database);
+    givenUp = new Spells(database);
+    heldBack = new Spells(database);
   }
 
   void lose(int shard, Lost what) {
@@ -178,7 +183,7 @@ final class Excuses {
                 .anyMatch(
                     wipe -> wipe.relation() == record.relation() && wipe.pos() == record.lastPos());
     if (database.triggerFailed || renamedUngated) {
-      database.heldBack.add(record.name());
+      heldBack.begin(record.name());
     }
   }
 
@@ -323,6 +328,8 @@ final class Excuses {
       micros = Math.min(micros, other.micros);
     }
     settledMicros.put(table, micros);
+    givenUp.settled(table, micros);
+    heldBack.settled(table, micros);
   }
 
   /**

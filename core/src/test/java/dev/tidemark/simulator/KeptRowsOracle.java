@@ -147,7 +147,7 @@ final class KeptRowsOracle {
     return wipe.table().equals(lane.placement().table())
         && (database.histories.size() > 1
             || database.unlogged.contains(wipe.pos())
-            || excuses.givenUp.contains(wipe.table())
+            || excuses.givenUp.covers(wipe.table(), wipe.pos())
             || excuses.hasLostSince(lane.placement().shards().get(lane.lane()), wipe.micros()));
   }
 

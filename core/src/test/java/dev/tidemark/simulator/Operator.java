@@ -12,6 +12,7 @@ import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.gate.GatesChangedException;
 import java.util.List;
 
 /**
@@ -53,7 +54,10 @@ final class Operator {
         } else {
           copyFailedTables();
         }
-      } catch (SourceException | Broker.Unreachable | JournalLostException e) {
+      } catch (SourceException
+          | GatesChangedException
+          | Broker.Unreachable
+          | JournalLostException e) {
         world.count("command failed");
       }
     }
@@ -119,7 +123,7 @@ final class Operator {
     world.count("fresh copy of a damaged table");
     if (lanes.stream().anyMatch(lane -> lane.parked() != null)) {
       world.count("parked records given up");
-      broker.oracle.excuses.givenUp.add(table.table());
+      broker.oracle.excuses.givenUp.begin(table.table());
     }
     boolean empties =
         lanes.stream().anyMatch(lane -> String.valueOf(lane.error()).endsWith("--emptied"));

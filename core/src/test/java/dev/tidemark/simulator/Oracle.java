@@ -355,7 +355,7 @@ final class Oracle implements Judge {
       }
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
           && !(canTruncate && excuses.hasEverLost(report.shard()))
-          && !excuses.givenUp.contains(id.table())
+          && !excuses.givenUp.covers(id.table(), report.pos())
           && !afresh
           && !mirror.counts.isEmpty()) {
         world.count("rows left to a namesake");
