@@ -108,6 +108,17 @@ The window is a second or two, and as long as the migration holds its lock.
 
 A column with no grant also gave such a table a first gate, which passed it as vetted. With exclusions, an alteration now gives a gate only to a table that is followed.
 
+### More from real processes
+
+`new/secrets-through-losses` moves secrets in a gap, and again as the catalog is lost. `allow` let in each of the 18 tables that it was run for, and later tables did not wait.
+
+| found | fix |
+|---|---|
+| A shadow table waited for its `pan`, renamed that, gained another, and took a restricted name. The section let the renamed column out. This needs no fault. | A suspect that leaves a denied name is doubted, which no section ends. |
+| A partition from a gap waited for `allow`. By reading, its edit came while its siblings were shut. | The relay passes over such an edit, and the coordinator sends it again. |
+| The wait for reports before a first table's gate also delayed the first exclusion of a running table, so another mark stopped it first (`EditedExclusionsIT`). | Followed tables do not wait. |
+| By reading: a `new-epoch` that is cut short after it has rebuilt a catalog with some gates left never notes the loss. | Every run after Kafka has gone back notes it. |
+
 ## Scripts that were copied
 
 `operator/unexcluded-column-never-copied` now runs `allow`, as a config no longer lets a column in. `postgres/narrowed-grant-loses-rows`, `postgres/writers-wait-behind-a-pinned-page`

@@ -76,7 +76,7 @@ public final class NewEpoch {
             : requireCompared(last.orElseThrow());
     if (whole
         && survey.config().excludesColumns()
-        && (last.isEmpty() || catalog.gates().isEmpty())) {
+        && (last.isEmpty() || shown.wentBack() || catalog.gates().isEmpty())) {
       survey.config().gates().in(catalog).noteLoss();
     }
     List<Integer> shards =

@@ -7,11 +7,15 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.History;
+import dev.tidemark.model.table.Gate;
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
 import dev.tidemark.recovery.Restarter;
 import dev.tidemark.source.Session;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class LateCommandsTest {
@@ -120,10 +124,36 @@ class LateCommandsTest {
     assertThat(broker.shards).allMatch(shard -> shard.state == null);
   }
 
+  /** The first run has rebuilt the catalog, in which a backup has left some of the gates. */
+  @Test
+  void aRunThatFollowsOneThatWasCutShortStillDoubtsTheTablesWithNoGate() {
+    world.stormy = false;
+    broker.oracle.excuses.stops.loseCatalog();
+    broker.binding = others.with(new History(0, true, Halt.ofAll(Halt.WENT_BACK)));
+    TableName plain = new TableName("public", "plain");
+    var steps = List.of(new GateHistory.Step(0, Gate.blank(plain)));
+    GateHistory left = GateHistory.blank(0, plain).next(0, steps, 0);
+    assertThat(broker.gates.reviseGates(List.of(left), others.epoch())).isTrue();
+
+    world.spawn(
+        host,
+        () -> {
+          NewEpoch epoch = command(world::wallMillis);
+          epoch.begin(epoch.prospect());
+        });
+    world.runUntil(() -> false, 10_000);
+
+    assertThat(broker.binding.halt()).isEmpty();
+    assertThat(broker.gates.gates()).anyMatch(one -> one.latest().shut() && one.latest().guards());
+  }
+
   private NewEpoch command() {
+    return command(this::beOvertaken);
+  }
+
+  private NewEpoch command(LongSupplier clock) {
     Session session = new SimulatedSource(database, host).connect(host.name);
-    return new NewEpoch(
-        config, new SimulatedRemains(broker, host), session, "simulated", this::beOvertaken);
+    return new NewEpoch(config, new SimulatedRemains(broker, host), session, "simulated", clock);
   }
 
   private void beginEpoch() {

@@ -100,7 +100,9 @@ public record GateRules(ColumnLists lists, GateView view) {
     }
     return switch (was.state()) {
       case DENIED, UNLISTED, DROPPED -> State.UNLISTED;
-      case SUSPECT, DOUBTED -> was.state();
+      // No section that it may come under was written for the new name of a denied column's copy.
+      case SUSPECT -> isDenied(was.name()) ? State.DOUBTED : State.SUSPECT;
+      case DOUBTED -> State.DOUBTED;
       // A failover can give a number to another column.
       case ALLOWED -> old.shut() && old.guards() ? State.DOUBTED : judged(old, column, hasSection);
     };
@@ -118,9 +120,11 @@ public record GateRules(ColumnLists lists, GateView view) {
     if (hasSection) {
       return isUnlisted(column) ? State.DOUBTED : State.ALLOWED;
     }
-    return names(column).anyMatch(name -> lists.all().contains(name) || view.denies(name))
-        ? State.SUSPECT
-        : State.ALLOWED;
+    return names(column).anyMatch(this::isDenied) ? State.SUSPECT : State.ALLOWED;
+  }
+
+  private boolean isDenied(String name) {
+    return lists.all().contains(name) || view.denies(name);
   }
 
   private boolean isUnlisted(Member column) {

@@ -167,8 +167,11 @@ final class GateTransaction {
   }
 
   private boolean needsGate(TableColumns table, Occasion occasion, BooleanSupplier routed) {
-    return occasion instanceof Occasion.Edit
-        || view.former(table.name()).map(GateHistory::latest).isPresent()
+    if (occasion instanceof Occasion.Edit edit) {
+      // The coordinator may have sent it before it knew of a gap, and will send it again.
+      return !edit.allow().isEmpty() || routed.getAsBoolean() || !view.awaitsSiblings(table);
+    }
+    return view.former(table.name()).map(GateHistory::latest).isPresent()
         || (rules.excludesAny()
             ? occasion == Occasion.Logged.ARRIVAL || routed.getAsBoolean()
             : table.lacksGrant());

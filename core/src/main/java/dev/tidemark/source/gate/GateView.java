@@ -146,6 +146,13 @@ public final class GateView {
         .anyMatch(gate -> lists.of(table).containsAll(gate.denied()));
   }
 
+  /** Whether such a partition may yet be found, once the gates that a gap has shut are open. */
+  boolean awaitsSiblings(TableColumns table) {
+    return isAnyShut()
+        && !hasSettledSiblings(table)
+        && siblings(table).stream().anyMatch(gate -> gate.shut() && !gate.denied().isEmpty());
+  }
+
   private Collection<Gate> siblings(TableColumns table) {
     return table.parents().isEmpty()
         ? List.of()

@@ -123,6 +123,29 @@ class NewTablesTest {
   }
 
   @Test
+  void butNotForAColumnThatHadADeniedName() {
+    log.create(table(8, "shadow 1:id 2:pan"));
+    log.alter(table(8, "shadow 1:id 2:old 3:pan"));
+    TableColumns swapped = table(8, "cards 1:id 2:old 3:pan");
+
+    assertThat(log.arriveAgain(swapped).refusal()).contains("called old");
+    log.edit(swapped, 2);
+    assertThat(log.write(swapped)).isEqualTo("id old");
+  }
+
+  @Test
+  void aPartitionFromAGapIsJudgedOnlyOnceItsSiblingsHaveBeen() {
+    log.open(new LogStretch(200, 150, 150));
+    TableColumns next = table(8, "cards_2<cards 1:id 2:pan");
+    log.edit(next);
+    assertThat(log.write(next)).startsWith("refused");
+
+    log.edit(table(7, "cards_1<cards 1:id 2:pan"));
+    log.edit(next);
+    assertThat(log.write(next)).isEqualTo("id");
+  }
+
+  @Test
   void thatSectionDoesNotLetInWhatItsOriginalDeniesUnlisted() {
     log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
     log.create(table(8, "shadow 1:id 2:old 3:pan"));
