@@ -36,6 +36,12 @@ The machine was shared, with a load of 15 to 290 on 32 cores. So times here are 
 | 28228886 | The same, with the command run twice | 18 | 0 | 110,968 | Held |
 | 713e3970 | The brief's tables: 200,000 identical rows, and 3 million of one value in four lanes. Reads were capped. | 3 | 0 | 3,248,147 | P1 to P4 held |
 | 88103013 | Changes 7111, with nine pauses of a broker | 9 | 72 | 204,595 | Held |
+| 141d5591 | Changes 7300 (brokers, source) and 7301 (nodes, a restore) and Year 7302, started at once | 17 | 83 | 428,975 | **P5 failed** in both of Changes. All else held. |
+| 141d5591 | The same two of Changes, started 25 s apart | 11 | 57 | 252,795 | Held; lag away from faults at most 2.8 s |
+| 141d5591 | History 7203, with the command run once | 18 | 0 | 115,617 | Held |
+
+**P5 at 141d5591.** Lag reached 16.0 and 6.7 s with no fault. Both were in the first copy and began within two seconds of each other, as five rigs started at a load of 60, and one node fell silent.
+That and the second run point to a starved machine, but do not prove it. It needs a run on a quiet one. In the first run a killed broker also cost 30 s, and 11 s in the second.
 
 Two attempts to run several rigs at once timed out, at 265663c5 and 88103013. In the first, parked records were stuck by find 2. In the second the load was 290, a rig took 120 s to start,
 and three partitions were still moving after 100 s.
@@ -46,7 +52,7 @@ and three partitions were still moving after 100 s.
    On its own, a later commit of 2,000 rows took 12 s, and 0.5 s in the control. Fixed in 1fa74ee4, after which it took 1.6 s.
 2. **Parked records followed over two minutes after their topic was mended.** The rest after a refusal was ten times as long as the try, and a try can wait for a frozen broker. Since ecda106e it goes by bytes.
 3. **A table that took a name and left it within seconds got a gap, though no event was missing.** That happened six times in four runs, mostly while a broker's fault held the coordinator up. The seed that showed three passes at 88103013. The cause was not proved.
-4. **`new-epoch --accept-gap` exited 0 and the pipeline stopped again,** if the source had restarted once more during the stop. Changed in 6b4f497a.
+4. **`new-epoch --accept-gap` exited 0 and the pipeline stopped again,** if the source had restarted once more during the stop. Fixed in 6b4f497a.
 
 Reading also showed that `_parked` could be [trimmed inside a batch](deposed-leaders.md#a-trim-inside-a-batch). That was not seen to happen, and was changed in ecda106e.
 
@@ -58,7 +64,7 @@ An earlier run had 8 to 15 s of lag for a minute after one pause, and replicas t
 - **The replicas are not explained.** After each of 46 more pauses, all were in sync within seconds. The trim of `_parked` could do it, and would fit that plan.
 - *A wrong guess* was the followers' "marked as failed". They logged it 163 times in one run, and recovered.
 
-A pause alone cost up to about 14 s, as [Faults](../docs/faults.md) says. Pauses that followed each other within seconds cost 20 s, and 30 s at the highest load.
+Most pauses cost up to about 14 s, as [Faults](../docs/faults.md) says. Some that came within seconds of another fault cost 20 s, and 30 s at the highest load.
 
 ## Not tried
 

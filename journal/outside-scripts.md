@@ -17,7 +17,10 @@ The one whole run was at 8dcb411c: **119 of 130 passed.** Thirteen of the 130 ar
 | `field/silent-walsender`, `operator/upgrade-keeps-exclusions`, `new/exclusions-through-failover` | Faults of the rig or the script | Pass |
 | `clients/j3-bookmark-stuck-after-lost-topic`, `restore/upgrade-during-repair-fails-shard` | They expected what was decided away | Their copies pass |
 
-The 23 scripts about losses passed again at 28228886. **The whole set has not been run on a later commit than 8dcb411c.**
+The 23 scripts about losses passed again at 28228886. At 141d5591 there was time for 28 scripts of the areas that had changed, and all passed. **The whole set has not been run on a later commit than 8dcb411c.**
+
+The set now has 133, as the command that runs it leaves out the two exempt ones and takes in the three recorded runs. Two are new:
+`mended-topic-stays-slow` and `short-lived-tables-have-no-gap`.
 
 ## What was changed
 
