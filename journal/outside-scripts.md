@@ -19,8 +19,8 @@ The one whole run was at 8dcb411c: **119 of 130 passed.** Thirteen of the 130 ar
 
 The 23 scripts about losses passed again at 28228886. At 141d5591 there was time for 28 scripts of the areas that had changed, and all passed. **The whole set has not been run on a later commit than 8dcb411c.**
 
-The set now has 133, as the command that runs it leaves out the two exempt ones and takes in the three recorded runs. Two are new:
-`mended-topic-stays-slow` and `short-lived-tables-have-no-gap`.
+The set that was judged has 133, as the command that runs it leaves out the two exempt ones and takes in the three recorded runs. Two are new:
+`mended-topic-stays-slow` and `short-lived-tables-have-no-gap`. Other testers have since added 15, which this review neither ran nor judged.
 
 ## What was changed
 
