@@ -78,3 +78,15 @@ It let a start's gap grow to its barrier only if the gap began at 0. And it had 
 - A route with no gate still means that a table is older than the exclusions, which is inferred and not recorded. A relay that is paused between a new table's gate and its route, until the table has been dropped and forgotten, could leave one while that log can still be read again.
 - A kept catch-all that is detached after its move within the family has been decided has its rows deleted from the root's topic. `FamilyOracle` allows that, as it was not live.
 - If both Kafka and the source are restored, only the operator's clock puts the base above the lost `seq`s. The bench's store keeps no base.
+
+## The last sweep
+
+At 141d5591, 7 of the seeds from 19,000 to 99,999 failed. A seed draws differently at another commit.
+
+| seeds | what was seen |
+|---|---|
+| 62113 | A change has no event and no gap, in `debezium` with three lanes, at a swap beside lost checkpoints. The cause was not found. |
+| 91949 | A copy does not finish. It was not examined. |
+| 97778, 99045 | A table fails for lost records with no loss of its own on record. That may be the oracle's error. |
+| 27451, 50336 | They match the known issue of `KeptDebtTest`. |
+| 33409 | It passes now that the simulated operator tries again. |
