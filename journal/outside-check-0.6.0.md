@@ -93,3 +93,8 @@ and the rest of four recorded runs with 62 faults, two restores and 1.2 million 
 
 `./tidemark trial --rate 15000 --control-seconds 20` (4,003 tables, 5.3 million rows) on a virtual machine of 32 cores, with the commits in turns. All six runs were exact.
 Every table was live after 121, 64 and 67 s with 0.5.0, and after 79, 71 and 70 s with 51489502. The first run of each waited for the host's CPUs. A slowdown of about 6% is neither shown nor ruled out.
+
+## After the last fix
+
+At e2a04ded, on an otherwise idle machine, every promise held in three runs at once (seeds 8201 to 8203), with 21 faults, 96 migrations and jobs, and 433,630 records.
+Away from faults, lag was at most 1.5 s. `trial --rate 15000` was exact after 102 s, with a worst lag of 9.5 s during its copy.

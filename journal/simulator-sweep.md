@@ -81,12 +81,12 @@ It let a start's gap grow to its barrier only if the gap began at 0. And it had 
 
 ## The last sweep
 
-At 141d5591, 7 of the seeds from 19,000 to 99,999 failed. A seed draws differently at another commit.
+At e2a04ded, 6 of the seeds from 0 to 99,999 failed, in 199 s on 32 cores. A seed draws differently at another commit.
+The fixes below made their seeds pass at 141d5591, and are not in the code yet.
 
-| seeds | what was seen |
-|---|---|
-| 62113 | A change has no event and no gap, in `debezium` with three lanes, at a swap beside lost checkpoints. The cause was not found. |
-| 91949 | A copy does not finish. It was not examined. |
-| 97778, 99045 | A table fails for lost records with no loss of its own on record. That may be the oracle's error. |
-| 27451, 50336 | They match the known issue of `KeptDebtTest`. |
-| 33409 | It passes now that the simulated operator tries again. |
+| seeds | cause | fix |
+|---|---|---|
+| 62113 | The oracle's. A swap gives a keyless table new lane columns by `Mark.Created`, and the oracle goes by the old ones. We first took it for a lost event. | Pass that mark's capture to `LaneFunctions.named`. |
+| 91949 | The simulator's. It drew a patience of 0, so the merger made 14,505 commits inside transactions, and went live only after 165 s. | At least 100 ms once the faults are over. |
+| 99045 | The product's. `Takeover.checkParkedStart` gives up all of a shard's parked records when one table's are lost. | Fail only the tracks whose backlog begins before the start. |
+| 15491, 27451, 50336 | Rows go that a detached partition was to leave. The last two match `KeptDebtTest`. The first is a truncate, for a partition that is detached just after a new epoch. Its cause was not proved. | |

@@ -24,8 +24,9 @@ We expected that to halve the run, and it did not. With twelve forks, and about 
 Two samples of its threads had 17 cores busy: 3.9 in the brokers' request threads, 3.4 in compilers, 2.6 in main threads, and the rest spread thinly.
 So a pipeline that has nothing to do is what costs most. Paying less for idle tables would shorten the tests too.
 
-Two stretches leave most cores idle, and neither was changed. Building the modules in turn, with `core`'s simulations, takes 4.5 minutes.
-`examples`, `compatibility` and `acceptance` take about 5, and wait for `service` only because the rig is among its tests. A module for the rig would let them run beside it.
+On an idle machine, with ten forks, the whole run took 22 minutes.
+Two stretches leave most cores idle, and neither was changed. Building the modules in turn, with `core`'s simulations, took 4.5 minutes beside other work.
+`examples`, `compatibility` and `acceptance` took about 5, and wait for `service` only because the rig is among its tests. A module for the rig would let them run beside it.
 
 **Runs do not share a machine well.** Every rig polls while it waits, so an overloaded machine does more work for the same tests. Beside eight other jobs, at loads of 130 to 290,
 three runs got through 47 to 90 classes in about 17 minutes each, and were given up. Taking turns was faster for all.
