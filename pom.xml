@@ -16,6 +16,7 @@
     <module>server</module>
     <module>checker</module>
     <module>lab</module>
+    <module>rig</module>
     <module>service</module>
     <module>client</module>
     <module>examples</module>

@@ -18,17 +18,17 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
-    <!-- Only for the store's client, and so that the service is built first. -->
+    <!-- Only for the store's client. -->
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark</artifactId>
+      <artifactId>tidemark-lab</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
-    <!-- Only for PostgresServer. -->
+    <!-- Only for PostgresServer, and so that the program's jars are gathered first. -->
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark</artifactId>
+      <artifactId>tidemark-rig</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -40,13 +40,13 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark</artifactId>
+      <artifactId>tidemark-lab</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark</artifactId>
+      <artifactId>tidemark-rig</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

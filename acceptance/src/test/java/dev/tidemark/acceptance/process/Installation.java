@@ -18,7 +18,9 @@ public record Installation(Path folder) {
   public static Installation in(Path folder) throws IOException {
     Path lib = Files.createDirectories(folder.resolve("bin/lib"));
     Files.copy(CHECKOUT.resolve("tidemark"), folder.resolve("bin/tidemark"));
-    Path built = CHECKOUT.resolve("service/target");
+    Path built = CHECKOUT.resolve("rig/target");
+    // Like the service's own jar it has no code, and the launcher knows an installation by its
+    // name.
     Files.copy(built.resolve("tidemark.jar"), lib.resolve("tidemark.jar"));
     try (Stream<Path> jars = Files.list(built.resolve("lib"))) {
       for (Path jar : jars.toList()) {
