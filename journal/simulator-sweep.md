@@ -82,7 +82,7 @@ It let a start's gap grow to its barrier only if the gap began at 0. And it had 
 ## The last sweep
 
 At e2a04ded, 6 of the seeds from 0 to 99,999 failed, in 199 s on 32 cores. A seed draws differently at another commit.
-The fixes below made their seeds pass at 141d5591, and are not in the code yet.
+The first three failed at 163ee8ba too, and passed there with the fixes below, which are in the code. `LostBacklogTest` scripts the third.
 
 | seeds | cause | fix |
 |---|---|---|

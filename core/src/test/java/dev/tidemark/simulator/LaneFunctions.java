@@ -1,5 +1,8 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.TableName;
@@ -29,6 +32,15 @@ final class LaneFunctions {
       named
           .computeIfAbsent(capture.name(), _ -> new LinkedHashMap<>())
           .computeIfAbsent(places, _ -> new RowHasher(cells, cells));
+    }
+  }
+
+  /** A table that is swapped in gets its lane columns from the relay, before any start. */
+  void journaled(Batch batch) {
+    for (Entry entry : batch.entries()) {
+      if (entry instanceof Entry.Marked(long _, Mark.Created created)) {
+        named(created.capture());
+      }
     }
   }
 

@@ -61,6 +61,7 @@ final class SimulatedJournalWriter implements JournalWriter {
               world.trace(List.of("batch", shard, landed.from(), landed.to(), landed.lineage()));
             }
             Secrets.checkJournaled(landed);
+            broker.oracle.laneFunctions().journaled(landed);
             journal.append(batch);
             broker.journaled.fire();
             inFlight.remove(number);

@@ -171,7 +171,8 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
 
   @Override
   public int patienceMillis() {
-    return patienceMillis;
+    // With none, a large transaction costs a commit for each row, and outlasts the time to heal.
+    return broker.world.stormy ? patienceMillis : Math.max(100, patienceMillis);
   }
 
   @Override

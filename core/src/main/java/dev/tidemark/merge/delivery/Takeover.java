@@ -52,6 +52,9 @@ public final class Takeover {
   private final Set<Destination> wentBack = new TreeSet<>();
   private final Set<String> overtaken = new TreeSet<>();
 
+  /** The tracks that have lost parked records. */
+  private final Set<Track> cut = new TreeSet<>();
+
   public Takeover(Partitions partitions, Delivery<?> delivery) {
     this.partitions = partitions;
     this.delivery = delivery;
@@ -67,22 +70,28 @@ public final class Takeover {
     checkParkedStart();
     compareEnds();
     scan();
+    if (wentBack.contains(parked)) {
+      cut.addAll(backlogs.keySet());
+    }
     // What shows a hole, or that there is none, may be deleted before this owner's first commit.
     counted.replaceAll((one, at) -> wentBack.contains(one) ? outOfReach(at) : at);
     if (saved != null && !counted.equals(saved.next())) {
       partitions.save(new Offsets(new TreeMap<>(counted), new TreeMap<>(backlogs)));
     }
     Holes holes = holes();
-    long abortedPos = saved == null || !wentBack.isEmpty() ? Long.MAX_VALUE : abortedPos();
+    long abortedPos =
+        saved == null || !wentBack.isEmpty() || !cut.isEmpty() ? Long.MAX_VALUE : abortedPos();
     handOver();
     return new Findings(abortedPos, holes, overtaken, partitions.journalEnd());
   }
 
   private void checkParkedStart() {
     long start = backlogs.isEmpty() ? 0 : partitions.parkedStart();
-    if (backlogs.values().stream().anyMatch(backlog -> backlog.from() < start)) {
-      wentBack.add(parked);
-    }
+    backlogs.forEach((track, backlog) -> {
+      if (backlog.from() < start) {
+        cut.add(track);
+      }
+    });
   }
 
   private void compareEnds() {
@@ -124,7 +133,7 @@ public final class Takeover {
   /** Nothing may follow a hole, and a fresh copy does not need what was parked before it. */
   private void handOver() {
     counted.keySet().removeAll(wentBack);
-    backlogs.keySet().removeIf(track -> wentBack.contains(parked) || wentBack.contains(track.to()));
+    backlogs.keySet().removeIf(track -> cut.contains(track) || wentBack.contains(track.to()));
     Map<Destination, LongPredicate> hidden = new TreeMap<>();
     counted.forEach((one, at) -> hidden.put(one, end -> agrees(one, at, end)));
     hidden.keySet().removeAll(ends.keySet());
@@ -173,7 +182,7 @@ public final class Takeover {
       tables.addAll(partitions.tablesIn(one));
     }
     Destination early = delivery.outlet().early();
-    for (Track track : wentBack.contains(parked) ? backlogs.keySet() : Set.<Track>of()) {
+    for (Track track : cut) {
       LOG.warn("The parked records of {} have been lost", track.table());
       topics.add(track.to().topic());
       if (!track.to().equals(early)) {
