@@ -336,6 +336,7 @@ final class Oracle implements Judge {
                 || excuses.allowsGap(lane, mirror.steadyPos, mirror.livePos),
             "a gap that no fault explains: %s",
             lane);
+        require(keepsGaps(earlier, lane), "a report forgets a gap: %s", lane);
         require(
             lane.gap() == null || lane.eventsTo() != null || lane.gap().to() <= report.pos(),
             "a gap goes on though each change is an event: %s",
@@ -462,11 +463,24 @@ final class Oracle implements Judge {
     });
   }
 
+  /** A lane that ends has its gaps in its last report, and a new epoch has one from 0. */
+  private static boolean keepsGaps(LaneProgress earlier, LaneProgress lane) {
+    return earlier.gap() == null
+        || earlier.state() == TableState.RETIRED
+        || lane.settings() == null
+        || !earlier.placement().id().equals(lane.placement().id())
+        || (lane.gap() != null
+            && earlier
+                .gap()
+                .stretches()
+                .allMatch(old -> lane.gap().stretches().anyMatch(gap -> gap.covers(old))));
+  }
+
   /** Whether it is the gap that was announced at this very start, and was still open. */
   private static boolean isJoining(LaneProgress earlier, LaneProgress lane) {
     return earlier.generation() == lane.generation()
         && earlier.eventsTo() != null
-        && new LaneProgress.Gap(lane.gap().from(), lane.generation()).equals(earlier.gap());
+        && lane.gap().endingAt(lane.generation()).equals(earlier.gap());
   }
 
   private static TableState mergedState(LaneProgress lane) {

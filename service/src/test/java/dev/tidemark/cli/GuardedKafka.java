@@ -148,9 +148,14 @@ final class GuardedKafka implements AutoCloseable {
 
   /** Drops every record, as retention would. */
   void expire(String topic) {
+    expire(topic, -1);
+  }
+
+  void expire(String topic, long belowOffset) {
     get(
         admin
-            .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+            .deleteRecords(
+                Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(belowOffset)))
             .all());
   }
 

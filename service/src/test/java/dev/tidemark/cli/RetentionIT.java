@@ -2,9 +2,11 @@ package dev.tidemark.cli;
 
 import static dev.tidemark.cli.GuardedKafka.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,7 +27,7 @@ class RetentionIT extends OnGuardedKafka {
 
   @BeforeAll
   static void startKafka(@TempDir Path directory) {
-    kafka = new GuardedKafka(directory, 1, Map.of());
+    kafka = new GuardedKafka(directory, 1, Map.of("log.cleaner.backoff.ms", "100"));
   }
 
   @Test
@@ -79,5 +81,49 @@ class RetentionIT extends OnGuardedKafka {
     operator.ok("resnapshot", "dbz");
     operator.ok("status", "--wait-live=60");
     assertThat(kafka.read(topic("dbz"))).as("a repair works again").hasSameSizeAs(records);
+  }
+
+  @Test
+  void aFreshCopyStopsIfKeysHaveExpiredFromACompactedTopicButNotIfTheyWereReplaced()
+      throws Exception {
+    table("expired", 10);
+    table("replaced", 10);
+    configure(
+        NODE,
+        RETENTION,
+        """
+        "topic.cleanup.policy" = 'compact,delete'
+        "topic.segment.ms" = '100'
+        "topic.min.cleanable.dirty.ratio" = '0'
+        [output]
+        format = 'debezium'
+        """);
+    assertThat(operator.run("check").out()).contains("stops the table until you empty its sinks");
+    up();
+    operator.ok("status", "--wait-live=60");
+    kafka.expire(topic("expired"), kafka.read(topic("expired")).get(5).offset());
+    Programs.await(
+        "compaction has taken the copy",
+        () -> {
+          assertThatCode(() -> sql("UPDATE replaced SET phone = md5(phone)"))
+              .doesNotThrowAnyException();
+          return kafka.read(topic("replaced")).stream().noneMatch(one -> one.offset() < 10);
+        });
+
+    operator.ok("resnapshot", "--fresh", "expired", "replaced");
+    assertThat(await("expired", "failed")).contains("resnapshot --fresh --emptied");
+    await("replaced", "live");
+    assertThat(operator.run("verify").code()).isOne();
+    assertThat(kafka.read(topic("expired"))).hasSize(5);
+
+    sql("DELETE FROM expired WHERE id > 2");
+    operator.ok("resnapshot", "--fresh", "--emptied", "expired");
+    operator.ok("status", "--wait-live=60");
+    assertThat(operator.ok("verify")).contains("2 tables, 12 rows");
+    Map<String, String> sink = new HashMap<>();
+    kafka.read(topic("expired")).stream()
+        .skip(5)
+        .forEach(record -> sink.compute(record.key(), (_, _) -> record.value()));
+    assertThat(sink).containsOnlyKeys("{\"id\":1}", "{\"id\":2}");
   }
 }

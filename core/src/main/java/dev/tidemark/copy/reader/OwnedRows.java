@@ -107,16 +107,13 @@ final class OwnedRows implements AutoCloseable {
       return false;
     }
     Long neededSeq = abandoned.neededSeq();
-    if (capture.isCompacted()) {
-      // Any record may have been replaced, but not all of them.
-      return oldestSeq != Long.MAX_VALUE
-          || neededSeq == null
-          || neededSeq == 0
-          || neededSeq == Repair.Abandoned.UNREPORTED;
+    if (neededSeq == null) {
+      return oldestSeq <= abandoned.fromSeq() || !hasExpired.getAsBoolean();
     }
-    return neededSeq == null
-        ? oldestSeq <= abandoned.fromSeq() || !hasExpired.getAsBoolean()
-        : neededSeq == 0 || oldestSeq <= neededSeq;
+    // Compaction keeps a record of each row, and unlike a retention it leaves the start at zero.
+    return neededSeq == 0
+        || oldestSeq <= neededSeq
+        || (capture.isCompacted() && oldestSeq != Long.MAX_VALUE && !hasExpired.getAsBoolean());
   }
 
   @Override

@@ -30,7 +30,7 @@ final class ShardGap {
     if (last == null || last.to() != OPEN || call.pos() == 0 || !call.absent().isEmpty()) {
       return false;
     }
-    gaps.announce(last.from(), pos);
+    gaps.end(pos);
     return true;
   }
 
@@ -40,6 +40,6 @@ final class ShardGap {
 
   @Nullable Gap report(long pos) {
     Gap last = gaps.report();
-    return last != null && last.to() == OPEN ? new Gap(last.from(), pos) : last;
+    return last != null && last.to() == OPEN ? last.endingAt(pos) : last;
   }
 }

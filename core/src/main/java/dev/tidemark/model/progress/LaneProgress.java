@@ -2,12 +2,17 @@ package dev.tidemark.model.progress;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -253,6 +258,32 @@ public record LaneProgress(
   /** {@code state} is the one that the lane has once these records have been delivered. */
   public record Parked(long bytes, TableState state) {}
 
-  /** Commits above {@code from} and up to {@code to} were never captured one by one. */
-  public record Gap(long from, long to) {}
+  /**
+   * Commits above {@code from} and up to {@code to} were never captured one by one.
+   *
+   * @param earlier these cover the gaps before it, the oldest first
+   */
+  public record Gap(
+      long from,
+      long to,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Gap> earlier) {
+
+    public Gap(long from, long to) {
+      this(from, to, List.of());
+    }
+
+    /** The earlier ones, and then this one by itself. */
+    public Stream<Gap> stretches() {
+      return Stream.concat(earlier.stream(), Stream.of(new Gap(from, to)));
+    }
+
+    public Gap endingAt(long pos) {
+      return new Gap(from, pos, earlier);
+    }
+
+    public boolean covers(Gap other) {
+      return from <= other.from && other.to <= to;
+    }
+  }
 }

@@ -64,7 +64,7 @@ public final class ProgressJson {
             rollCall == null
                 ? null
                 : new RollCallReport(rollCall.pos(), rollCall.commitMicros(), rollCall.absent()),
-            GapReport.of(progress.gap()),
+            progress.gap(),
             progress.lanes().stream().map(LaneReport::of).toList()));
   }
 
@@ -84,7 +84,7 @@ public final class ProgressJson {
           report.lanes().stream().map(LaneReport::toModel).toList(),
           report.paused(),
           null,
-          GapReport.toModel(report.gap()));
+          report.gap());
     } catch (RuntimeException e) {
       throw new DamagedDataException("a progress record is not of version " + VERSION, e);
     }
@@ -109,7 +109,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @Nullable Schemas schemas,
       @Nullable RollCallReport rollCall,
-      @Nullable GapReport gap,
+      LaneProgress.@Nullable Gap gap,
       List<LaneReport> lanes) {}
 
   private record RollCallReport(long pos, long ts, List<String> absent) {}
@@ -119,16 +119,6 @@ public final class ProgressJson {
   private record ParentReport(String schema, String name) {}
 
   private record ParkedReport(long bytes, TableState state) {}
-
-  private record GapReport(long from, long to) {
-    static @Nullable GapReport of(LaneProgress.@Nullable Gap gap) {
-      return gap == null ? null : new GapReport(gap.from(), gap.to());
-    }
-
-    static LaneProgress.@Nullable Gap toModel(@Nullable GapReport gap) {
-      return gap == null ? null : new LaneProgress.Gap(gap.from(), gap.to());
-    }
-  }
 
   private record LaneReport(
       String table,
@@ -145,7 +135,7 @@ public final class ProgressJson {
       long rows,
       String digest,
       @Nullable Format format,
-      @Nullable GapReport gap,
+      LaneProgress.@Nullable Gap gap,
       @Nullable Long eventsTo,
       @Nullable String error,
       @Nullable FrozenReport frozen,
@@ -204,7 +194,7 @@ public final class ProgressJson {
           lane.digest().rows(),
           lane.digest().hex(),
           settings == null ? null : settings.format(),
-          GapReport.of(lane.gap()),
+          lane.gap(),
           lane.eventsTo(),
           lane.error(),
           frozen == null
@@ -297,7 +287,7 @@ public final class ProgressJson {
           waiting,
           error,
           retry,
-          GapReport.toModel(gap),
+          gap,
           eventsTo,
           map == null ? "" : map,
           scanPercent,

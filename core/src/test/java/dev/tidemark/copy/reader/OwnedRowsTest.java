@@ -3,7 +3,6 @@ package dev.tidemark.copy.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.row.Image;
@@ -99,12 +98,21 @@ class OwnedRowsTest {
   }
 
   @Test
-  @KnownIssue("a fresh copy overlooks the keys that have expired from a compacted topic")
   void evenIfItIsCompacted() {
     assertThat(scanAfterAnExpiry(true)).as("whether all keys pass for known").isFalse();
   }
 
+  @Test
+  void butNotOneWhoseFirstRecordWasOnlyCompactedAway() {
+    assertThat(scanWithoutTheFirstRecord(true)).isTrue();
+  }
+
   private boolean scanAfterAnExpiry(boolean compact) {
+    expired = true;
+    return scanWithoutTheFirstRecord(compact);
+  }
+
+  private boolean scanWithoutTheFirstRecord(boolean compact) {
     Capture plain = table("t", false, 0);
     Settings settings =
         Fixtures.settings(Format.DEBEZIUM, false, false, false, false, compact, false);
@@ -113,7 +121,6 @@ class OwnedRowsTest {
     insert(table, "1", "a");
     insert(table, "2", "b");
     topic.removeFirst();
-    expired = true;
     return scan(table, new Repair.Abandoned(1, 1L, false, 2));
   }
 

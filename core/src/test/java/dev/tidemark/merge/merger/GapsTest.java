@@ -2,11 +2,16 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress.Gap;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,11 +29,42 @@ class GapsTest {
   }
 
   @Test
-  @KnownIssue("a table's second gap hides its first from a consumer that was away")
   void theReportOfASecondGapStillCoversTheFirst() {
-    goLiveAndLoseLog();
+    Gap second = goLiveAndLoseLog();
 
-    assertThat(shard.lane().gap().from()).isLessThanOrEqualTo(first.from());
+    ShardProgress report = reportOfASuccessor();
+    assertThat(report.lanes().getFirst().gap().stretches())
+        .containsExactly(toItsBarrier(first), second);
+  }
+
+  @Test
+  void soDoesTheShardsOwn() {
+    shard.mark(new Mark.Heartbeat(new Token(shard.pos + 2, List.of()), 0, List.of(), List.of()));
+    Gap closed = first.endingAt(shard.pos);
+    Gap second = goLiveAndLoseLog();
+
+    assertThat(reportOfASuccessor().gap().stretches()).containsExactly(closed, second);
+  }
+
+  @Test
+  void theOldestOfManyAreJoined() {
+    List<Gap> later = Stream.generate(this::goLiveAndLoseLog).limit(9).toList();
+
+    assertThat(reportOfASuccessor().lanes().getFirst().gap().stretches())
+        .hasSize(5)
+        .startsWith(toItsBarrier(first.endingAt(later.get(4).to())))
+        .containsSequence(later.subList(5, 8).stream().map(GapsTest::toItsBarrier).toList())
+        .endsWith(later.getLast());
+  }
+
+  /** A table's gap takes in the start and the heartbeat that follow the lost log. */
+  private static Gap toItsBarrier(Gap lost) {
+    return lost.endingAt(lost.to() + 2);
+  }
+
+  private ShardProgress reportOfASuccessor() {
+    shard.reopen();
+    return ProgressJson.decode(ProgressJson.encode(shard.merger.report(shard.pos, true)));
   }
 
   private Gap goLiveAndLoseLog() {

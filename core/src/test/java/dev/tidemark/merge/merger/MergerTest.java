@@ -203,7 +203,7 @@ class MergerTest {
 
     merger.gap(600, 700);
     assertThat(merger.report(700, false).lanes().getFirst().gap())
-        .isEqualTo(new LaneProgress.Gap(600, 700));
+        .isEqualTo(new LaneProgress.Gap(600, 700, List.of(new LaneProgress.Gap(200, 500))));
   }
 
   @Test
