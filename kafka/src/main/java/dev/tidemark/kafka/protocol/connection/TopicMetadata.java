@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,8 +66,9 @@ public final class TopicMetadata {
   /**
    * Answers of which one is up to date. A broker that is cut off from the controllers goes on with
    * its old view, and no count of brokers outvotes it, as most may be cut off. But only a replica
-   * that is alive in that view can have taken a partition over. So all of those are heard, and one
-   * that is silent is waited for until Kafka gives it up, as a write would wait for it.
+   * that is alive in that view can have taken a partition over. So all of those are heard, and
+   * those in their views in turn, as a successor may have been cut off too. One that is silent is
+   * waited for until Kafka gives it up, as a write would wait for it.
    */
   static List<MetadataResponse> confirmed(BrokerClient brokerClient, List<String> topics) {
     Retries retries = brokerClient.retries("ask the replicas of " + topics.getFirst());
@@ -85,15 +86,15 @@ public final class TopicMetadata {
     }
   }
 
-  /** Empty unless all the {@link #witnesses} of some answer have answered. */
+  /** Empty unless some of the answers {@link #confirmEachOther}. */
   static List<MetadataResponse> askAround(
       Node first, Function<Node, @Nullable MetadataResponse> ask) {
-    Map<Integer, MetadataResponse> answers = new LinkedHashMap<>();
-    List<List<Integer>> witnessIds = new ArrayList<>();
+    List<MetadataResponse> answers = new ArrayList<>();
+    Map<Integer, List<Integer>> witnessIds = new HashMap<>();
     Set<Integer> asked = new HashSet<>();
     Deque<Node> wanted = new ArrayDeque<>(List.of(first));
     Deque<Node> others = new ArrayDeque<>();
-    while (!wanted.isEmpty() || witnessIds.stream().noneMatch(answers.keySet()::containsAll)) {
+    while (!wanted.isEmpty() || !confirmEachOther(witnessIds)) {
       Node next = wanted.isEmpty() ? others.poll() : wanted.poll();
       if (next == null) {
         return List.of();
@@ -101,13 +102,36 @@ public final class TopicMetadata {
       MetadataResponse answer = asked.add(next.id()) ? ask.apply(next) : null;
       if (answer != null) {
         List<Node> witnesses = witnesses(answer);
-        answers.put(next.id(), answer);
-        witnessIds.add(witnesses.stream().map(Node::id).toList());
+        answers.add(answer);
+        if (!hasAbsentHeir(answer)) {
+          witnessIds.put(next.id(), witnesses.stream().map(Node::id).toList());
+        }
         wanted.addAll(witnesses);
         others.addAll(answer.brokers());
       }
     }
-    return List.copyOf(answers.values());
+    return answers;
+  }
+
+  /** Whether some of these brokers have all their {@link #witnesses} among themselves. */
+  private static boolean confirmEachOther(Map<Integer, List<Integer>> witnessIds) {
+    Map<Integer, List<Integer>> left = new HashMap<>(witnessIds);
+    return left.values().removeIf(ids -> !witnessIds.keySet().containsAll(ids))
+        ? confirmEachOther(left)
+        : !left.isEmpty();
+  }
+
+  /**
+   * Whether a replica that is dead in this view may lead by now. Once a leader is alone in sync
+   * where a write takes two, Kafka keeps the last one that left eligible, also while it is away.
+   */
+  private static boolean hasAbsentHeir(MetadataResponse answer) {
+    Set<Integer> living = answer.brokersById().keySet();
+    return answer.topicMetadata().stream()
+        .flatMap(topic -> topic.partitionMetadata().stream())
+        .filter(partition -> partition.inSyncReplicaIds.size() == 1)
+        .map(partition -> partition.replicaIds)
+        .anyMatch(replicas -> replicas.size() > 2 && !living.containsAll(replicas));
   }
 
   /** The living replicas in this view. Any broker may know a topic for which it has none. */

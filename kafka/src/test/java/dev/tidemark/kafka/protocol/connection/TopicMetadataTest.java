@@ -2,7 +2,6 @@ package dev.tidemark.kafka.protocol.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -33,7 +32,7 @@ class TopicMetadataTest {
             broker ->
                 switch (broker.id()) {
                   case 0, 1 -> ledBy(0, List.of(0, 3, 4), 5);
-                  case 3 -> ledBy(3, List.of(0, 3, 4), 4);
+                  case 3 -> without(ledBy(3, List.of(0, 3, 4), 5), Set.of(0, 1, 4));
                   default -> null;
                 });
     assertThat(leaders(answers)).containsExactly(0, 3);
@@ -71,7 +70,6 @@ class TopicMetadataTest {
 
   /** Broker 2 took over from 0, and was then cut off in its turn. */
   @Test
-  @KnownIssue("two groups of brokers that were cut off in turn confirm a replaced leader")
   void norDoTwoGroupsThatWereCutOffInTurn() {
     List<MetadataResponse> answers =
         TopicMetadata.askAround(
@@ -84,6 +82,44 @@ class TopicMetadataTest {
                 });
 
     assertThat(leaders(answers)).isEmpty();
+  }
+
+  @Test
+  void norDoesALeaderWhoseFollowersMayHaveComeBack() {
+    MetadataResponse alone = ledBy(0, List.of(0, 3, 4), 2);
+    alone.data().topics().find("t").partitions().getFirst().setIsrNodes(List.of(0));
+
+    assertThat(TopicMetadata.askAround(new Node(0, "b0", 9092), _ -> alone)).isEmpty();
+  }
+
+  /** Each of the brokers 0 to 3 was cut off as it led, and the partition then moved on by one. */
+  @Test
+  void whicheverBrokersAreInReachTheTrueLeaderIsHeardOrNone() {
+    IntFunction<MetadataResponse> view =
+        broker -> {
+          int leader = Math.min(broker, 4);
+          return ledBy(leader, List.of(leader, leader + 1, leader + 2), 7);
+        };
+    for (int subset = 0; subset < 1 << 7; subset++) {
+      int reachable = subset;
+      for (int first = 0; first < 7; first++) {
+        List<Integer> heard =
+            leaders(
+                TopicMetadata.askAround(
+                    new Node(first, "b" + first, 9092),
+                    broker -> (reachable >> broker.id() & 1) == 1 ? view.apply(broker.id()) : null));
+        if (reachable >> 4 == 7 && (reachable >> first & 1) == 1) {
+          assertThat(heard).contains(4);
+        } else {
+          assertThat(heard).isEmpty();
+        }
+      }
+    }
+  }
+
+  private static MetadataResponse without(MetadataResponse answer, Set<Integer> givenUp) {
+    answer.data().brokers().removeIf(broker -> givenUp.contains(broker.nodeId()));
+    return answer;
   }
 
   private static List<Integer> leadersHeard(Set<Integer> reachable) {
