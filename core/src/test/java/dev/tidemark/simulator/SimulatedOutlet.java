@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import dev.tidemark.bytes.Slice;
 import java.util.TreeMap;
 
 /** One owner's open transaction. Its records reach their partitions together with its marker. */
@@ -65,6 +67,9 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
 
   private Written store(Destination to, List<Oracle.Sent> records) {
     OutputPartition partition = broker.partition(to);
+    if (!transaction.containsKey(to)) {
+      intend(to);
+    }
     List<Oracle.Sent> all = transaction.computeIfAbsent(to, _ -> new ArrayList<>());
     long offset = partition.log.end() + all.size();
     all.addAll(records);
@@ -72,6 +77,17 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
       partition.uncommitted.addAll(records);
     }
     return new Written(partition.topicId, offset, offset + records.size(), partition.elections);
+  }
+
+  private void intend(Destination to) {
+    Broker.Topics topics = broker.shards.get(shard);
+    if (topics.offsets != null && producer.isOwner()) {
+      Offsets saved = Offsets.decode(Slice.of(topics.offsets));
+      Offsets.Next end = saved.next().get(to);
+      if (end != null && broker.partition(to).log.start() < end.offset()) {
+        topics.offsets = saved.withIntents(Set.of(to)).encode();
+      }
+    }
   }
 
   /** Call within a request to the broker. */

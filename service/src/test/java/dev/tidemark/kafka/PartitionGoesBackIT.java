@@ -116,6 +116,36 @@ class PartitionGoesBackIT {
     assertThat(one.takeOver().findings.holes().tables()).containsExactly("public.t");
   }
 
+  @Test
+  void aHoleThatIsFilledExactlyIsToldFromPartitionsThatHaveOnlyExpired() throws Exception {
+    Case filled = new Case("filled", "public.t");
+    Case idle = new Case("idle", "public.t");
+    Case woken = new Case("woken", "public.t");
+    List<Case> all = List.of(filled, idle, woken);
+    all.forEach(one -> one.takeOver().answerWith(1));
+    all.forEach(one -> one.takeOver());
+    copy(List.of(filled));
+    filled.takeOver().answerWith(2);
+    filled.takeOver();
+    putBack(List.of(filled));
+
+    assertThatThrownBy(() -> filled.commitUpTo(3, 3)).hasMessageContaining("lost its last records");
+    filled.abortAndExpire(3);
+    assertThat(filled.takeOver().findings.holes().tables()).containsExactly("public.t");
+    filled.answerWith(10);
+    assertThat(filled.takeOver().findings.holes()).isEqualTo(Holes.NONE);
+
+    idle.deleteRecords();
+    assertThat(idle.takeOver().findings.holes()).isEqualTo(Holes.NONE);
+
+    woken.deleteRecords();
+    Lane lane = new Lane(Samples.capture(woken.table, Format.JSON), 0);
+    woken.log.output().change(lane, insert(2, 20, image("2")), RecordFlags.LAST);
+    ((KafkaShardLog) woken.log).flush();
+    woken.abort(3);
+    assertThat(woken.takeOver().findings.holes()).isEqualTo(Holes.NONE);
+  }
+
   /** Kafka writes a commit's marker even to a partition that has refused all its records. */
   @Test
   void theMarkersOfRefusedRecordsFillNoHole() throws Exception {
@@ -275,15 +305,19 @@ class PartitionGoesBackIT {
       await(() -> seqs().contains(seq));
     }
 
-    /** The open transaction, once it has come so far. Whoever fences it looks at nothing. */
     void abortAndExpire(long offset) throws Exception {
+      abort(offset);
+      deleteRecords();
+    }
+
+    /** The open transaction, once it has come so far. Whoever fences it looks at nothing. */
+    void abort(long offset) throws Exception {
       var partition = new TopicPartition(table.topic(), 0);
       try (var consumer = Clients.stockConsumer(Map.of("bootstrap.servers", broker.bootstrap()))) {
         await(() -> consumer.endOffsets(List.of(partition)).get(partition) == offset);
         pipeline.openShard(0, "node").close();
         await(() -> consumer.endOffsets(List.of(partition)).get(partition) > offset);
       }
-      deleteRecords();
     }
 
     void deleteRecords() throws Exception {

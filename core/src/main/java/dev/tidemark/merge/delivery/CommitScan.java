@@ -16,7 +16,10 @@ import java.util.Set;
  * commit marker. Committed records beyond it show that the checkpoints have gone back instead.
  *
  * <p>Once offsets are deleted that no takeover has seen, nothing shows whether they filled a hole,
- * so they count as one if there has been an election.
+ * so they count as one if there has been an election. That includes the marker's own offset if a
+ * write may have followed, as one that fills a hole exactly leaves nothing beyond it. So an owner
+ * records its intent before each write, outside the transaction. It does not where the marker has
+ * already expired, as no committed record is left to lose there.
  */
 public final class CommitScan {
   private final Offsets.Next saved;

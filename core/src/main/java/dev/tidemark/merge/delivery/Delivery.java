@@ -99,6 +99,14 @@ public final class Delivery<R> {
     return corrected;
   }
 
+  /**
+   * The offset after the last commit's marker, or zero. A write to a partition that starts below it
+   * needs an intent first, as {@link CommitScan} explains.
+   */
+  public long committedEnd(Destination in) {
+    return ledger.committedEnd(in);
+  }
+
   /** The tables that had parked records at the last commit. For any thread. */
   public Set<String> parkedTables() {
     return parkedLanes.tables();

@@ -21,6 +21,10 @@ final class Ledger {
     next.putAll(ends);
   }
 
+  long committedEnd(Destination in) {
+    return next.getOrDefault(in, Offsets.Next.START).offset();
+  }
+
   void note(Destination to, Written written) {
     uncommitted.merge(to, written, Written::and);
   }

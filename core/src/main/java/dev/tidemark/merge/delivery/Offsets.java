@@ -7,6 +7,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import java.util.SortedMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -27,7 +28,8 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
    *
    * @param topicId a hash of the topic's id, as an offset means nothing in a topic that was made
    *     again; zero if it is not known
-   * @param seen that marker has been found, and nothing committed from there up to this
+   * @param seen that marker has been found, and nothing committed from there up to this; below
+   *     the offset if the marker has to be found again
    * @param isReleased whether all its lanes have retired since, so that its topic may be deleted
    * @param elections a count, from when this was right, that rises whenever the partition or that
    *     of the checkpoints gets a leader; zero if it is not known
@@ -41,6 +43,10 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
 
     Next seenTo(long end) {
       return new Next(topicId, offset, Math.max(seen, end), isReleased, elections);
+    }
+
+    Next unseen() {
+      return new Next(topicId, offset, offset - 1, isReleased, elections);
     }
 
     Next released() {
@@ -66,6 +72,13 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
           ? offset < saved.offset
           : topicId != 0 && saved.topicId != 0 && !saved.isReleased;
     }
+  }
+
+  /** These offsets, once an owner has recorded its intent to write to those partitions. */
+  public Offsets withIntents(Set<Destination> intents) {
+    SortedMap<Destination, Next> after = new TreeMap<>(next);
+    intents.forEach(to -> after.computeIfPresent(to, (_, at) -> at.unseen()));
+    return new Offsets(after, backlogs);
   }
 
   public byte[] encode() {

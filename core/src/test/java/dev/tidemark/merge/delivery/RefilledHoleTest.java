@@ -93,13 +93,43 @@ class RefilledHoleTest {
   }
 
   @Test
-  @KnownIssue("the partition looks like an idle one whose records have expired")
   void aHoleThatIsFilledExactlyIsKnownToo() {
     kafka.loseTheLastCommit();
     kafka.abort(1);
     kafka.deleteAll();
 
     assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void soIsOneThatIsFilledAsFarAsAnOwnerHadSeen() {
+    kafka.abort(5);
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+    kafka.log.subList(4, 10).clear();
+    kafka.loseTheLastCommit();
+    kafka.abort(5);
+    kafka.deleteAll();
+
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void anIdlePartitionMayExpireAndGetANewLeader() {
+    kafka.elections++;
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void anIntentEndsOnceAnOwnerHasFoundTheMarker() {
+    kafka.intend();
+    kafka.elections++;
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+    kafka.elections++;
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
   }
 
   @Test
@@ -157,7 +187,14 @@ class RefilledHoleTest {
       elections++;
     }
 
+    void intend() {
+      if (start < saved.next().get(TOPIC).offset()) {
+        saved = saved.withIntents(Set.of(TOPIC));
+      }
+    }
+
     void abort(int records) {
+      intend();
       log.addAll(Collections.nCopies(records, Stored.RECORD));
       log.add(Stored.ABORT);
     }

@@ -24,6 +24,12 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import java.util.Set;
+import java.util.HashSet;
+import org.apache.kafka.common.compress.Compression;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.merge.delivery.Destination;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * key says which a record is. The value of the first two is an envelope around the id of the
  * journal topic, 16 bytes, and the caller's bytes: offsets mean nothing in a journal that has been
  * created anew. Each owner first writes a claim, whose value is an envelope around bytes of its
- * own.
+ * own. An intent is an envelope around {@link Destination}s, and is in no transaction.
  */
 public final class Checkpoints {
   private static final int VERSION = 1;
@@ -45,6 +51,7 @@ public final class Checkpoints {
   private static final Slice OFFSETS = Slice.utf8("offsets");
   private static final Slice STATE = Slice.utf8("state");
   private static final Slice CLAIM = Slice.utf8("claim");
+  private static final Slice INTENT = Slice.utf8("intent");
   private static final Slice PLACE = Slice.utf8("place");
 
   /** {@code journal} is zero if the state and the place refer to different journals. */
@@ -72,6 +79,14 @@ public final class Checkpoints {
 
   static void writeClaim(BatchBuilder batch, Slice claim) {
     batch.add(CLAIM, claim);
+  }
+
+  static EncodedBatch intent(Set<TopicPartition> partitions) {
+    ByteWriter out = new ByteWriter(48 * partitions.size());
+    partitions.forEach(partition -> Destinations.of(partition).write(out));
+    BatchBuilder batch = new BatchBuilder(Compression.NONE, out.length());
+    batch.add(INTENT, Slice.of(Envelope.seal(VERSION, out.slice())));
+    return batch.build();
   }
 
   /**
@@ -113,8 +128,18 @@ public final class Checkpoints {
 
   private static Optional<Found> latest(Consumer<Predicate<ConsumerRecord<byte[], byte[]>>> read) {
     Map<Slice, Slice> latest = new HashMap<>();
+    Set<Destination> intents = new HashSet<>();
     read.accept(record -> {
-      latest.put(Slice.of(record.key()), Slice.of(record.value()));
+      Slice key = Slice.of(record.key());
+      Slice value = Slice.of(record.value());
+      latest.put(key, value);
+      if (key.equals(OFFSETS)) {
+        intents.clear();
+      } else if (key.equals(INTENT)) {
+        for (var in = new ByteReader(Envelope.open("an intent", VERSION, value)); in.hasMore(); ) {
+          intents.add(Destination.read(in));
+        }
+      }
       return true;
     });
     Slice sealedState = latest.get(STATE);
@@ -135,7 +160,7 @@ public final class Checkpoints {
             state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID,
             place.journal(),
             offsets != null && Envelope.version(offsets) >= Offsets.VERSION
-                ? Offsets.decode(offsets)
+                ? Offsets.decode(offsets).withIntents(intents)
                 : null));
   }
 

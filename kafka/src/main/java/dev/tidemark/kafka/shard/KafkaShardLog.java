@@ -52,6 +52,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.kafka.protocol.send.Intents;
 import org.jspecify.annotations.Nullable;
 
 /** One owner's hold on a shard: its sender, and readers of its journal and staging. */
@@ -106,8 +108,9 @@ public final class KafkaShardLog implements ShardLog {
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
       var upkeep = new ShardTopics(topics, tables, this::captures);
       elections = new Elections(brokerClient, partition(Topic.CHECKPOINTS));
+      var intents = new Intents(brokerClient, this::committedEnd, this::storeIntent);
       transaction =
-          new OpenTransaction(brokerClient, brokerClients, transactions, upkeep, elections);
+          new OpenTransaction(brokerClient, brokerClients, transactions, upkeep, elections, intents);
       delivery =
           new Delivery<>(
               new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports));
@@ -204,6 +207,16 @@ public final class KafkaShardLog implements ShardLog {
               at -> names.computeIfAbsent(at, _ -> new HashSet<>()).add(table.table().toString()));
     }
     return names;
+  }
+
+  private long committedEnd(TopicPartition partition) {
+    return delivery.committedEnd(Destinations.of(partition));
+  }
+
+  private void storeIntent(Set<TopicPartition> partitions) {
+    TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
+    brokerClients.append(
+        checkpoints, Checkpoints.intent(partitions), () -> topics.id(checkpoints.topic()));
   }
 
   private PendingBatch pendingBatchOf(Offsets offsets) {

@@ -45,21 +45,24 @@ public final class OpenTransaction implements AutoCloseable {
   private final Transactions transactions;
   private final Upkeep upkeep;
   private final Elections elections;
+  private final Intents intents;
   private final Writes writes;
   private final Map<TopicPartition, Long> ends = new HashMap<>();
   private final Set<TopicPartition> vetted = new HashSet<>();
 
-  /** Takes over the client, which is that of the transactions. */
+  /** Takes over the client, which is that of the transactions, and the intents. */
   public OpenTransaction(
       BrokerClient brokerClient,
       BrokerClientPool spareClients,
       Transactions transactions,
       Upkeep upkeep,
-      Elections elections) {
+      Elections elections,
+      Intents intents) {
     this.brokerClient = brokerClient;
     this.transactions = transactions;
     this.upkeep = upkeep;
     this.elections = elections;
+    this.intents = intents;
     writes =
         new Writes(
             brokerClient,
@@ -84,7 +87,7 @@ public final class OpenTransaction implements AutoCloseable {
     fresh.removeAll(vetted);
     mend(fresh);
     vetted.addAll(fresh);
-    join(queues.keySet(), later)
+    intents.during(queues.keySet(), () -> join(queues.keySet(), later))
         .forEach((partition, why) ->
             outcomes.put(
                 partition,
@@ -131,6 +134,7 @@ public final class OpenTransaction implements AutoCloseable {
   /** Returns once the next may begin. The actions run as soon as the commit is certain. */
   void commit(List<Runnable> actions) {
     transactions.commit(ends);
+    intents.committed(ends.keySet());
     ends.clear();
     actions.forEach(Runnable::run);
     // Before the next turn is taken, so that it carries what arrives meanwhile.
@@ -153,6 +157,7 @@ public final class OpenTransaction implements AutoCloseable {
 
   @Override
   public void close() {
+    intents.close();
     writes.close();
   }
 
