@@ -32,7 +32,7 @@ No rule on offsets tells them from a hole that they have filled. But only a new 
 The epoch is the one known before the write, and a takeover renews it once it has checked the partition. That of the checkpoints is added, or expired records that were committed after an older checkpoint would be made again.
 Before Kafka 4.0 a broker could restart under the same epoch (KAFKA-18106; read, not run), so there the epoch excuses nothing.
 
-One case never stopped, and still does not. If the aborted records and their marker fill the hole exactly and then expire, the partition looks like an idle one. `RefilledHoleTest` shows it, and it was not run on a broker.
+If the aborted records and their marker fill the hole exactly and then expire, the partition looks like an idle one. That took [intents](intents.md).
 
 ## Parking
 

@@ -9,11 +9,11 @@ Rows marked † were not judged here: they repeat what their authors reported.
 
 | outcome | meaning | count |
 |---|---|---|
-| gone | The trigger does no harm any more. | 28 |
-| stop | A table, a command or the pipeline stops and says why. | 12 |
+| gone | The trigger does no harm any more. | 29 |
+| stop | A table, a command or the pipeline stops and says why. | 13 |
 | remainder | A narrower case is left, as planned. | 5 |
 | limit | It stays, and the manual says so. | 6 |
-| open | A narrower case is left, which the plan does not allow. | 7 |
+| open | A narrower case is left, which the plan does not allow. | 5 |
 
 Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 15, 18, 22, 27, 30, 33 and 53 fall short of the plan.
 [Known issues](../docs/known-issues.md#wrong-rows-and-lost-events) has those cases, and the wrong rows that were found since.
@@ -51,10 +51,10 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 27 | Source and Kafka are both restored | open | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. It needs a right clock. Left: that, and the lost keys in a `debezium` sink. |
 | 28 | A `"stop"` table is altered during a loss | stop | As 23, which replaces the source where the trigger is a loss in Kafka. `new-epoch` names the table, and `--yes` copies it with its new columns. |
 | 29 | The slot is dropped, and Kafka restored | limit | `SlotPositionIT.theLastConfirmationOutlastsTheSlot`, still marked |
-| 30 | Most brokers are cut off and replaced | open | `TopicMetadataTest.norDoTwoThatKnowOfOnlyOneOther` as in 0.5.0, and `evenIfThatOtherIsOutOfReach`. Only one real broker has been cut off (`MovedLeaderIT`). Left: two groups that are cut off in turn (`norDoTwoGroupsThatWereCutOffInTurn`, marked). |
+| 30† | Most brokers are cut off and replaced | gone | `TopicMetadataTest`, with `norDoTwoGroupsThatWereCutOffInTurn`: the node [waits](confirming-leaders.md). Only one real broker has been cut off (`MovedLeaderIT`). |
 | 31 | Another pipeline makes a running one's topic again | stop | `TopicsIT.soDoesARunningNode`, `RemadeTopicIT.oneThatHasRecordsIsTakenOnlyAtTheOperatorsWord` |
 | 32 | The client of 0.3.0 misses a forgotten table | limit | none. The option that avoided it is gone. |
-| 33 | A refilled hole expires before a takeover | open | `RefilledHoleTest.soIsOneThatNoOwnerHasSeen`. It overfills the hole. Left: a write that fills it exactly goes unnoticed. |
+| 33† | A refilled hole expires before a takeover | stop | `RefilledHoleTest`, and `PartitionGoesBackIT.aHoleThatIsFilledExactlyIsToldFromPartitionsThatHaveOnlyExpired`. A limit is left if Kafka also loses the write's intent: [the proof](intents.md#what-is-left). |
 | 34 | `"auto"`: a batch lands on a hole | gone | `DefaultsTest.noConfigTakesOutputOutOfTransactions` |
 | 35 | `"auto"`: a held-up request comes twice | gone | the same |
 | 36† | Another table excludes a renamed column's name | gone | `LogGatesTest.anotherTablesExclusionsDoNotConcernIt` |

@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Offsets;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import dev.tidemark.bytes.Slice;
 import java.util.TreeMap;
 
 /** One owner's open transaction. Its records reach their partitions together with its marker. */

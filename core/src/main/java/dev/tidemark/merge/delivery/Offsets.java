@@ -6,8 +6,8 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import java.util.SortedMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -28,8 +28,8 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
    *
    * @param topicId a hash of the topic's id, as an offset means nothing in a topic that was made
    *     again; zero if it is not known
-   * @param seen that marker has been found, and nothing committed from there up to this; below
-   *     the offset if the marker has to be found again
+   * @param seen that marker has been found, and nothing committed from there up to this; below the
+   *     offset if the marker has to be found again
    * @param isReleased whether all its lanes have retired since, so that its topic may be deleted
    * @param elections a count, from when this was right, that rises whenever the partition or that
    *     of the checkpoints gets a leader; zero if it is not known

@@ -14,7 +14,9 @@ import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Committer;
+import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.Elections;
+import dev.tidemark.kafka.protocol.send.Intents;
 import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
@@ -52,8 +54,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import dev.tidemark.kafka.protocol.send.Destinations;
-import dev.tidemark.kafka.protocol.send.Intents;
 import org.jspecify.annotations.Nullable;
 
 /** One owner's hold on a shard: its sender, and readers of its journal and staging. */
@@ -110,7 +110,8 @@ public final class KafkaShardLog implements ShardLog {
       elections = new Elections(brokerClient, partition(Topic.CHECKPOINTS));
       var intents = new Intents(brokerClient, this::committedEnd, this::storeIntent);
       transaction =
-          new OpenTransaction(brokerClient, brokerClients, transactions, upkeep, elections, intents);
+          new OpenTransaction(
+              brokerClient, brokerClients, transactions, upkeep, elections, intents);
       delivery =
           new Delivery<>(
               new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports));

@@ -87,7 +87,8 @@ public final class OpenTransaction implements AutoCloseable {
     fresh.removeAll(vetted);
     mend(fresh);
     vetted.addAll(fresh);
-    intents.during(queues.keySet(), () -> join(queues.keySet(), later))
+    intents
+        .during(queues.keySet(), () -> join(queues.keySet(), later))
         .forEach((partition, why) ->
             outcomes.put(
                 partition,

@@ -107,7 +107,8 @@ class TopicMetadataTest {
             leaders(
                 TopicMetadata.askAround(
                     new Node(first, "b" + first, 9092),
-                    broker -> (reachable >> broker.id() & 1) == 1 ? view.apply(broker.id()) : null));
+                    broker ->
+                        (reachable >> broker.id() & 1) == 1 ? view.apply(broker.id()) : null));
         if (reachable >> 4 == 7 && (reachable >> first & 1) == 1) {
           assertThat(heard).contains(4);
         } else {
