@@ -48,7 +48,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 24 | Kafka goes back to when a kept table was empty | gone | `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord` |
 | 25 | A kept table's id is reused, and checkpoints are lost | gone | As 23. It loses no checkpoints, and does not assert that the id is reused. No lane crosses an epoch, so neither should matter. |
 | 26 | Expired rows' deletes fail, and the table is excluded | stop | `KeptRowsTest.itIsNotRetiredInSilenceIfThoseDeletesFail`, `KeptRowsTest.inATopicOfItsOwnATruncateTakesThePlaceOfThoseDeletes` |
-| 27 | Source and Kafka are both restored | open | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. It needs a right clock. Left: that, and the lost keys in a `debezium` sink. |
+| 27 | Source and Kafka are both restored | stop | `NewEpochIT.whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain`. `new-epoch` asks about Kafka. A restore of both to one moment is [a limit](restores.md#what-no-design-can-close). |
 | 28 | A `"stop"` table is altered during a loss | stop | As 23, which replaces the source where the trigger is a loss in Kafka. `new-epoch` names the table, and `--yes` copies it with its new columns. |
 | 29 | The slot is dropped, and Kafka restored | limit | `SlotPositionIT.theLastConfirmationOutlastsTheSlot`, still marked |
 | 30† | Most brokers are cut off and replaced | gone | `TopicMetadataTest`, with `norDoTwoGroupsThatWereCutOffInTurn`: the node [waits](confirming-leaders.md). Only one real broker has been cut off (`MovedLeaderIT`). |
@@ -140,7 +140,6 @@ Those that give a wrong row, a lost event or a leak are also in [Known issues](.
 ### Lost histories
 
 - [keyed-sinks.md](keyed-sinks.md#what-is-left) has what is left for sinks that go by key.
-- After a restore of both Kafka and the source, only the operator's clock puts the base above the lost `seq`s.
 - After a lost catalog in a pipeline with exclusions, tables wait for `allow`, also those with `exclude_columns`.
 - `LongTrialsIT.withLostTopics` has passed once on PostgreSQL, under the stricter checker. Its case on the store has not been run.
 - From reading: if catalog, progress, journal and checkpoints are all lost, tables fail as another program's.

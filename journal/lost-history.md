@@ -52,7 +52,7 @@ The one place is `Resumption`, with `PresentEntries` for what shows later in the
 - Lanes now take their debts across a loss: see [keyed-sinks.md](keyed-sinks.md).
 - 29: with the slot dropped by hand, a Kafka that went back by less than a heartbeat passes for a gap. The runbook says to run `new-epoch` after every restore.
 - A name that was used only within what Kafka lost is in no record, so every later table counts from the base (`ForgottenNameTest`).
-- If both Kafka and the source are restored, only the clock puts the base above the lost seqs.
+- If both Kafka and the source are restored, only the clock puts the base above the lost seqs. [restores.md](restores.md) has what came of that.
 - A hole in `early` no longer amends the last reports of forgotten tables. Their `early_seq` shows it.
 
 ## Details, as built

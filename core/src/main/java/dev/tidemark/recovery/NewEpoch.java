@@ -31,8 +31,8 @@ import java.util.stream.Stream;
  * Starts the halted shards blank, or all of them in a new epoch.
  *
  * <p>The halt stays in the catalog until the last step, so a run that is cut short is simply made
- * again. Each step that binds must directly follow the run's own last one, and a shard is written
- * only after it was fenced under that binding. So of two runs at once, only the later has effect.
+ * again. The catalog is written in a {@link Turn}, and a shard only after it was fenced in that. So
+ * of two runs at once, only the later has effect, and none ends well if Kafka loses a part of it.
  */
 public final class NewEpoch {
   private static final String OWNER = "new-epoch";
@@ -51,7 +51,8 @@ public final class NewEpoch {
     this.remains = remains;
     this.session = session;
     this.address = address;
-    this.wallMillis = wallMillis;
+    // After a loss of every record only the time is left, and it does no harm if that is ahead.
+    this.wallMillis = () -> Math.max(wallMillis.getAsLong(), session.wallMillis());
     catalog = remains.catalog();
     survey = new Survey(config, remains, session);
   }
@@ -60,24 +61,32 @@ public final class NewEpoch {
     return survey.halt();
   }
 
-  /** Throws if the session's database is not this pipeline's to take. */
   public Prospect prospect() {
+    return prospect(KafkaFate.UNSAID);
+  }
+
+  /** Throws if the session's database is not this pipeline's to take. */
+  public Prospect prospect(KafkaFate fate) {
     survey.binding().ifPresent(this::requireAdmitted);
-    return survey.prospect();
+    return survey.prospect(fate);
   }
 
   /** Does what was shown, unless the pipeline's halt has changed since. */
   public void begin(Prospect shown) {
+    if (shown.asksAboutKafka()) {
+      throw new IllegalStateException(Prospect.KAFKA_QUESTION);
+    }
     Optional<Binding> last = bindingOf(shown);
     boolean whole = shown.shards().isEmpty();
     Binding halted =
         whole
             ? raiseEpoch(last, shown.wentBack() ? Halt.ofAll(Halt.WENT_BACK) : UNFINISHED)
             : requireCompared(last.orElseThrow());
+    Turn turn = new Turn(catalog, halted);
     if (whole
         && survey.config().excludesColumns()
         && (last.isEmpty() || shown.wentBack() || catalog.gates().isEmpty())) {
-      survey.config().gates().in(catalog).noteLoss();
+      survey.config().gates().in(turn).noteLoss();
     }
     List<Integer> shards =
         whole ? IntStream.range(0, remains.shards()).boxed().toList() : shown.shards();
@@ -89,12 +98,12 @@ public final class NewEpoch {
             .flatMap(dead -> Stream.concat(dead.seqs().stream(), dead.earlySeqs().stream()))
             .reduce(Math.max(history.seqBase(), remains.describedSeq()), Math::max);
     long seqBase = Bases.choose(session::noteSeqBase, lanes, stored, wallMillis.getAsLong());
-    Binding based = bind(halted.with(new History(seqBase, whole, history.halt())));
+    Binding based = turn.advance(new History(seqBase, whole, history.halt()));
 
     Map<TableName, Shape> shapes = remains.lastShapes();
     Map<TableName, Session.Listing> included = survey.included();
     if (shown.wentBack() && whole) {
-      placeForgotten(included.values());
+      placeForgotten(turn, included.values());
     }
     Debts debts =
         new Debts(survey.config(), catalog.tables(), included.keySet(), shapes, shown.wentBack());
@@ -102,9 +111,9 @@ public final class NewEpoch {
     Set<TableName> present = new HashSet<>(debts.present());
     owed.forEach(debt -> present.add(debt.capture().name()));
     // A rebuilt catalog takes any table with a last report for buried.
-    catalog.add(
-        owed.stream().map(debt -> new Catalog.Route(0, debt.capture().placement())).toList());
+    turn.add(owed.stream().map(debt -> new Catalog.Route(0, debt.capture().placement())).toList());
     Endings endings = new Endings(shards, present, shapes, owed);
+    turn.confirm();
     if (!shown.absent().isEmpty()) {
       var _ = session.release(shown.absent());
     }
@@ -113,15 +122,10 @@ public final class NewEpoch {
             .map(TableRecord::placement)
             .filter(table -> present.contains(table.table()) && shards.containsAll(table.shards()))
             .toList());
-    catalog.bury(endings.tombstones(catalog.tables().values(), lanes));
+    turn.bury(endings.tombstones(catalog.tables().values(), lanes));
     for (ShardProgress report : reports) {
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
-        // In a Kafka that has been restored meanwhile, the write could stand anew.
-        if (!catalog.binding().equals(Optional.of(based))) {
-          throw overtaken();
-        }
-        // This writes, so no replica that is behind can answer.
-        bind(based);
+        turn.confirm();
         BlankShard.commit(
             report,
             log,
@@ -131,7 +135,16 @@ public final class NewEpoch {
             debts.of(report));
       }
     }
-    bind(based.with(based.history().with(null)));
+    // A Kafka that has this write also has each checkpoint that is found after it.
+    turn.confirm();
+    for (int shard : shards) {
+      try (ShardLog log = remains.openShard(shard, OWNER)) {
+        if (!BlankShard.hasBegun(log, seqBase)) {
+          throw Turn.overtaken();
+        }
+      }
+    }
+    turn.advance(based.history().with(null));
   }
 
   /**
@@ -141,13 +154,14 @@ public final class NewEpoch {
   public void acceptGap(Prospect shown) {
     Halt.Unproved run = shown.unproved();
     Binding binding = bindingOf(shown).orElseThrow();
-    bind(binding.with(binding.history().with(null), session.boot(), run.provedPos()));
+    new Turn(catalog, binding)
+        .bind(binding.with(binding.history().with(null), session.boot(), run.provedPos()));
   }
 
   /** A sink may hold keys of a table that Kafka has wholly forgotten, so that needs a debt too. */
-  private void placeForgotten(Collection<Session.Listing> tables) {
+  private void placeForgotten(Turn turn, Collection<Session.Listing> tables) {
     Config config = survey.config();
-    NewTablePlacer placer = new NewTablePlacer(config, catalog, remains.shards());
+    NewTablePlacer placer = new NewTablePlacer(config, turn, remains.shards());
     placer.place(
         tables.stream()
             .filter(table -> !config.table(table.name()).format().hasTruncate())
@@ -157,7 +171,7 @@ public final class NewEpoch {
   private Optional<Binding> bindingOf(Prospect shown) {
     Optional<Binding> binding = survey.binding();
     if (!shown.halt().equals(binding.isPresent() ? binding.get().halt() : halt())) {
-      throw overtaken();
+      throw Turn.overtaken();
     }
     return binding;
   }
@@ -183,7 +197,7 @@ public final class NewEpoch {
             0,
             new History(last.map(bound -> bound.history().seqBase()).orElse(0L), true, meanwhile));
     if (last.isPresent()) {
-      bind(next);
+      new Turn(catalog, last.get()).bind(next);
     } else {
       remains.rebuildCatalog(next);
     }
@@ -191,8 +205,9 @@ public final class NewEpoch {
     Binding bound =
         catalog
             .binding()
-            .filter(now -> now.history().isNew() && now.halt().isPresent())
-            .orElseThrow(NewEpoch::overtaken);
+            .filter(now ->
+                now.history().isNew() && now.halt().isPresent() && now.epoch() >= next.epoch())
+            .orElseThrow(Turn::overtaken);
     var _ = session.noteCatalogReach(catalog.reach());
     return bound;
   }
@@ -216,16 +231,5 @@ public final class NewEpoch {
     try (ShardLog log = remains.openShard(shard, OWNER)) {
       return log.lastReport().orElse(ShardProgress.none(shard));
     }
-  }
-
-  private Binding bind(Binding next) {
-    if (!catalog.bind(next).equals(next)) {
-      throw overtaken();
-    }
-    return next;
-  }
-
-  private static SourceException overtaken() {
-    return new SourceException("the pipeline's state has changed meanwhile; try again");
   }
 }

@@ -15,22 +15,27 @@ import java.util.Optional;
  * @param absent those that are kept or no longer included, whose topics stay as they are
  * @param reshaped those of the {@code copied} that are to stop at a change of schema, and have one
  * @param wentBack whether Kafka may have, so that sinks can hold keys which no topic shows
+ * @param asksAboutKafka whether only an operator can tell that, and a table's sinks depend on it
  */
 public record Prospect(
     Optional<Halt> halt,
     boolean wentBack,
+    boolean asksAboutKafka,
     List<Integer> shards,
     List<TableName> copied,
     List<TableName> dropped,
     List<TableName> replaced,
     List<TableName> absent,
     List<TableName> reshaped) {
+  public static final String KAFKA_QUESTION =
+      "both Kafka and the source may have restarted, so nothing shows whether Kafka has lost records that debezium sinks have read; add --kafka-restored if it may have, or else --kafka-intact";
+
   /**
    * Whether only an operator may begin it. A database that is empty or half restored looks as if
    * its tables had been dropped, and a table that is to stop has an owner who lets new columns in.
    */
   boolean needsOperator() {
-    return !dropped.isEmpty() || !replaced.isEmpty() || !reshaped.isEmpty();
+    return asksAboutKafka || !dropped.isEmpty() || !replaced.isEmpty() || !reshaped.isEmpty();
   }
 
   /** Throws unless a gap would do instead. */

@@ -19,6 +19,16 @@ public interface Remains {
   /** Whether the catalog has lost its end, and was not just deleted. */
   boolean hasCatalogGoneBack();
 
+  /** Whether the journal is known to end with a batch from this run of the source. */
+  default boolean hasJournaled(long boot) {
+    return false;
+  }
+
+  /** Whether Kafka may have restarted since the journal's last batches, as any restore needs. */
+  default boolean mayHaveRestarted() {
+    return false;
+  }
+
   Catalog catalog();
 
   /**

@@ -9,6 +9,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -20,13 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Compares what is left of a pipeline with its source. It changes nothing. */
 public record Survey(Config config, Remains remains, Session session) {
 
-  public Prospect prospect() {
+  public Prospect prospect(KafkaFate fate) {
     Optional<Halt> halt = halt();
-    List<Integer> shards = halt.map(_ -> scope()).orElse(List.of());
+    List<Integer> shards =
+        halt.filter(_ -> fate != KafkaFate.RESTORED).map(_ -> scope()).orElse(List.of());
     Map<TableName, Listing> included = included();
     Map<TableName, List<LaneProgress>> lanes = new TreeMap<>();
     Map<TableName, TableRecord> records =
@@ -68,11 +71,28 @@ public record Survey(Config config, Remains remains, Session session) {
         shards.isEmpty()
             ? List.copyOf(included.keySet())
             : lanes.keySet().stream().filter(included::containsKey).toList();
+    // With no halt, the operator knows of a loss that no node has seen.
+    boolean wentBack =
+        halt.map(one -> one.reason().equals(Halt.WENT_BACK)).orElse(true)
+            || remains.hasCatalogGoneBack()
+            || fate == KafkaFate.RESTORED;
+    boolean hasKeyedSinks =
+        Stream.concat(
+                Stream.concat(copied.stream(), lanes.keySet().stream())
+                    .map(name -> config.table(name).format()),
+                lanes.values().stream()
+                    .flatMap(List::stream)
+                    .flatMap(lane -> Stream.ofNullable(lane.settings()))
+                    .map(Settings::format))
+            .anyMatch(format -> !format.hasTruncate());
     return new Prospect(
         halt,
-        // With no halt, the operator knows of a loss that no node has seen.
-        halt.map(one -> one.reason().equals(Halt.WENT_BACK)).orElse(true)
-            || remains.hasCatalogGoneBack(),
+        wentBack,
+        fate == KafkaFate.UNSAID
+            && !wentBack
+            && hasKeyedSinks
+            && !hasItsSource()
+            && remains.mayHaveRestarted(),
         shards,
         copied,
         dropped,
@@ -90,6 +110,18 @@ public record Survey(Config config, Remains remains, Session session) {
   /** Empty if the catalog is lost, or no relay has run. */
   Optional<Binding> binding() {
     return remains.isCatalogLost() ? Optional.empty() : remains.catalog().binding();
+  }
+
+  /** Whether a relay has accepted this very run of the source, so that no restore has followed. */
+  boolean hasItsSource() {
+    long boot = session.boot();
+    return boot != 0
+        && binding()
+            .map(bound ->
+                !bound.history().isNew()
+                    && bound.boot() == boot
+                    && bound.identity().equals(session.identity()))
+            .orElseGet(() -> remains.hasJournaled(boot));
   }
 
   /** The shards that can start blank while others go on in the same epoch; empty if none can. */

@@ -89,6 +89,11 @@ public interface Session extends AutoCloseable {
     return 0;
   }
 
+  /** The time by the source's clock, since 1970. Zero if it does not tell. */
+  default long wallMillis() {
+    return 0;
+  }
+
   /** What a read that began now would see. */
   Token token();
 

@@ -44,7 +44,8 @@ class BasesTest {
   }
 
   @Test
-  @KnownIssue("seqs go back if Kafka and the source are both restored and the clock is behind")
+  @KnownIssue(
+      "seqs go back if Kafka and the source are both restored to before a base from a fast clock")
   void andOneThatTheSourceHasLostToo() {
     AtomicLong kept = new AtomicLong();
     LongUnaryOperator source = base -> kept.accumulateAndGet(base, Math::max);

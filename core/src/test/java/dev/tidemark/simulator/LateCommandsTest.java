@@ -10,10 +10,13 @@ import dev.tidemark.follow.journal.History;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.recovery.Bases;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
 import dev.tidemark.recovery.Restarter;
 import dev.tidemark.source.Session;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -145,6 +148,39 @@ class LateCommandsTest {
 
     assertThat(broker.binding.halt()).isEmpty();
     assertThat(broker.gates.gates()).anyMatch(one -> one.latest().shut() && one.latest().guards());
+  }
+
+  @Test
+  void aCommandWhoseClockIsBehindGoesByTheSources() {
+    world.stormy = false;
+    broker.binding = others.with(others.history().with(Halt.ofAll("it is lost")));
+    long forgotten = Bases.choose(_ -> 0, List.of(), 0, world.wallMillis());
+
+    world.spawn(
+        host,
+        () -> {
+          Session plain = new SimulatedSource(database, host).connect(host.name);
+          InvocationHandler withClock =
+              (_, method, arguments) ->
+                  method.getName().equals("wallMillis")
+                      ? world.wallMillis()
+                      : method.invoke(plain, arguments);
+          Session session =
+              (Session)
+                  Proxy.newProxyInstance(
+                      getClass().getClassLoader(), new Class<?>[] {Session.class}, withClock);
+          NewEpoch epoch =
+              new NewEpoch(
+                  config,
+                  new SimulatedRemains(broker, host),
+                  session,
+                  "simulated",
+                  () -> world.wallMillis() - 7_200_000);
+          epoch.begin(epoch.prospect());
+        });
+    world.runUntil(() -> false, 10_000);
+
+    assertThat(broker.binding.history().seqBase()).isGreaterThan(forgotten);
   }
 
   private NewEpoch command() {

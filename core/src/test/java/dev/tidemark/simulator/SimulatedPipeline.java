@@ -58,6 +58,19 @@ record SimulatedPipeline(Broker broker, Host host)
   }
 
   @Override
+  public Binding bind(Binding last, Binding next, List<TableRecord> records) {
+    return broker.call(
+        host,
+        () -> {
+          if (last.equals(broker.bound())) {
+            broker.bind(next);
+            records.forEach(broker.tables::write);
+          }
+          return broker.binding;
+        });
+  }
+
+  @Override
   public Map<TableName, TableRecord> tables() {
     return broker.call(host, broker.tables::all);
   }

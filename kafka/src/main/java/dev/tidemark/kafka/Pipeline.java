@@ -202,6 +202,16 @@ public final class Pipeline implements Remains, AutoCloseable {
     return catalog.hasGoneBack();
   }
 
+  @Override
+  public boolean hasJournaled(long boot) {
+    return new JournalEnds(clients.brokerClients(), topics).hasOneOf(boot);
+  }
+
+  @Override
+  public boolean mayHaveRestarted() {
+    return new JournalEnds(clients.brokerClients(), topics).mayHaveNewLeaders();
+  }
+
   /** Present if the catalog has been deleted or emptied. Changes nothing. */
   public Optional<Problem> catalogLoss() {
     boolean lost = exists() ? catalog.isLost() : hasStartedTables();

@@ -1,10 +1,12 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.ConfigException;
 import dev.tidemark.config.Sources;
 import dev.tidemark.control.Allowance;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.recovery.KafkaFate;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
 import dev.tidemark.source.Session;
@@ -31,8 +33,20 @@ final class NewEpochCommand implements Runnable {
           "Repairs the tables instead, if the source was only restarted without its slot.")
   private boolean acceptsGap;
 
+  @Option(names = "--kafka-restored", description = "Says that Kafka may have lost records too.")
+  private boolean restored;
+
+  @Option(
+      names = "--kafka-intact",
+      description = "Says that Kafka has lost none, if the command asks.")
+  private boolean intact;
+
   @Override
   public void run() {
+    if (restored && (intact || acceptsGap)) {
+      throw new ConfigException(
+          "--kafka-restored goes with neither --kafka-intact nor --accept-gap");
+    }
     Config config = configOption.loadRunning();
     try (Pipeline pipeline = Pipeline.open(config)) {
       boolean lost = pipeline.catalogLoss().isPresent();
@@ -53,7 +67,9 @@ final class NewEpochCommand implements Runnable {
   }
 
   private void run(NewEpoch epoch) {
-    Prospect prospect = epoch.prospect();
+    Prospect prospect =
+        epoch.prospect(
+            restored ? KafkaFate.RESTORED : intact ? KafkaFate.INTACT : KafkaFate.UNSAID);
     if (acceptsGap) {
       var _ = prospect.unproved();
       terminal.say("Every table gets a gap, and is repaired.");
@@ -91,6 +107,9 @@ final class NewEpochCommand implements Runnable {
     if (prospect.wentBack()) {
       terminal.say(
           "Sinks may hold keys that Kafka has lost. So each debezium table gets a truncate event, or stops until its sinks are emptied.");
+    }
+    if (prospect.asksAboutKafka() && !confirmed) {
+      terminal.say("It needs an answer, as " + Prospect.KAFKA_QUESTION + ".");
     }
     list("Emptied downstream, and copied again:", prospect.copied());
     list("Gone from the source, and emptied downstream:", prospect.dropped());

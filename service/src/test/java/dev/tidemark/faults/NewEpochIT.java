@@ -143,7 +143,12 @@ class NewEpochIT {
     source.resume();
 
     kafka.putBack();
-    Recovery.beginNewEpoch(rig, "source was restored");
+    assertThat(Recovery.awaitHalt(rig)).contains("source was restored");
+    assertThat(rig.run("new-epoch", "--yes").err()).contains("--kafka-restored", "--kafka-intact");
+    assertThat(rig.run("new-epoch", "--kafka-intact").out()).doesNotContain("answer", "Sinks may");
+    assertThat(Recovery.awaitHalt(rig)).contains("source was restored");
+    rig.run("new-epoch", "--yes", "--kafka-restored").succeeded();
+    confirmThatTheSinkIsEmptied();
     awaitLive();
     writeEarlyAndLive(tables, 20);
 
@@ -160,7 +165,7 @@ class NewEpochIT {
     rig.run("verify").succeeded();
   }
 
-  /** It may hold the key 3, which the restored topic does not show. */
+  /** It may hold a key that the restored topic does not show. */
   private void confirmThatTheSinkIsEmptied() {
     assertThat(rig.run("status", "--wait-live=120").err()).contains("public.keyed", "--emptied");
     assertThat(rig.run("verify").code()).isOne();

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * fencing. Every call sees all that was written before it began.
  */
 public interface Catalog extends GateStore {
+  int TABLES_PER_RECORD = 1_000;
+
   Optional<Binding> binding();
 
   /**
@@ -41,6 +43,14 @@ public interface Catalog extends GateStore {
    * writes, so neither it nor a later call can be answered by a replica that was behind before it.
    */
   Binding bind(Binding binding);
+
+  /**
+   * As {@link #bind(Binding)} and {@link #write} in one, for at most {@link #TABLES_PER_RECORD}.
+   * None of it stands unless exactly {@code last} is in force where it lands.
+   */
+  default Binding bind(Binding last, Binding next, List<TableRecord> records) {
+    throw new UnsupportedOperationException();
+  }
 
   /**
    * The first caller makes it, and a rebuilt catalog has another. Every mark needs it, so it is as

@@ -25,6 +25,13 @@ public final class BlankShard {
 
   private BlankShard() {}
 
+  /** Whether the log, just opened, has the checkpoint of a beginning under this base. */
+  public static boolean hasBegun(ShardLog log, long seqBase) {
+    return log.recover()
+        .filter(saved -> Checkpoint.decode(saved.state()).seqBase() == seqBase)
+        .isPresent();
+  }
+
   /**
    * Returns once that is committed.
    *

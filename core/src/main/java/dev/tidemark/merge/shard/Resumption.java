@@ -1,5 +1,6 @@
 package dev.tidemark.merge.shard;
 
+import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.merge.delivery.Findings;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,7 @@ record Resumption(
   /**
    * @throws JournalLostException if there is no such place
    */
-  static Resumption of(ShardLog log, int epoch) {
+  static Resumption of(ShardLog log, Optional<Binding> binding) {
     Optional<ShardLog.Saved> saved = log.recover();
     if (saved.isEmpty()) {
       if (log.lastReport().isPresent()) {
@@ -24,7 +25,12 @@ record Resumption(
       return new Resumption(Checkpoint.FIRST, start, log.takeOver(List.of()), false);
     }
     Checkpoint checkpoint = Checkpoint.decode(saved.get().state());
-    if (checkpoint.at().epoch() < epoch && checkpoint.merger().hasMarkedLanes()) {
+    if (binding.filter(bound -> bound.history().seqBase() < checkpoint.seqBase()).isPresent()) {
+      // A command has committed it for a catalog that is no longer there.
+      throw JournalLostException.ofEnd();
+    }
+    if (checkpoint.at().epoch() < binding.map(Binding::epoch).orElse(0)
+        && checkpoint.merger().hasMarkedLanes()) {
       throw JournalLostException.ofEarlierEpoch();
     }
     Findings findings = log.takeOver(checkpoint.merger().started());

@@ -84,15 +84,14 @@ public final class ShardRunner implements AutoCloseable {
                 .<RuntimeException>map(
                     bound -> Halts.raise(catalog, bound, Halt.of(shard, loss.reason())))
                 .orElse(loss);
-    int epoch = binding.map(Catalog.Binding::epoch).orElse(0);
     return new ShardRunner(
-        shard, opener.get(), planning, budgetBytes, spillDirectory, epoch, onLoss);
+        shard, opener.get(), planning, budgetBytes, spillDirectory, binding, onLoss);
   }
 
   /** A run that only throws at a loss. It takes over the log, and closes it also if that fails. */
   public ShardRunner(
       int shard, ShardLog log, Planning planning, long budgetBytes, Path spillDirectory) {
-    this(shard, log, planning, budgetBytes, spillDirectory, 0, loss -> loss);
+    this(shard, log, planning, budgetBytes, spillDirectory, Optional.empty(), loss -> loss);
   }
 
   private ShardRunner(
@@ -101,13 +100,13 @@ public final class ShardRunner implements AutoCloseable {
       Planning planning,
       long budgetBytes,
       Path spillDirectory,
-      int epoch,
+      Optional<Catalog.Binding> binding,
       Function<JournalLostException, RuntimeException> onLoss) {
     this.log = log;
     this.planning = planning;
     this.onLoss = onLoss;
     try {
-      Resumption from = Resumption.of(log, epoch);
+      Resumption from = Resumption.of(log, binding);
       hasState = from.isSaved();
       merger =
           new Merger(

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param basis the offset up to which its writer had read; null if it holds whatever came before
  * @param snapshot present if the record replaces all before it
  * @param markKey stands if it is the first, or comes with a binding that does
+ * @param under if present, the record counts only where this binding is in force
  */
 record CatalogRecord(
     @Nullable Binding binding,
@@ -31,7 +33,8 @@ record CatalogRecord(
     @Nullable Long basis,
     @Nullable Snapshot snapshot,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<GateHistory> gates,
-    @Nullable MarkKey markKey) {
+    @Nullable MarkKey markKey,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Binding under) {
   private static final int VERSION = StateVersion.PRESENT;
 
   CatalogRecord(
@@ -40,11 +43,16 @@ record CatalogRecord(
       @Nullable Map<String, String> ownedTopics,
       @Nullable Long basis,
       @Nullable Snapshot snapshot) {
-    this(binding, tables, ownedTopics, basis, snapshot, List.of(), null);
+    this(binding, tables, ownedTopics, basis, snapshot, List.of(), null, null);
   }
 
   CatalogRecord with(MarkKey key) {
-    return new CatalogRecord(binding, tables, ownedTopics, basis, snapshot, gates, key);
+    return new CatalogRecord(binding, tables, ownedTopics, basis, snapshot, gates, key, under);
+  }
+
+  /** With a change of the binding, on which all of it depends. */
+  CatalogRecord between(Binding last, Binding next) {
+    return new CatalogRecord(next, tables, ownedTopics, basis, snapshot, gates, markKey, last);
   }
 
   /**

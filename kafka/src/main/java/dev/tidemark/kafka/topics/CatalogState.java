@@ -85,6 +85,9 @@ final class CatalogState {
   }
 
   void apply(CatalogRecord record) {
+    if (record.under() != null && !record.under().equals(binding)) {
+      return;
+    }
     Binding offered = record.binding();
     boolean binds = offered != null && (binding == null || offered.supersedes(binding));
     if (record.markKey() != null && (markKey == null || binds)) {
@@ -157,7 +160,8 @@ final class CatalogState {
             basis,
             new CatalogRecord.Snapshot(names.save(), formerNames()),
             gates.gates(),
-            markKey));
+            markKey,
+            null));
   }
 
   /** In another history of the source, a relation's id may be that of any other table. */

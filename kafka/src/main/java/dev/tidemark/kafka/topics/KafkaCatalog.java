@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * if it had to.
  */
 public final class KafkaCatalog implements Catalog {
-  private static final int TABLES_PER_RECORD = 1_000;
   private static final int GATES_PER_RECORD = 200;
 
   /** What to tell an operator while it is lost. */
@@ -66,6 +66,14 @@ public final class KafkaCatalog implements Catalog {
   }
 
   @Override
+  public Binding bind(Binding last, Binding next, List<TableRecord> records) {
+    write(records, record -> record.between(last, next));
+    synchronized (this) {
+      return reader.state().binding().orElseThrow();
+    }
+  }
+
+  @Override
   public MarkKey markKey() {
     MarkKey known = reader.markKey();
     return known != null ? known : findMarkKey();
@@ -88,12 +96,16 @@ public final class KafkaCatalog implements Catalog {
   public Map<TableName, TableRecord> write(List<TableRecord> records) {
     for (List<TableRecord> some :
         records.stream().gather(Gatherers.windowFixed(TABLES_PER_RECORD)).toList()) {
-      while (!writeIfCompared(some)) {
-        compareWithOutput();
-      }
+      write(some, UnaryOperator.identity());
     }
     synchronized (this) {
       return reader.state().tables();
+    }
+  }
+
+  private void write(List<TableRecord> records, UnaryOperator<CatalogRecord> amend) {
+    while (!writeIfCompared(records, amend)) {
+      compareWithOutput();
     }
   }
 
@@ -115,14 +127,17 @@ public final class KafkaCatalog implements Catalog {
   }
 
   /** False if a table is new, and the log has not been compared since it was last read anew. */
-  private synchronized boolean writeIfCompared(List<TableRecord> records) {
+  private synchronized boolean writeIfCompared(
+      List<TableRecord> records, UnaryOperator<CatalogRecord> amend) {
     CatalogState state = log.catchUp();
     if (!state.equals(compared) && !records.stream().allMatch(one -> state.isPlaced(one.name()))) {
       return false;
     }
     log.append(
-        DroppedTables.namesakes(topics, state, records, reader.basis())
-            .orElseGet(() -> new CatalogRecord(null, records, Map.of(), reader.basis(), null)));
+        amend.apply(
+            DroppedTables.namesakes(topics, state, records, reader.basis())
+                .orElseGet(
+                    () -> new CatalogRecord(null, records, Map.of(), reader.basis(), null))));
     return true;
   }
 
@@ -141,7 +156,7 @@ public final class KafkaCatalog implements Catalog {
     log.catchUp();
     for (List<GateHistory> some :
         records.stream().gather(Gatherers.windowFixed(GATES_PER_RECORD)).toList()) {
-      log.append(new CatalogRecord(null, List.of(), Map.of(), null, null, some, null));
+      log.append(new CatalogRecord(null, List.of(), Map.of(), null, null, some, null, null));
     }
     return records.stream().allMatch(reader.state().gates::has);
   }

@@ -224,6 +224,11 @@ final class PostgresSession implements Session {
   }
 
   @Override
+  public long wallMillis() {
+    return database.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e3)::bigint");
+  }
+
+  @Override
   public long noteSeqBase(long base) {
     return database.number(names.sql("SELECT @name@.seq_base(?)"), base);
   }

@@ -30,7 +30,8 @@ class CatalogStateTest {
   @BeforeEach
   void captureCards() {
     apply(
-        new CatalogRecord(binding(1), List.of(CAPTURED), Map.of(), null, null, List.of(PAN), null));
+        new CatalogRecord(
+            binding(1), List.of(CAPTURED), Map.of(), null, null, List.of(PAN), null, null));
   }
 
   @Test
@@ -62,7 +63,9 @@ class CatalogStateTest {
     GateHistory first = PAN.next(2, PAN.steps(), 0);
     GateHistory second = PAN.next(3, PAN.steps(), 0);
 
-    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(first, second), null));
+    apply(
+        new CatalogRecord(
+            null, List.of(), Map.of(), null, null, List.of(first, second), null, null));
 
     assertThat(state.gates.gates()).containsExactly(first);
   }
@@ -71,9 +74,24 @@ class CatalogStateTest {
   void aGateThatIsForgottenLeavesNothing() {
     GateHistory gone = PAN.next(1, List.of(), 0);
 
-    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(gone), null));
+    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(gone), null, null));
 
     assertThat(state.gates.gates()).isEmpty();
+  }
+
+  @Test
+  void aRecordThatNamesABindingCountsOnlyUnderIt() {
+    TableRecord next = CAPTURED.withRelation(8).withVersion(2);
+    CatalogRecord write = new CatalogRecord(null, List.of(next), Map.of(), null, null);
+    Binding later = binding(1).with(binding(1).history());
+
+    apply(write.between(binding(1).with("another"), later));
+    assertThat(state.binding()).contains(binding(1));
+    assertThat(state.tables().values()).containsExactly(CAPTURED);
+
+    apply(CatalogRecord.decode(write.between(binding(1), later).encode()));
+    assertThat(state.binding()).contains(later);
+    assertThat(state.tables().values()).containsExactly(next);
   }
 
   private void apply(CatalogRecord record) {

@@ -222,6 +222,17 @@ public final class Fetches {
     }
   }
 
+  /** False if the partition is empty, or is known to have had one leader since its last batch. */
+  public boolean mayHaveNewLeader(TopicPartition partition) {
+    var last = batches(partition, Math.max(0, end(partition) - 1), 1).iterator();
+    if (!last.hasNext()) {
+      return false;
+    }
+    int writtenUnder = last.next().partitionLeaderEpoch();
+    brokerClient.confirmLeaders(List.of(partition));
+    return !brokerClient.leaderEpoch(partition).equals(Optional.of(writtenUnder));
+  }
+
   public Optional<Fetched> before(TopicPartition partition, long offset) {
     return offset == 0 ? Optional.empty() : from(partition, offset - 1, 1).stream().findFirst();
   }

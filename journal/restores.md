@@ -1,0 +1,41 @@
+# What a restore can hide from `new-epoch`
+
+[lost-history.md](lost-history.md) has the command's design. Three known issues were left, each found by reading.
+
+## Kafka is restored under the command
+
+The command checked the binding and then wrote. A restore between the two let the write stand in an older Kafka, as a revision says nothing of what it follows.
+A restore to a moment within the run undid writes and left the binding as it was, so the halt was lifted with shards that were not blank.
+
+Now each of its bindings and table records names the whole binding that it follows, and raises the revision (`Turn`). The fold judges that where the record lands, so no window is left.
+Gates and checkpoints cannot be written so. They are read back after a later step, and the halt is lifted under that step.
+A stray checkpoint needs a producer epoch that the restored Kafka happens to share. Its base is then above the binding's, which stops its shard (`Resumption`).
+
+| turned down | why |
+|---|---|
+| A check after each write | It finds a stray burial, but cannot undo it. |
+| A record counts only above the offset that its writer had read | Nodes can fill the restored log up to there. |
+
+It costs one more record and one more opening for each shard. `RestoreUnderACommandTest` tries every pair of calls as the backup and the restore. No test does so on a real broker.
+
+## Kafka and the source are both restored
+
+The source's slot is what shows that Kafka went back, and a restored source cannot.
+
+**The source goes back further.** That stops the pipeline, and looked like a restore of the source alone. But no Kafka is restored without a restart, and each stored batch has its leader's epoch.
+If the journal's last batches are of the present leaders, Kafka is intact. If a relay has accepted the source's present run, the slot has vouched.
+With neither, and a `debezium` table, the command refuses until it has `--kafka-restored` or `--kafka-intact`, and `"restart"` waits. Before Kafka 4.0 a restart need not raise the epoch, so there it always asks.
+
+| turned down | why |
+|---|---|
+| Doubt Kafka at every restore of the source | Each `pg_upgrade` would need every sink emptied. |
+| Ask at every restore of the source | `new-epoch --yes` and `"restart"` would fail for the commonest loss. |
+
+**The clock.** The base now goes by the later of the command's clock and the source's, so one that is behind does no harm.
+
+### What no design can close
+
+- **Both go back to one moment T.** In history A, all machines are switched off at T and on again. In B they run on, a sink reads more, and both disks are put back to T.
+  Every byte that Tidemark can read is the same. A is a plain restart, which must go on with no operator, and B needs its sinks emptied. So nothing stops. `new-epoch` on a running pipeline doubts Kafka, and is the remedy.
+- **A lost base came from a clock that was ahead of both present ones.** Whatever base b is chosen from what is left, there is a history with the same remains whose lost base was b.
+  A refusal would not help, as the operator does not know that number either. `BasesTest.andOneThatTheSourceHasLostToo` stays marked.

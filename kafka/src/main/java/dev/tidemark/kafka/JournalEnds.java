@@ -1,0 +1,34 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.topics.Topics;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+
+/** What the journal's last batches show of the time since they were written. */
+record JournalEnds(BrokerClientPool brokerClients, Topics topics) {
+  boolean hasOneOf(long boot) {
+    return any((fetches, partition) ->
+        fetches
+            .last(partition)
+            .flatMap(last -> BatchParser.parseIfIntact(last.value()))
+            .filter(batch -> batch.lineage().boot() == boot)
+            .isPresent());
+  }
+
+  boolean mayHaveNewLeaders() {
+    return any(Fetches::mayHaveNewLeader);
+  }
+
+  private boolean any(BiPredicate<Fetches, TopicPartition> test) {
+    return topics.exists(topics.names().of(Topic.JOURNAL))
+        && IntStream.range(0, topics.shards())
+            .mapToObj(shard -> topics.names().partition(Topic.JOURNAL, shard))
+            .anyMatch(one ->
+                brokerClients.fetch(fetches -> test.test(fetches, one), topics::createFixed));
+  }
+}
