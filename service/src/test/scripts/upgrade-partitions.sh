@@ -57,8 +57,8 @@ compare() {
 }
 
 keys() {
-  echo 'tables."public.kept".on_drop = "keep"' >>config.toml
-  for root in detached renamed merged calm kept busy; do partitioned $root $root; done
+  printf 'tables."public.%s".on_drop = "keep"\n' kept spared >>config.toml
+  for root in detached renamed merged calm kept busy robbed spared; do partitioned $root $root; done
   sql <<END
 CREATE TABLE leafy (id int, v text, p int) PARTITION BY LIST (p);
 CREATE TABLE leafy_1 PARTITION OF leafy (PRIMARY KEY (id)) FOR VALUES IN (1);
@@ -73,6 +73,15 @@ INSERT INTO detached SELECT i, 'new' || i FROM generate_series(93, 99) i;
 ALTER TABLE renamed RENAME TO former;
 END
   partitioned renamed successor
+  for root in robbed spared; do
+    sql <<END
+ALTER TABLE $root DETACH PARTITION ${root}_1;
+CREATE TABLE ${root}_3 PARTITION OF $root FOR VALUES FROM (0) TO (100);
+INSERT INTO $root SELECT i, 'new' || i FROM generate_series(90, 99) i;
+END
+    live "$old"
+    sql -c "DELETE FROM ${root}_1 WHERE id = 98; UPDATE ${root}_1 SET v = 'archived' WHERE id = 97"
+  done
   live "$old"
   stop_old
   sql <<END
@@ -85,15 +94,19 @@ DELETE FROM detached_1 WHERE id > 95;
 ALTER TABLE kept DETACH PARTITION kept_1;
 DELETE FROM kept_1 WHERE id > 95; TRUNCATE kept_1;
 UPDATE busy SET v = 'changed' WHERE id = 95;
+CREATE TABLE fleeting (id int); INSERT INTO fleeting VALUES (1); DROP TABLE fleeting;
 END
+  sql -Atc "SELECT pg_current_wal_lsn() - '0/0'" -o dropped
   upgrade
   live "$new"
   echo "INSERT INTO leafy VALUES (1, 'd', 2); DELETE FROM leafy WHERE v = 'd'; INSERT INTO calm VALUES (1, 'e')" | sql
   live "$new"
-  for table in detached detached_1 renamed former merged calm busy leafy; do compare public.$table $table; done
+  for table in detached detached_1 renamed former merged calm busy leafy robbed spared; do compare public.$table $table; done
   compare public.kept "(SELECT 'kept' || generate_series(90, 109) v) before_the_detach"
   [[ $(kcat -C -q -e -b "$kafka" -t public.calm | wc -l) == 21 ]]
   kcat -C -q -e -b "$kafka" -t public.calm | grep '"v":"e".*"op":"c"' >/dev/null
+  gap=$(kcat -C -q -b "$kafka" -t upgraded.progress -o end -c 1 | sed -E 's/"lanes":\[.*\]//; s/.*"gap":\{"from":0,"to":([0-9]+).*/\1/')
+  ((gap > $(<dropped)))
 }
 
 apart() {

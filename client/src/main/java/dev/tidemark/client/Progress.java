@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -188,10 +189,13 @@ final class Progress {
             shard.epoch < 0 || shard.epoch != last.epoch || shard.epochSeenPos > last.pos)) {
       return Optional.empty();
     }
+    OptionalLong gapPos =
+        counted.stream().mapToLong(shard -> shard.gapPos).filter(pos -> pos > 0).max();
     if (!needsRollCall(laneReports)) {
       SourcePosition place = new SourcePosition(last.epoch, last.pos);
       return Optional.of(
-          new Target(place, unnamedEpoch, last.commitMicros, needed, laneReports, Set.of()));
+          new Target(
+              place, unnamedEpoch, last.commitMicros, needed, laneReports, Set.of(), gapPos));
     }
     List<RollCall> calls = counted.stream().map(shard -> shard.rollCall).toList();
     RollCall call = Collections.min(calls, Comparator.comparingLong(RollCall::pos));
@@ -205,7 +209,8 @@ final class Progress {
               latest.epochSeenMicros,
               needed,
               laneReports,
-              names(laneReports.stream())));
+              names(laneReports.stream()),
+              gapPos));
     }
     SourcePosition place = new SourcePosition(last.epoch, call.pos());
     return Optional.of(
@@ -215,7 +220,8 @@ final class Progress {
             call.commitMicros(),
             needed,
             laneReports,
-            unsure(calls, laneReports)));
+            unsure(calls, laneReports),
+            gapPos));
   }
 
   /**

@@ -238,7 +238,11 @@ final class Round {
     lanes.forEach((table, cursors) ->
         tables.put(table, position(pos, cursors, next, target.unsure().contains(table))));
     return new Cut(
-        target.place().epoch(), pos, target.commitMicros(), Collections.unmodifiableMap(tables));
+        target.place().epoch(),
+        pos,
+        target.commitMicros(),
+        Collections.unmodifiableMap(tables),
+        target.gapPos());
   }
 
   private static TablePosition position(

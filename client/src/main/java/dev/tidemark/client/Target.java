@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -15,4 +16,5 @@ record Target(
     long commitMicros,
     Set<Integer> shards,
     List<LaneReport> laneReports,
-    Set<String> unsure) {}
+    Set<String> unsure,
+    OptionalLong gapPos) {}

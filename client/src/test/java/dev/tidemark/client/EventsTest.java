@@ -207,6 +207,7 @@ class EventsTest {
     script.drain();
 
     assertThat(script.position("s.dropped").gapPos()).hasValue(50);
+    assertThat(script.cuts.getLast().gapPos()).hasValue(50);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.tidemark.upgrade;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.TableName;
@@ -92,9 +95,13 @@ final class DistinctKeys implements Step {
                   .read(
                       partition.topic(),
                       partition.index(),
-                      (name, key) -> {
-                        if (RARE.matcher(key).find(Math.max(0, key.lastIndexOf("\"payload\":")))) {
-                          tables.add(name);
+                      record -> {
+                        String key = requireNonNull(record.key()).text();
+                        Slice name = record.table();
+                        if (name != null
+                            && RARE.matcher(key)
+                                .find(Math.max(0, key.lastIndexOf("\"payload\":")))) {
+                          tables.add(name.text());
                         }
                       });
               return tables;

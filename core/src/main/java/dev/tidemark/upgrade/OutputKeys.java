@@ -1,11 +1,12 @@
 package dev.tidemark.upgrade;
 
-import java.util.function.BiConsumer;
+import dev.tidemark.output.TopicReader;
+import java.util.function.Consumer;
 
 /** The Kafka keys in the topics of tables. */
 public interface OutputKeys {
-  /** Gives the table and the key of each committed record that has one. */
-  void read(String topic, int partition, BiConsumer<String, String> tableAndKey);
+  /** Gives each committed record that has a key. */
+  void read(String topic, int partition, Consumer<TopicReader.Stored> records);
 
   /** Whether the partition has had records before those. */
   default boolean hasExpired(String topic, int partition) {

@@ -13,6 +13,8 @@ final class Steps {
         new DistinctKeys(),
         new OneRecordEach(),
         new RecordedLanes(),
-        new LaneMachines());
+        new LaneMachines(),
+        new OverwrittenKeys(),
+        new UnannouncedTables());
   }
 }

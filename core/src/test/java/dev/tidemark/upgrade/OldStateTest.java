@@ -11,11 +11,12 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
+import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.debezium.DebeziumCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,7 +127,9 @@ class OldStateTest {
     Slice oldKey = key(plain, value);
     ObjectNode lane = tree("{" + PLACEMENT + "}").set("capture", Trees.of(plain));
     lane.withObject("/capture/settings").remove(List.of("pipeline", "plainKeys"));
-    OutputKeys topic = (_, _, keys) -> keys.accept("public.t", oldKey.text());
+    OutputKeys topic =
+        (_, _, keys) ->
+            keys.accept(new TopicReader.Stored(0, Slice.utf8("public.t"), 1, 1, null, oldKey));
     OldData old = new OldData(CONFIG, Trees.object(), List.of(shard(lane)), List.of(), topic);
 
     new DistinctKeys().apply(old);
@@ -152,7 +155,7 @@ class OldStateTest {
             List.of(),
             new OutputKeys() {
               @Override
-              public void read(String topic, int partition, BiConsumer<String, String> keys) {}
+              public void read(String topic, int partition, Consumer<TopicReader.Stored> records) {}
 
               @Override
               public boolean hasExpired(String topic, int partition) {

@@ -83,7 +83,9 @@ class VerdictTest {
         new TablePosition(
             9, false, state, Optional.empty(), OptionalLong.empty(), Optional.empty());
 
-    assertThat(FraudConsumer.warnings(new Cut(1, 9, 1, Map.of("payments", position))))
+    assertThat(
+            FraudConsumer.warnings(
+                new Cut(1, 9, 1, Map.of("payments", position), OptionalLong.empty())))
         .hasSize(warnings)
         .allMatch(warning -> warning.contains("payments"));
   }

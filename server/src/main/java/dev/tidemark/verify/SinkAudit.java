@@ -6,6 +6,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.encoding.SinkReplay;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ public record SinkAudit(
                 return true;
               });
       return replay.flaws(new Reported(table, before, lanesBeside(lane), keeps)).stream()
-          .map(flaw -> "a sink that reads %s by key %s".formatted(table.topic(), flaw))
+          .map(flaw -> "a sink that reads %s by key %s".formatted(table.topic(), flaw.sentence()))
           .toList();
     }
   }

@@ -18,6 +18,7 @@ import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
 import dev.tidemark.merge.shard.ShardRunner;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -104,6 +105,11 @@ class UpgradeIT {
                 .value())
         .isEqualTo("3145728");
     assertThat(lane("bits").settings().plainKeys()).isEqualTo(!release.equals("0.5.0"));
+    ShardProgress report = pipeline.progress().shard(0).orElseThrow();
+    assertThat(report.gap())
+        .as("the gap of unannounced tables, which no roll call of that release ends")
+        .isEqualTo(new LaneProgress.Gap(0, report.pos()));
+    assertThat(lane("keyed").gap()).isNull();
     assertThat(lane("times").settings().plainKeys()).isFalse();
     assertThat(lane("keyed").settings().pipeline()).isEqualTo(PIPELINE);
     if (release.compareTo("0.4.0") >= 0) {

@@ -60,6 +60,7 @@ final class LaneState {
   private @Nullable Watch watch;
   private long alteredBy;
   private long attachedTo;
+  private boolean overwritten;
 
   LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
@@ -74,6 +75,7 @@ final class LaneState {
     watch = saved.watch();
     alteredBy = saved.alteredBy();
     attachedTo = saved.attachedTo();
+    overwritten = saved.overwritten();
 
     Optional.ofNullable(saved.table() == null ? saved.output().capture() : saved.table())
         .ifPresent(this::setTable);
@@ -96,7 +98,8 @@ final class LaneState {
         fingerprint,
         watch,
         alteredBy,
-        attachedTo);
+        attachedTo,
+        overwritten);
   }
 
   Work work() {
@@ -214,6 +217,13 @@ final class LaneState {
 
   void confirmAttachment(long relation) {
     attachedTo = isOf(relation) ? 0 : attachedTo;
+    if (overwritten && follows(relation)) {
+      overwritten = false;
+      if (output.isOf(relation)) {
+        output.giveUp(0, false);
+        freeze();
+      }
+    }
   }
 
   /** Whether DDL that the lane has not heard of may have taken this table out of its topic. */

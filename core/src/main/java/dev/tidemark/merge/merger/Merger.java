@@ -395,7 +395,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     if (heartbeat.absent() != null) {
       rollCalls.take(heartbeat.token(), heartbeat.absent());
-      if (gap.close(rollCalls.latest(), shard.pos())) {
+      if (gap.close(rollCalls.latest(), heartbeat.token(), shard.transaction)) {
         regainTrack();
       }
     }

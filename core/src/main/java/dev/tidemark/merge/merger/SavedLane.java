@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param table null if it is the capture of {@code output}, as it nearly always is
  * @param attachedTo above this position its table may have been detached with no word in the log;
  *     zero once a mark has confirmed that it was not
+ * @param overwritten whether a sibling has the last record of one of its keys, so that this
+ *     confirmation calls for a fresh copy
  */
 record SavedLane(
     Placement placement,
@@ -27,7 +29,8 @@ record SavedLane(
     @Nullable Fingerprint fingerprint,
     LaneState.@Nullable Watch watch,
     long alteredBy,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long attachedTo) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long attachedTo,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overwritten) {
 
   static SavedLane blank(Placement placement) {
     return blank(placement, LaneOutput.Saved.NEW);
@@ -38,6 +41,6 @@ record SavedLane(
     Events events = new Events.Unseen();
 
     return new SavedLane(
-        placement, work, 0, events, null, null, output, null, null, null, null, 0, 0);
+        placement, work, 0, events, null, null, output, null, null, null, null, 0, 0, false);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.merge.merger;
 
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress.Gap;
 import dev.tidemark.model.progress.RollCall;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ final class ShardGap {
 
   private final Gaps gaps;
 
+  /** The transaction of the first roll call that could have closed it. */
+  private long barrier = Long.MAX_VALUE;
+
   ShardGap(@Nullable Gap saved) {
     gaps = new Gaps(saved);
   }
@@ -25,12 +30,18 @@ final class ShardGap {
   }
 
   /** Takes a roll call that was held after the gap began, and returns whether that closes it. */
-  boolean close(RollCall call, long pos) {
+  boolean close(RollCall call, Token token, Entry.Begin mark) {
     Gap last = gaps.latest();
     if (last == null || last.to() != OPEN || call.pos() == 0 || !call.absent().isEmpty()) {
       return false;
     }
-    gaps.end(pos);
+    barrier = Math.min(barrier, mark.txid());
+    // A gap from zero has the time before the triggers, when an open transaction may have made a
+    // table.
+    if (last.from() == 0 && !token.seesAllBelow(barrier)) {
+      return false;
+    }
+    gaps.end(mark.pos());
     return true;
   }
 

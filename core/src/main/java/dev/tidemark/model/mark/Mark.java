@@ -36,14 +36,16 @@ public sealed interface Mark {
    * @param since what {@code Session.mark} returned for this session's previous mark, or zero. This
    *     mark's transaction id is a barrier for all commits below that position.
    * @param fingerprints taken before the token
-   * @param absent what a roll call found after the token was taken; null if there was none
+   * @param absent what a roll call found after the token was taken; null if there was none. The
+   *     roll calls of earlier releases miss tables, and under their other name they count as none.
    */
   record Heartbeat(
       Token token,
       long since,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           List<Fingerprint> fingerprints,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> absent)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("unstarted")
+          @Nullable List<String> absent)
       implements Mark {
 
     public Heartbeat(Token token, long since) {

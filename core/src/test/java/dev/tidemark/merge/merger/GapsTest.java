@@ -57,6 +57,16 @@ class GapsTest {
         .endsWith(later.getLast());
   }
 
+  @Test
+  void aShardsGapFromZeroOutlastsTheTransactionsThatWereOpenInIt(@TempDir Path spills) {
+    shard = new ScriptedMerger(spills, MergerState.blank(2, false, List.of(), 0));
+    shard.mark(new Mark.Heartbeat(new Token(102, List.of(50L)), 0, List.of(), List.of()));
+    shard.mark(new Mark.Heartbeat(new Token(103, List.of(102L)), 0, List.of(), List.of()));
+    shard.commit();
+
+    assertThat(reportOfASuccessor().gap()).isEqualTo(new Gap(0, 102));
+  }
+
   /** A table's gap takes in the start and the heartbeat that follow the lost log. */
   private static Gap toItsBarrier(Gap lost) {
     return lost.endingAt(lost.to() + 2);

@@ -2,6 +2,8 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
@@ -18,6 +20,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Two kept leaves whose captures have no attachment, as after an upgrade. One is dropped. */
 class UnrecordedLeavesTest {
@@ -60,6 +65,33 @@ class UnrecordedLeavesTest {
     shard.commit(new Entry.Altered(1, 7, new Description.Usable(same), false));
 
     assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWhoseKeysWereOverwrittenIsCopiedAfreshThoughAGapHidesThatItIsAttached(
+      boolean hidden, @TempDir Path spills) {
+    ObjectNode saved =
+        Envelope.openJson(
+            "it", 1, Slice.of(Envelope.sealJson(1, shard.merger.save())), ObjectNode.class);
+    saved.get("lanes").forEach(lane -> ((ObjectNode) lane).put("overwritten", true));
+    shard =
+        new ScriptedMerger(
+            spills,
+            Envelope.openJson("it", 1, Slice.of(Envelope.sealJson(1, saved)), MergerState.class));
+    Attachment attachment = new Attachment(100, "a", false, true);
+    if (hidden) {
+      shard.merger.gap(shard.pos, ++shard.pos);
+    } else {
+      shard.mark(new Mark.Attached(STAYING.placement(), 7, attachment));
+    }
+    shard.reopen();
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+
+    shard.mark(shard.startOf(STAYING.with(STAYING.shape().withAttachment(attachment), List.of())));
+
+    assertThat(shard.merger.copies().getFirst().abandoned()).isPresent();
+    assertThat(shard.reopen().lanes()).map(SavedLane::overwritten).containsExactly(false, true);
   }
 
   private void drop(boolean empties) {

@@ -70,7 +70,7 @@ public final class KafkaTopicReader implements TopicReader {
     return new TopicPartition(table.topic(), table.partition(lane));
   }
 
-  private static Stored stored(ConsumerRecord<byte[], byte[]> record) {
+  public static Stored stored(ConsumerRecord<byte[], byte[]> record) {
     Slice lastSeq = Headers.find(record, LAST_SEQ);
     return new Stored(
         record.offset(),

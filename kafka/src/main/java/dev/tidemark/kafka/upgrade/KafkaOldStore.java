@@ -6,11 +6,12 @@ import dev.tidemark.config.Config;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
-import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
+import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.output.TopicReader;
 import dev.tidemark.upgrade.OldStore;
 import dev.tidemark.upgrade.RefusedException;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import tools.jackson.databind.node.ObjectNode;
@@ -122,7 +123,7 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
   }
 
   @Override
-  public void read(String topic, int partition, BiConsumer<String, String> tableAndKey) {
+  public void read(String topic, int partition, Consumer<TopicReader.Stored> records) {
     if (topics.exists(topic)) {
       reads
           .skippingDeleted()
@@ -131,9 +132,7 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
               0,
               record -> {
                 if (record.key() != null) {
-                  tableAndKey.accept(
-                      OldTails.text(record.headers().toArray(), Headers.TABLE),
-                      Slice.of(record.key()).text());
+                  records.accept(KafkaTopicReader.stored(record));
                 }
                 return true;
               });

@@ -1,4 +1,4 @@
-package dev.tidemark.verify;
+package dev.tidemark.output.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +31,7 @@ class SinkReplayTest implements SinkReplay.Tables {
     write("gone", 2, 4, true);
     write("live", 10, 4, true);
 
-    assertThat(replay.flaws(this))
+    assertThat(replay.flaws(this).stream().map(SinkReplay.Flaw::sentence))
         .containsExactly(
             "still has former rows of gone (1, such as the key {\"id\":1})",
             "still has former rows of live (1, such as the key {\"id\":2})");
@@ -45,7 +45,7 @@ class SinkReplayTest implements SinkReplay.Tables {
     write("live", 10, 1, true);
     write("gone", 2, 1, false);
 
-    assertThat(replay.flaws(this))
+    assertThat(replay.flaws(this).stream().map(SinkReplay.Flaw::sentence))
         .hasSize(siblings ? 1 : 0)
         .allMatch(flaw -> flaw.startsWith("has lost rows of live"));
   }
@@ -62,7 +62,7 @@ class SinkReplayTest implements SinkReplay.Tables {
             Slice.utf8("{\"before\":null,\"after\":null,\"source\":{}}"),
             null));
 
-    assertThat(replay.flaws(this)).isEmpty();
+    assertThat(replay.flaws(this).stream().map(SinkReplay.Flaw::sentence)).isEmpty();
   }
 
   private void write(String table, long seq, int id, boolean leavesRow) {

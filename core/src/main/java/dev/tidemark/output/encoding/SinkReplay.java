@@ -1,4 +1,4 @@
-package dev.tidemark.verify;
+package dev.tidemark.output.encoding;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,7 +6,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.debezium.DebeziumCodec;
-import dev.tidemark.output.encoding.LatestByKey;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +17,9 @@ import java.util.function.BiConsumer;
  * One partition as a sink that goes by key reads it: from its first record, and a family's leaves
  * together. It finds what no audit of one table's latest copy can.
  */
-final class SinkReplay implements AutoCloseable {
+public final class SinkReplay implements AutoCloseable {
   /** What is known of a table's records. */
-  interface Tables {
+  public interface Tables {
     boolean isLeaf(String table);
 
     /** Whether the source has the row of this record, if that is its table's last for the key. */
@@ -29,6 +28,9 @@ final class SinkReplay implements AutoCloseable {
     /** Whether its row may stand all the same, as a kept one does. */
     boolean mayStand(String table, long seq);
   }
+
+  /** What a sink has wrong of this table. */
+  public record Flaw(String table, String sentence) {}
 
   private record Last(String table, long seq, long offset, boolean leavesRow, String key) {
     static Last of(Slice image) {
@@ -50,12 +52,12 @@ final class SinkReplay implements AutoCloseable {
   private final LatestByKey sink;
   private long truncatedAt = -1;
 
-  SinkReplay(long budgetBytes, Path spillDirectory) {
+  public SinkReplay(long budgetBytes, Path spillDirectory) {
     byTable = new LatestByKey(budgetBytes / 2, spillDirectory);
     sink = new LatestByKey(budgetBytes / 2, spillDirectory);
   }
 
-  void accept(TopicReader.Stored record) {
+  public void accept(TopicReader.Stored record) {
     Slice table = record.table();
     Slice key = record.key();
     Slice value = record.value();
@@ -78,8 +80,8 @@ final class SinkReplay implements AutoCloseable {
     }
   }
 
-  /** One sentence for each table and kind of flaw. */
-  List<String> flaws(Tables tables) {
+  /** One for each table and kind. */
+  public List<Flaw> flaws(Tables tables) {
     byTable.forEach(own -> {
       Last last = Last.of(requireNonNull(own.row()));
       Slice slot = Slice.utf8((tables.isLeaf(last.table()) ? "" : last.table()) + last.key());
@@ -89,11 +91,11 @@ final class SinkReplay implements AutoCloseable {
       }
     });
     Map<String, Long> counts = new TreeMap<>();
-    Map<String, String> examples = new HashMap<>();
+    Map<String, Last> examples = new HashMap<>();
     BiConsumer<String, Last> note =
         (text, last) -> {
           counts.merge(text.formatted(last.table()), 1L, Long::sum);
-          examples.putIfAbsent(text.formatted(last.table()), last.key());
+          examples.putIfAbsent(text.formatted(last.table()), last);
         };
     sink.forEach(slot -> {
       Last standing = Last.of(requireNonNull(slot.row()));
@@ -108,9 +110,13 @@ final class SinkReplay implements AutoCloseable {
           .forEach(row -> note.accept("has lost rows of %s to another table's records", row));
     });
     return counts.entrySet().stream()
-        .map(flaw ->
-            "%s (%d, such as the key %s)"
-                .formatted(flaw.getKey(), flaw.getValue(), examples.get(flaw.getKey())))
+        .map(flaw -> {
+          Last example = requireNonNull(examples.get(flaw.getKey()));
+          return new Flaw(
+              example.table(),
+              "%s (%d, such as the key %s)"
+                  .formatted(flaw.getKey(), flaw.getValue(), example.key()));
+        })
         .toList();
   }
 

@@ -1,0 +1,87 @@
+package dev.tidemark.upgrade;
+
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.encoding.SinkReplay;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Up to 0.5.0 a detached partition stayed in its root's topic, where its records could replace its
+ * successor's. No repair sees that, as it compares a table only with its own records. This marks
+ * the leaves that have lost a key. Those that prove to be still attached get a fresh copy, and the
+ * others have lost theirs rightly.
+ */
+final class OverwrittenKeys implements Step {
+  private record Partition(String topic, int index) {}
+
+  /** The leaves of one partition, each with the seq at which its present rows begin. */
+  private record Leaves(Map<String, Long> firstSeqs) implements SinkReplay.Tables {
+    @Override
+    public boolean isLeaf(String table) {
+      return true;
+    }
+
+    @Override
+    public boolean isCurrent(String table, long seq) {
+      return seq >= firstSeqs.getOrDefault(table, Long.MAX_VALUE);
+    }
+
+    @Override
+    public boolean mayStand(String table, long seq) {
+      return true;
+    }
+  }
+
+  @Override
+  public void apply(OldData old) {
+    Set<String> overwritten = new TreeSet<>();
+    Set<String> expired = new TreeSet<>();
+    keyedLeaves(old)
+        .forEach((partition, leaves) -> {
+          long budgetBytes = Runtime.getRuntime().maxMemory() / 4;
+          try (SinkReplay sink =
+              new SinkReplay(budgetBytes, old.config().node().spillDirectory())) {
+            old.outputKeys().read(partition.topic(), partition.index(), sink::accept);
+            sink.flaws(leaves).forEach(flaw -> overwritten.add(flaw.table()));
+          }
+          if (old.outputKeys().hasExpired(partition.topic(), partition.index())) {
+            expired.add(partition.topic());
+          }
+        });
+    old.lanes().stream()
+        .filter(lane -> overwritten.contains(Trees.table(lane).toString()))
+        .forEach(lane -> lane.put("overwritten", true));
+    if (!overwritten.isEmpty()) {
+      old.note(
+          "Another table's records have replaced rows of these partitions, so those that are still attached get a fresh copy: "
+              + String.join(", ", overwritten)
+              + ".");
+    }
+    if (!expired.isEmpty()) {
+      old.needsConsent(
+          "Records have expired from %s. They may have hidden that a detached or dropped partition replaced another's rows. If a range of keys there has ever passed between partitions, empty the sinks after the upgrade, and run tidemark resnapshot --fresh --emptied for its tables."
+              .formatted(String.join(", ", expired)));
+    }
+  }
+
+  private static Map<Partition, Leaves> keyedLeaves(OldData old) {
+    Map<Partition, Leaves> found = new HashMap<>();
+    for (OldShard shard : old.shards()) {
+      for (ObjectNode lane : shard.lanes()) {
+        Placement leaf = Trees.as(lane.get("placement"), Placement.class);
+        if (leaf.family() && !lane.at("/output/capture/shape/key").isEmpty()) {
+          found
+              .computeIfAbsent(
+                  new Partition(leaf.topic(), leaf.partition(shard.indexOf(lane))),
+                  _ -> new Leaves(new HashMap<>()))
+              .firstSeqs()
+              .put(leaf.table().toString(), lane.at("/output/emitter/firstSeq").asLong(1));
+        }
+      }
+    }
+    return found;
+  }
+}

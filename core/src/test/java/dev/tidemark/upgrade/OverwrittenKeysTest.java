@@ -1,0 +1,79 @@
+package dev.tidemark.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.config.Config;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.TopicReader.Stored;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The leaf "heir" has the range that "former" had. */
+class OverwrittenKeysTest implements OutputKeys {
+  private final List<Stored> topic = new ArrayList<>();
+  private boolean expired;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "null"})
+  void aLeafIsMarkedIfAnotherHasTheLastRecordOfItsKey(String after) {
+    write("heir", "{}");
+    write("former", after);
+
+    assertThat(upgrade().lanes().getFirst().path("overwritten").asBoolean(false)).isTrue();
+  }
+
+  @Test
+  void oneThatHasTakenAKeyOverIsNot() {
+    write("former", "{}");
+    write("heir", "{}");
+
+    assertThat(upgrade().lanes().getFirst().has("overwritten")).isFalse();
+    assertThat(upgrade().risks()).isEmpty();
+  }
+
+  @Test
+  void whereTheRecordsHaveExpiredTheOperatorIsAsked() {
+    expired = true;
+
+    assertThat(upgrade().risks())
+        .singleElement()
+        .asString()
+        .contains("p.root", "--fresh --emptied");
+  }
+
+  @Override
+  public void read(String name, int partition, Consumer<Stored> records) {
+    topic.forEach(records);
+  }
+
+  @Override
+  public boolean hasExpired(String name, int partition) {
+    return expired;
+  }
+
+  private void write(String table, String after) {
+    Slice value = Slice.utf8("{\"before\":null,\"after\":" + after + "}");
+    topic.add(
+        new Stored(
+            topic.size(), Slice.utf8("public." + table), 1, 1, value, Slice.utf8("{\"id\":1}")));
+  }
+
+  private OldData upgrade() {
+    Placement heir = new Placement(new TableName("public", "heir"), "p.root", true, List.of(0));
+    OldShard shard = new OldShard(0, Trees.object(), Trees.object());
+    ObjectNode lane = shard.merger().withArrayProperty("lanes").addObject();
+    lane.set("placement", Trees.of(heir.inFamily(List.of(0), null)));
+    lane.withArray("/output/capture/shape/key").add(0);
+    Config config = Config.parse("name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'");
+    OldData old = new OldData(config, Trees.object(), List.of(shard), List.of(), this);
+    new OverwrittenKeys().apply(old);
+    return old;
+  }
+}
