@@ -74,7 +74,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 50† | Names are exchanged in the stop for an upgrade | remainder | `OldGatesTest.otherNamesHoldTheTableBack`, `LogGatesTest.aNewEpochTakesTheGateOverOnlyIfAllNamesAreAsTheyWere` |
 | 51† | `purge` misses a dropped partition's old name | stop | `PurgeAfterMigrationsIT.aDroppedPartitionKeepsItsRowsUntilTheOperatorDeletesThem`. The exact triggers were not rebuilt. |
 | 52† | So it does with no known relative | stop | `PurgeAfterMigrationsIT.soAreTheyInATopicThatEndedBeforeTheColumnWasRenamed`. Nor was this one. |
-| 53† | `pg_read_all_data` forges marks | open | `ForgeryIT`, `ForgedDdlIT`. The planned remainder was a gap or a copy. Left: wrong rows and a leak (`ForgeryIT.andAWellFormedOne`, marked). |
+| 53† | `pg_read_all_data` forges marks | remainder | `ForgeryIT`, `ForgedDdlIT`. Left: a gap, and the backlog of an earlier release, which has no proof ([receipts.md](receipts.md#what-remains)). |
 | 54† | Kafka and the source forget the exclusions | remainder | `KafkaGoesBackIT.aRenameStopsItsTableUntilTheConfigAloneWouldKeepTheColumnOut` |
 | 55† | A failover undoes an excluded column's drop | gone | `LogGatesTest.aFailoverThatUndoesADropLetsNothingThroughThoughItIsDroppedAgain` |
 | 56† | A secret is copied to a new table in a gap | gone | `LateRelayIT.soItIsIfThatLogIsLost`. The table waits. |
@@ -188,7 +188,5 @@ Those that give a wrong row, a lost event or a leak are also in [Known issues](.
 
 ### Trust
 
-- In the backlog of a crash, a forged drop with a forged namesake gets its gap only after progress has passed it.
-- There, forged definitions also feed gates and `schemas`, so `"evolve"` must not take an announcement as proof.
 - `status` gives no reason while a read is silent.
 - Not run: forgeries in the simulator, Spock, pgactive, BDR and Aurora. The `BEGIN` inside a transaction was not reproduced, and is now refused.

@@ -29,6 +29,28 @@ The log can show a commit that queries do not see yet, for as long as a synchron
 
 The price is one insert in each announcement, and one round trip of the relay's. Neither was timed. DDL now also fails while another transaction holds that table exclusively.
 
+## Through a crash
+
+At first the log before the first relay's start after a crash or a promotion was believed by its signatures, which left wrong rows and a leak (`ForgeryIT.andAWellFormedOne`).
+A reader can see all state, so a proof must be a write. It must also be logged, reach no publication, and not make migrations wait for each other. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| A row of a published table, which the log itself would show | It would replace signatures too. But every table that can be published is in all publications `FOR ALL TABLES`. |
+| A gap only if such a role exists when the relay starts | The role may have been dropped since, and its mere presence would make a crash lose events. |
+| A chain of hashes in a sequence | 64 bits, a lock around each link, and the relay must read its whole backlog before it believes any. |
+| A comment, or a materialized view | Each write is DDL, which fires others' triggers and holds a lock until the commit. |
+| A large object for each receipt | Each needs a `GRANT`, or a reader's `pg_dump` fails. |
+| **One large object, with a page for each receipt (chosen)** | Pages are separate rows of the system catalog, and a sequence hands them out. |
+
+The table stays as the index, and for commits that queries do not see yet. A miss fills it again from the object, so nothing is believed for having lost its receipt.
+After about 256 pages, the relay packs the receipts that are still needed, unless a transaction with DDL is open.
+A standby's copy of the slot can be behind the receipts that were removed. So a commit that a relay has confirmed needs none, which `slot_seen` records inside the log. A forgery is never confirmed, and lies below the next slot's floor.
+
+The price is an object outside the schema, which dumps include and `destroy` must remove. A row of the table names it, for `vacuumlo`. If it is lost all the same, a crash with unread DDL costs a gap.
+On 14, by hand: a promoted standby had the same receipts, `vacuumlo` spared the object, and a reader dumped it. A page took 0.05 ms (5,000 in one statement, run once), and packing them 40 ms.
+
 ## What remains
 
-The log before the first relay's start after a crash, a promotion or an upgrade is believed by its signatures. Such a role can also cause a gap at will.
+Such a role can cause a gap at will. And the log up to the first relay's start after an upgrade is believed as the earlier release believed it:
+its true announcements left nothing that a false one lacks, so to refuse them would put a gap into every upgrade with DDL in its backlog.

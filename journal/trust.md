@@ -32,7 +32,7 @@ By reading, a false alarm about the triggers and a message that cannot be parsed
 That gap hid a second fault, until the drop became the last lie: a made-up new table under a captured name drew the lane away from the real one, whose changes had neither events nor a gap.
 A lane that hears of a new table while it still follows the last now believes neither. If the last one's departure is forged too, only the start mark shows the lie, and announces a gap over the lane's whole past.
 
-**The remainder.** I thought that false DDL cost only a gap or a copy. It gave wrong rows and a leak, so announcements now need [receipts](receipts.md), which leaves the backlog of a crash.
+**The remainder.** I thought that false DDL cost only a gap or a copy. It gave wrong rows and a leak, so announcements now need [receipts](receipts.md), which leaves only gaps.
 So `check` fails for such a role unless `secret_readers` is accepted. Nodes do not, or a grant to an analyst would stop the pipeline at its next restart.
 
 ## A synced slot

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A role that can read the secret announces DDL that never happened, while the tables are written.
- * The receipts are lost each time, as in a crash, so the relay believes it.
+ * The table of receipts is emptied each time, as by a crash.
  */
 class ForgedDdlIT {
   /** Each makes an announcement out of the table's id, and its true definition {@code d}. */

@@ -3,7 +3,6 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.MarkKey;
@@ -91,7 +90,6 @@ class ForgeryIT {
   }
 
   @Test
-  @KnownIssue("a false announcement is believed if the source crashes before the relay reads it")
   void andAWellFormedOne() {
     Shape shape = capturedWithNoRelay();
     long forged =
@@ -111,6 +109,52 @@ class ForgeryIT {
     database.execute(names.sql("INSERT INTO @name@.tidemark_scratch_receipts TABLE dump"));
 
     assertThat(database.alterations(shape)).anyMatch(LogRecorder.Altered::imagesChanged);
+  }
+
+  /** Some receipts are packed, one is rolled back, and two are written side by side. */
+  @Test
+  void trueDdlCountsAfterACrash() {
+    database.execute("CREATE TABLE u (n int)");
+    database.capture("u");
+    Shape shape = capturedWithNoRelay();
+    String rewrite = "ALTER TABLE t ALTER n TYPE bigint USING 3";
+    TestDatabase.Client old =
+        database.client().execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+    database.execute(
+        "DO $$ BEGIN FOR i IN 1..300 LOOP " + rewrite + "; COMMIT; END LOOP; END $$",
+        names.sql("SELECT @name@.prepare_receipts()"));
+    database.client().execute("BEGIN", rewrite, "ROLLBACK");
+    old.execute(rewrite);
+    database.execute("ALTER TABLE u ADD m int", names.sql("SELECT @name@.prepare_receipts()"));
+    old.execute("COMMIT");
+    database.disconnect();
+    SERVER.crash();
+    SERVER.resume();
+
+    assertThat(database.alterations(shape))
+        .filteredOn(LogRecorder.Altered::imagesChanged)
+        .map(one -> one.now().usableShape().orElseThrow().columns().getFirst().type())
+        .filteredOn("bigint"::equals)
+        .hasSize(301);
+  }
+
+  @Test
+  void aReaderCanDumpTheLedgerButNeitherWriteNorReplaceIt() {
+    database.events();
+    database.execute("CREATE ROLE " + role + " IN ROLE pg_read_all_data");
+    TestDatabase.Client reader = database.client().execute("SET ROLE " + role);
+    String id = database.query(names.sql("SELECT @name@.ledger()"));
+
+    assertThat(reader.query("SELECT lo_get(" + id + ")")).isNotEmpty();
+    assertThatThrownBy(() -> reader.execute("SELECT lo_put(" + id + ", 2048, 'x')"))
+        .hasMessageContaining("permission denied");
+
+    database.execute("SELECT lo_unlink(" + id + ")");
+    reader.execute(
+        "SELECT lo_create(" + id + ")",
+        names.sql("COMMENT ON LARGE OBJECT " + id + " IS '@name@'"));
+    assertThat(database.query(names.sql("SELECT @name@.ledger()"))).isNull();
+    assertThat(database.query(names.sql("SELECT @name@.prepare_receipts()"))).isEqualTo("t");
   }
 
   private Shape capturedWithNoRelay() {

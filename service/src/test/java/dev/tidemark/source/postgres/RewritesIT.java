@@ -80,7 +80,9 @@ class RewritesIT {
     database.execute(commands.split(" / ", -1));
 
     assertThat(database.alterations(shape).getLast().imagesChanged()).isEqualTo(rewritten);
-    assertThat(database.query("SELECT count(*) FROM pg_largeobject_metadata")).isEqualTo("0");
+    String strays =
+        "SELECT count(*) FROM pg_largeobject_metadata WHERE oid IS DISTINCT FROM @name@.ledger()";
+    assertThat(database.query(Names.of(database.name).sql(strays))).isEqualTo("0");
   }
 
   @Test

@@ -82,7 +82,7 @@ final class LogDecoder implements AutoCloseable {
       }
       case 'R' -> rows.readRelation();
       case 'I', 'U', 'D' -> rows.readChange(type, transaction);
-      case 'M' -> messages.read(wire, txid, transaction);
+      case 'M' -> messages.read(wire, txid, beginPos, transaction);
       case 'T' -> readTruncate();
       case 'O', 'Y' -> {}
       default -> throw new SourceException("pgoutput sent a message of unknown type " + type);

@@ -61,7 +61,8 @@ public final class Messages {
     }
   }
 
-  void read(Wire wire, long txid, TransactionBuffer transaction) {
+  /** {@code commitPos} lies inside the commit record of the transaction. */
+  void read(Wire wire, long txid, long commitPos, TransactionBuffer transaction) {
     boolean transactional = wire.readByte() == 1;
     long pos = wire.readLong();
     if (!transactional || !wire.readString().equals(prefix)) {
@@ -81,13 +82,13 @@ public final class Messages {
       return;
     }
     try {
-      obey(new ByteReader(signed), pos, transaction);
+      obey(new ByteReader(signed), pos, commitPos, transaction);
     } catch (JacksonException e) {
       throw new ImpasseException("a signed message cannot be parsed");
     }
   }
 
-  private void obey(ByteReader body, long pos, TransactionBuffer transaction) {
+  private void obey(ByteReader body, long pos, long commitPos, TransactionBuffer transaction) {
     if (body.readByte() != VERSION) {
       throw new ImpasseException(
           "a newer release set the source up; upgrade Tidemark on this node");
@@ -95,7 +96,7 @@ public final class Messages {
     int kind = body.readByte();
     Slice payload = body.rest();
     if (kind != 'M' && kind != 'G') {
-      receipts.require(pos);
+      receipts.require(pos, commitPos);
     }
     switch (kind) {
       case 'M' -> marks.read(payload, pos).ifPresent(transaction::addMark);

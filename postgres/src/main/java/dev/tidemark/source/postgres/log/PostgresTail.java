@@ -96,6 +96,7 @@ public final class PostgresTail implements LogTail {
     slot.evict();
     relayed = slot.relayed();
     catalogReach = database.number(names.sql("SELECT @name@.catalog_reach(0)"));
+    Receipts.prepare(database, names);
     SlotFloor floor = new SlotFloor(database, names);
     start = floor.start(takeSlot(guard, floor));
     // Logs again what operators asked for in the log that a new slot has passed over.
@@ -110,7 +111,6 @@ public final class PostgresTail implements LogTail {
     SecretWatch secretWatch = new SecretWatch(connect, names, secrets, end);
     long keylessUntil = database.number(names.sql("SELECT @name@.keyless_until()"));
     MarkReader marks = new MarkReader(options.markKey().get(), secrets, keylessUntil);
-    long receiptsSince = database.number(names.sql("SELECT @name@.receipts_since()"));
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     database.execute(RAISE_DECODING_MEMORY);
     database.execute(
@@ -135,7 +135,7 @@ public final class PostgresTail implements LogTail {
       }
     }
     Database beside = connector.openRightsWatch();
-    Receipts receipts = new Receipts(beside, names, receiptsSince);
+    Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
     Messages messages =
         new Messages(names, secrets, secretWatch, marks, receipts, guard, readsSpares);
     decoder = new LogDecoder(wire, text, messages, gates, options, recentTxid);

@@ -3,30 +3,48 @@ package dev.tidemark.source.postgres.log;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the messages that Tidemark's functions have logged from those of a role that has only read
  * the secret. See receipts.sql.
  */
 final class Receipts {
+  private static final Logger LOG = LoggerFactory.getLogger(Receipts.class);
+
   private final Database database;
   private final String question;
   private final long sincePos;
+  private final long judgedPos;
   private Set<Long> known = Set.of();
 
-  /** The source has no receipts up to {@code sincePos}, so there a signature has to do. */
-  Receipts(Database database, Names names, long sincePos) {
+  /**
+   * @param sincePos up to here the log is that of an earlier release, which left no receipts
+   * @param judgedPos a relay has confirmed the commits up to here, so their receipts may be gone
+   */
+  Receipts(Database database, Names names, long sincePos, long judgedPos) {
+    this.judgedPos = judgedPos;
     this.database = database;
     this.sincePos = sincePos;
     question = names.sql("SELECT @name@.receipts(?)");
   }
 
+  /** Must precede the making of a slot, so that all of its log has receipts. */
+  static void prepare(Database database, Names names) {
+    if (!database.test(names.sql("SELECT @name@.prepare_receipts()"))) {
+      LOG.warn(
+          "Tidemark's large object cannot be used, so a crash soon after DDL will cost a gap; turn"
+              + " lo_compat_privileges off, and run the script that `tidemark check --sql` prints");
+    }
+  }
+
   /**
-   * For the message that ends at this position. A false one is not just ignored, as a relay that
-   * read it again after a crash would believe it.
+   * For the message that ends at {@code pos}. One with no receipt is not just ignored, as it would
+   * be hidden DDL if an administrator had removed the receipt.
    */
-  void require(long pos) {
-    if (pos <= sincePos || known.contains(pos)) {
+  void require(long pos, long commitPos) {
+    if (pos <= sincePos || commitPos <= judgedPos || known.contains(pos)) {
       return;
     }
     known = Set.copyOf(database.query(question, row -> row.getLong(1), pos));

@@ -67,6 +67,8 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
                 UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger
                 JOIN pg_proc p ON p.oid = evtfoid WHERE pronamespace = to_regnamespace('@name@')
                 UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = '@name@'
+                UNION ALL SELECT 'large object ' || objoid FROM pg_description
+                WHERE classoid = 'pg_largeobject'::regclass AND description = '@name@'
                 """));
     if (remove && !found.isEmpty()) {
       new ReplicationSlot(database, names).drop();
@@ -98,7 +100,8 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
   List<String> undo() {
     return List.of(
         names.sql("DROP SCHEMA IF EXISTS @name@ CASCADE;"),
-        "DROP PUBLICATION IF EXISTS " + names.publications() + ";");
+        "DROP PUBLICATION IF EXISTS " + names.publications() + ";",
+        names.sql("SELECT " + InstallationScript.UNLINK_LEDGER + ";"));
   }
 
   private boolean isCurrent(Database database) {

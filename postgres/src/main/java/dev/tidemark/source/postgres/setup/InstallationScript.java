@@ -15,10 +15,19 @@ final class InstallationScript {
   /** Rises whenever nodes need something that earlier scripts did not make. */
   static final int VERSION = 6;
 
+  /**
+   * Follows {@code SELECT}. The large object of ledger.sql is in no schema, and bears a comment.
+   */
+  static final String UNLINK_LEDGER =
+      "pg_catalog.lo_unlink(objoid) FROM pg_catalog.pg_description"
+          + " JOIN pg_catalog.pg_largeobject_metadata ON oid = objoid AND pg_catalog.pg_has_role(lomowner, 'USAGE')"
+          + " WHERE classoid = 'pg_catalog.pg_largeobject'::regclass::oid AND description = '@name@'";
+
   private static final List<String> PARTS =
       List.of(
           "state.sql",
           "slot.sql",
+          "ledger.sql",
           "receipts.sql",
           "latest.sql",
           "types.sql",
@@ -53,6 +62,7 @@ final class InstallationScript {
       SET LOCAL lock_timeout = '500ms';
 
       @parts@
+      SELECT @name@.prepare_receipts();
       SELECT @name@.accept_guard(@name@.guard()) WHERE current_setting('@name@.guarded') = 'yes';
       COMMIT;
 
@@ -78,6 +88,7 @@ final class InstallationScript {
             .replace(
                 "@first_clash_version@", Integer.toString(ConflictingPublication.FIRST_VERSION))
             .replace("@parts_of_whole@", TypeParts.of("whole"))
+            .replace("@unlink_ledger@", UNLINK_LEDGER)
             .replace("@filler@", Subscriptions.FILLER)
             .replace("@timeline@", PrimaryFinder.TIMELINE)
             .replace("@user_tables@", Inventory.TABLES)

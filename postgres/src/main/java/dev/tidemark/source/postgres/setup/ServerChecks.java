@@ -262,7 +262,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
       Problem risk =
           risk(
               "secret_readers",
-              "%s can read Tidemark's secret through pg_read_all_data, and so announce DDL that never happened"
+              "%s can read Tidemark's secret through pg_read_all_data, and so cause gaps"
                   .formatted(reader),
               "grant it SELECT on your own schemas instead");
       problems.add(new Problem(risk.cause(), risk.remedy(), false, risk.tolerated()));

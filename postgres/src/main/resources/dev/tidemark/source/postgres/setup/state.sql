@@ -96,8 +96,9 @@ BEGIN
     sha256((SELECT secret FROM @name@.tidemark_state)
            || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body);
   -- A mark proves itself, and a false alarm costs no more than any forgery that is found out.
-  IF kind NOT IN ('M', 'G') AND to_regclass('@name@.tidemark_scratch_receipts') IS NOT NULL THEN
-    INSERT INTO @name@.tidemark_scratch_receipts VALUES (logged - '0/0') ON CONFLICT DO NOTHING;
+  -- The triggers of an earlier release may call this in the middle of the script.
+  IF kind NOT IN ('M', 'G') AND to_regproc('@name@.add_receipt') IS NOT NULL THEN
+    PERFORM @name@.add_receipt((logged - '0/0')::bigint);
   END IF;
   RETURN logged;
 END $$;
