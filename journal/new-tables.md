@@ -79,7 +79,7 @@ Two cases had neither events nor a gap: a rename under the triggers of 0.5.0, an
 
 | option | verdict |
 |---|---|
-| `upgrade` opens every shard's gap | Also covers a table that comes and goes under the old triggers, but gives every upgrade a gap. |
+| `upgrade` opens every shard's gap | Also covers a table that comes and goes under the old triggers, but gives every upgrade a gap. [Added later](upgrade.md#tables-that-the-old-triggers-missed). |
 | The relay takes each old definition for an arrival | Has events, but renumbers the entries of a transaction that an old relay journaled in part. |
 | **`Mark.Named` at the commit, for a routed table under a new name (chosen)** | The new name gets a lane and a gap. Relays that disagree leave out the same number. |
 | **A failed trigger logs relation 0, or its command fails (chosen)** | Every shard opens its own gap until a roll call, and every free name's lane counts as missing. |
@@ -113,5 +113,4 @@ A mark after each such cause would need a saved flag in every merger, which is n
 
 - **Of 37:** the rows of `CREATE TABLE AS` come in the copy and not as events, because PostgreSQL writes them before any trigger can publish the table; and a table that waits for a grant or
   behind an exclusion has a gap, because it cannot be both held back and captured.
-- Under the old triggers, a plain table that is made and dropped in the stop leaves nothing in the log.
 - A frozen relay can still give a forgotten table a route, and so a false gap. The relay still reads the whole journal at its first placement.

@@ -17,7 +17,7 @@ Under `"delete"` no sink was ever wrong. All finds were under `"keep"`, where th
 | A plain table that was attached left its rows in its own topic for good. | Any change of root counted as leaving one. | Only a partition leaves a root. |
 | After an upgrade, the first drop froze every sibling. A second drop then lost that one's last changes, and with expired records the others failed. So they did at an `ADD COLUMN`. | A capture with no attachment counts as a catch-all, and as changed by any DDL. | The `Attached` mark carries the attachment, unless the topic still has a table that has left. Until then, only real deletes freeze the siblings of a kept leaf. |
 | Rows that a restore has undone stay, if their kept table's name was undone too. `verify` passes. So do those of a table that is attached during the halt. | Ids mean nothing in another history, so this looks like a drop. | A limit. The table's own section with `"delete"` now has `new-epoch` empty an undone name. |
-| 0.5.0 had let a detached table overwrite its successor's keys, and they stay so after the upgrade. | A repair compares a table only with its own records. | Not mended. `verify` names the table and exits 1. |
+| 0.5.0 had let a detached table overwrite its successor's keys, and they stay so after the upgrade. | A repair compares a table only with its own records. | `upgrade` [gives it a fresh copy](upgrade.md#keys-that-a-detached-partition-overwrote). |
 
 ## Wrong guesses
 

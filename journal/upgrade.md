@@ -51,6 +51,35 @@ so the ordinary rule for changed settings rekeys the table. The step sets it onl
 | Ask the source | It no longer has a row that the backlog deletes. |
 | **Read the topic's keys for those types (chosen)** | One pass over those topics. It misses a key whose records have all expired. |
 
+## Keys that a detached partition overwrote
+
+0.5.0 left a detached partition in its root's topic, where its changes hit its successor's keys. `OverwrittenKeys` replays each family's topic as `verify` does, and marks the lanes that have lost a key.
+That includes the detached table, which lost its keys rightly, and the command does not ask the source which is which. So the fresh copy begins only when a mark confirms the lane's attachment.
+
+| option | why not |
+|---|---|
+| Refuse, until the old release has copied the table afresh | It needs the source to tell the two apart, and the old release goes on doing the damage. |
+| Send the successor's last record again | A `seq` would come twice. |
+| Give the lane up in its checkpoint | The replay must first make the old release's last records. |
+| Have the coordinator write `FreshCopy` | A gap can lose that mark. |
+| **A fact in the lane, which `Attached` or the next start settles (chosen)** | One more field, and one pass over those topics in the stop. |
+
+Where records have expired there is no evidence, so the command asks for `--yes`. It cannot mend a successor that was itself dropped or detached under `"keep"`, as the root no longer has those rows.
+Records that the replay adds beyond a tail of `"auto"` are not searched.
+
+## Tables that the old triggers missed
+
+A plain table that is made and dropped under the old triggers leaves nothing in the log or the catalog, and no old release stored a counter to compare with. So nothing can tell such an upgrade from any other.
+
+| option | why not |
+|---|---|
+| Install a witness trigger before the stop | One more step, with a superuser, before the old nodes stop. |
+| The script logs relation 0 | That opens the gap at the script, not before the stop. |
+| **Each shard's own gap is open from 0 (chosen)** | Every upgrade has it. No started lane gets one, but a first table that has yet to start does. |
+
+It is from 0 because old releases also missed such tables between two lists. The backlog has old roll calls, which must not end it, so the field has a new name in the mark and theirs count as none.
+A transaction can make a table before the script and commit after the first roll call, so a gap from 0 also waits for a barrier. The client library had no word for a shard's gap, and now has `Cut.gapPos`.
+
 ## Wrong guesses
 
 - `KafkaProducer.close` waits its whole timeout for an open, empty transaction. At 5 s for each of a shard's two ids, the first real run took over a minute.
