@@ -116,6 +116,7 @@ A column with no grant also gave such a table a first gate, which passed it as v
 |---|---|
 | A shadow table waited for its `pan`, renamed that, gained another, and took a restricted name. The section let the renamed column out. This needs no fault. | A suspect that leaves a denied name is doubted, which no section ends. |
 | A partition from a gap waited for `allow`. By reading, its edit came while its siblings were shut. | The relay passes over such an edit, and the coordinator sends it again. |
+| That partition still waited. Two other tables from the gap had `id` and `note` doubted, and a new column with such a name was doubted too. | A name that is only doubted elsewhere does not hold back a partition whose sibling is captured with it. One that is denied still does. |
 | The wait for reports before a first table's gate also delayed the first exclusion of a running table, so another mark stopped it first (`EditedExclusionsIT`). | Followed tables do not wait. |
 | By reading: a `new-epoch` that is cut short after it has rebuilt a catalog with some gates left never notes the loss. | Every run after Kafka has gone back notes it. |
 

@@ -167,10 +167,22 @@ public record GateRules(ColumnLists lists, GateView view) {
       Optional<State> state = view.deniedBySiblings(table, column.name()).map(Cell::state);
       if (state.isEmpty() && unseen) {
         state = Optional.of(hasSection ? State.DOUBTED : State.SUSPECT);
+      } else if (state.isEmpty() && hasSection && isOnlyDoubtedElsewhere(table, column)) {
+        state = Optional.of(State.ALLOWED);
       }
       state.ifPresent(found -> cells.add(new Cell(column.id(), column.name(), found)));
     }
     return new Gate(table.name(), table.parents(), cells, !vetted, 0);
+  }
+
+  /**
+   * A table that waits has all its names doubted, {@code id} too. That is no reason to doubt a name
+   * that a partition must have, and under which its siblings are captured.
+   */
+  private boolean isOnlyDoubtedElsewhere(TableColumns table, Member column) {
+    return isUnlisted(column)
+        && names(column).noneMatch(view::denies)
+        && view.isCapturedInSibling(table, column.name());
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All gates as they stand at one place in the log. For one thread. */
@@ -141,9 +142,20 @@ public final class GateView {
 
   /** Whether its root has another partition whose gate keeps out no more than its lists do. */
   boolean hasSettledSiblings(TableColumns table) {
+    return settledSiblings(table).findAny().isPresent();
+  }
+
+  /** Whether such a partition lets a column of this name through. */
+  boolean isCapturedInSibling(TableColumns table, String name) {
+    return settledSiblings(table)
+        .flatMap(gate -> gate.cells().stream())
+        .anyMatch(cell -> cell.name().equals(name) && cell.state() == State.ALLOWED);
+  }
+
+  private Stream<Gate> settledSiblings(TableColumns table) {
     return siblings(table).stream()
         .filter(gate -> !gate.shut() && gate.cells().stream().noneMatch(Cell::waits))
-        .anyMatch(gate -> lists.of(table).containsAll(gate.denied()));
+        .filter(gate -> lists.of(table).containsAll(gate.denied()));
   }
 
   /** Whether such a partition may yet be found, once the gates that a gap has shut are open. */

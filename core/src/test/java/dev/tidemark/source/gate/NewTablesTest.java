@@ -146,6 +146,21 @@ class NewTablesTest {
   }
 
   @Test
+  void aPartitionDoesNotWaitForAnotherTableThatHasItsNames() {
+    log.configure(Map.of("cards", Set.of("pan"), "other", Set.of("pan")));
+    log.open(new LogStretch(200, 150, 150));
+    log.edit(table(7, "cards_1<cards 1:id 2:pan"));
+    TableColumns other = table(9, "other 1:id 2:pan");
+    TableColumns next = table(8, "cards_2<cards 1:id 2:pan");
+
+    log.edit(other);
+    log.edit(next);
+
+    assertThat(log.write(other)).startsWith("refused");
+    assertThat(log.write(next)).isEqualTo("id");
+  }
+
+  @Test
   void thatSectionDoesNotLetInWhatItsOriginalDeniesUnlisted() {
     log.alter(table(7, "cards_1<cards 1:id 2:old 3:pan"));
     log.create(table(8, "shadow 1:id 2:old 3:pan"));
