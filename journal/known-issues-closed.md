@@ -167,7 +167,6 @@ Those that give a wrong row, a lost event or a leak are also in [Known issues](.
 
 ### New tables
 
-- Of issues 91 and 92, the frozen relay's false gap stays, with its marked test.
 - A `GRANT` to a table that was written earlier, or is not among the newest 500 relations, costs an announced gap.
 - Roll calls and `CatalogSight` stay. The bench's store announces no new tables. `ATTACH` and `DETACH` read the parent's list of children.
 

@@ -113,4 +113,4 @@ A mark after each such cause would need a saved flag in every merger, which is n
 
 - **Of 37:** the rows of `CREATE TABLE AS` come in the copy and not as events, because PostgreSQL writes them before any trigger can publish the table; and a table that waits for a grant or
   behind an exclusion has a gap, because it cannot be both held back and captured.
-- A frozen relay can still give a forgotten table a route, and so a false gap. The relay still reads the whole journal at its first placement.
+- The relay still reads the whole journal at its first placement.

@@ -82,6 +82,12 @@ public interface LogTail extends AutoCloseable {
    */
   default void growTowards(long pos) {}
 
+  /**
+   * Throws if another tail has been opened since, although this one may still have commits to
+   * deliver. A source that announces no new tables need not know.
+   */
+  default void requireLatest() {}
+
   /** False while there is a sign that confirmations do not arrive, although commits do. */
   default boolean isHeard() {
     return true;

@@ -66,7 +66,7 @@ class ForgottenNameTest {
         host,
         () -> {
           var placer = new NewTablePlacer(config, new SimulatedPipeline(broker, host), 1);
-          marks.addAll(placer.admit(List.of(table)).values());
+          marks.addAll(placer.admit(List.of(table), () -> {}).values());
         });
     world.runUntil(() -> !marks.isEmpty(), 10_000);
     world.end();

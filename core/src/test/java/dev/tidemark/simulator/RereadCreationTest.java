@@ -2,7 +2,6 @@ package dev.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
@@ -69,16 +68,22 @@ class RereadCreationTest {
   }
 
   @Test
-  @KnownIssue("a relay knows only how far the journal had come when it began")
   void norFromARelayThatWasFrozenJustBeforeIt() {
     beforeReading =
         () -> {
-          placer(new Host("successor"))
-              .admit(List.of(new Arrival(TABLE, List.of(), Arrival.Past.NONE, null)));
+          beforeReading = () -> {};
+          commit(log -> log.mark(Slice.of(new Mark.PauseAll(false).encode())));
+          try (Relay successor = open(new Host("successor"))) {
+            for (int step = 0; step < 5; step++) {
+              successor.step(1000L * step);
+            }
+          }
           forget();
         };
     create();
+    relayOneRound();
 
+    assertThat(broker.tables.all().values()).singleElement().matches(TableRecord::isBuried);
     assertThat(broker.placements()).isEmpty();
   }
 
@@ -129,17 +134,20 @@ class RereadCreationTest {
     return new NewTablePlacer(CONFIG, new SimulatedPipeline(broker, host), broker.shards.size());
   }
 
+  private Relay open(Host host) {
+    return new Relay(
+        new SimulatedSource(database, host),
+        host.name,
+        new SimulatedJournalWriter(broker, host),
+        new SimulatedPipeline(broker, host),
+        placer(host),
+        spills,
+        Relay.SPLIT_BYTES);
+  }
+
   private void relay(Host host) {
     while (true) {
-      try (Relay relay =
-          new Relay(
-              new SimulatedSource(database, host),
-              host.name,
-              new SimulatedJournalWriter(broker, host),
-              new SimulatedPipeline(broker, host),
-              placer(host),
-              spills,
-              Relay.SPLIT_BYTES)) {
+      try (Relay relay = open(host)) {
         while (true) {
           relay.step(relayMillis);
         }

@@ -128,7 +128,7 @@ class RestartInANewHistoryTest {
               host.name,
               new SimulatedJournalWriter(broker, host),
               new SimulatedPipeline(broker, host),
-              _ -> Map.of(),
+              (_, _) -> Map.of(),
               spills,
               Relay.SPLIT_BYTES)) {
         while (true) {

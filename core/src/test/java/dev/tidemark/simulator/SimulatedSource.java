@@ -155,6 +155,11 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     }
 
     @Override
+    public void requireLatest() {
+      connection.check();
+    }
+
+    @Override
     public void confirm(long pos) {
       connection.check();
       database.confirmedByTail = pos > database.confirmed ? pos : database.confirmedByTail;

@@ -102,6 +102,14 @@ public interface Catalog extends GateStore {
 
   /** With {@code first}, those that have no record yet are the pipeline's first tables. */
   default List<Route> add(List<Route> routes, boolean first) {
+    return add(routes, first, () -> {});
+  }
+
+  /**
+   * A writer that was held up must not bring back a relation that has been buried meanwhile. So
+   * {@code fence} runs between reading and writing a record with a tombstone, and may throw.
+   */
+  default List<Route> add(List<Route> routes, boolean first, Runnable fence) {
     Map<TableName, List<Route>> byName =
         routes.stream().collect(groupingBy(Route::table, LinkedHashMap::new, toList()));
     Map<TableName, TableRecord> tables =
@@ -113,6 +121,9 @@ public interface Catalog extends GateStore {
                   last == null ? TableRecord.of(own.getFirst().placement(), first) : last;
               for (Route route : own) {
                 next = next.withRelation(route.relation());
+              }
+              if (next.tombstone() != null && !next.equals(last)) {
+                fence.run();
               }
               return next;
             });

@@ -15,14 +15,16 @@ public interface NewTableFilter {
   /**
    * A {@link Mark.Created} or a {@link Mark.Blocked} for each that the pipeline includes. Their
    * routes are in the catalog when this returns.
+   *
+   * @param fence throws if a successor may have gone past these arrivals
    */
-  Map<Arrival, Mark> admit(List<Arrival> tables);
+  Map<Arrival, Mark> admit(List<Arrival> tables, Runnable fence);
 
   /** The log has described this relation under this name. */
   record Naming(long relation, TableName name) {}
 
   /** The same with a {@link Mark.Named}, for tables that may have taken their names unannounced. */
-  default Map<Naming, Mark> notice(List<Naming> tables) {
+  default Map<Naming, Mark> notice(List<Naming> tables, Runnable fence) {
     return Map.of();
   }
 

@@ -28,6 +28,7 @@ final class NewTables implements LogListener {
 
   private final Router next;
   private final NewTableFilter admission;
+  private final Runnable fence;
   private final List<Arrival> waiting = new ArrayList<>();
 
   /** With whether the table was a stranger to that name then. A drop ends its route. */
@@ -37,7 +38,8 @@ final class NewTables implements LogListener {
   private boolean repeats;
 
   /** Every shard's journal has come as far as {@code journaledPos} in this very log. */
-  NewTables(Router next, NewTableFilter admission, long journaledPos) {
+  NewTables(Router next, NewTableFilter admission, Runnable fence, long journaledPos) {
+    this.fence = fence;
     this.journaledPos = journaledPos;
     this.next = next;
     this.admission = admission;
@@ -108,7 +110,8 @@ final class NewTables implements LogListener {
         admission.notice(
             unannounced.keySet().stream()
                 .filter(table -> !repeats && unannounced.getOrDefault(table, false))
-                .toList());
+                .toList(),
+            fence);
     for (Naming table : unannounced.keySet()) {
       Optional.ofNullable(marks.get(table))
           .ifPresentOrElse(mark -> next.mark(Slice.of(mark.encode())), next::skip);
@@ -121,7 +124,7 @@ final class NewTables implements LogListener {
     // In new log a tombstone proves nothing, as a restored source gives out its ids again.
     List<Arrival> tables = List.copyOf(waiting);
     Map<Arrival, Mark> marks =
-        admission.admit(repeats ? admission.withoutForgotten(tables) : tables);
+        admission.admit(repeats ? admission.withoutForgotten(tables) : tables, fence);
     for (Arrival table : tables) {
       Mark mark = marks.get(table);
       if (mark == null) {

@@ -102,6 +102,7 @@ public final class Relay implements AutoCloseable {
           new NewTables(
               new Router(batcher, tail.gates()::passes, journal.shards(), routes, maxChangeBytes),
               admission,
+              tail::requireLatest,
               lineages.stream().mapToLong(Relay::sharedPos).min().orElseThrow());
     } catch (RuntimeException e) {
       if (opened != null) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record NewTablePlacer(Config config, Catalog catalog, int shards) implements NewTableFilter {
 
   @Override
-  public Map<Arrival, Mark> admit(List<Arrival> tables) {
+  public Map<Arrival, Mark> admit(List<Arrival> tables, Runnable fence) {
     List<Arrival> included = tables.stream().filter(table -> takes(table.shape().name())).toList();
     List<Optional<String>> objections =
         included.stream()
@@ -46,7 +46,9 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
             IntStream.range(0, included.size())
                 .mapToObj(
                     index -> route(included.get(index), families, objections.get(index).isEmpty()))
-                .toList());
+                .toList(),
+            false,
+            fence);
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
     long seqBase = seqBase();
     Map<Arrival, Mark> marks = new HashMap<>();
@@ -60,7 +62,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   }
 
   @Override
-  public Map<Naming, Mark> notice(List<Naming> tables) {
+  public Map<Naming, Mark> notice(List<Naming> tables, Runnable fence) {
     List<Naming> included = tables.stream().filter(table -> takes(table.name())).toList();
     if (included.isEmpty()) {
       return Map.of();
@@ -76,7 +78,9 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
                 .map(one ->
                     place(one.name(), parents.getOrDefault(one.relation(), List.of()), families))
                 .map(placement -> new Route(0, placement))
-                .toList());
+                .toList(),
+            false,
+            fence);
     Map<TableName, TableRecord> placed = catalog.tables();
     long seqBase = seqBase();
     Map<Naming, Mark> marks = new HashMap<>();

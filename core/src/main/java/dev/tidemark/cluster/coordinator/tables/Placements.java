@@ -190,20 +190,32 @@ final class Placements {
               byName.keySet(),
               (name, record) -> {
                 Capture capture = requireNonNull(byName.get(name));
-                return record != null && fits(record, capture) ? record.admitting(capture) : record;
+                return record != null && fits(record, capture) && !hasBuriedMore(record)
+                    ? record.admitting(capture)
+                    : record;
               }),
           byName.keySet());
     }
     return captures.stream()
-        .filter(capture -> !fits(records.get(capture.name()), capture))
+        .filter(capture -> !isAdmitted(capture))
         .map(Capture::name)
         .collect(Collectors.toSet());
   }
 
-  private static boolean fits(@Nullable TableRecord record, Capture capture) {
+  /** Since it was read. A coordinator that was held up must not bring such a relation back. */
+  private boolean hasBuriedMore(TableRecord record) {
+    TableRecord read = records.get(record.name());
+    return read != null && !Objects.equals(read.tombstone(), record.tombstone());
+  }
+
+  private boolean isAdmitted(Capture capture) {
+    TableRecord record = records.get(capture.name());
+    return record != null && fits(record, capture) && record.equals(record.admitting(capture));
+  }
+
+  private static boolean fits(TableRecord record, Capture capture) {
     Attachment attachment = requireNonNullElse(capture.shape().attachment(), Attachment.NONE);
-    return record != null
-        && record.placement().id().equals(capture.placement().id())
+    return record.placement().id().equals(capture.placement().id())
         && !(record.placement().family()
             && record.excludes(capture.shape().relation(), attachment));
   }

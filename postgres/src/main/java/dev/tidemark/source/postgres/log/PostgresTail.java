@@ -47,6 +47,8 @@ public final class PostgresTail implements LogTail {
       """;
 
   private final Database database;
+  private final Database beside;
+  private final long senderPid;
   private final Supplier<Database> connect;
   private final Supplier<Database> connectAtOnce;
   private final Names names;
@@ -112,6 +114,7 @@ public final class PostgresTail implements LogTail {
     long keylessUntil = database.number(names.sql("SELECT @name@.keyless_until()"));
     MarkReader marks = new MarkReader(options.markKey().get(), secrets, keylessUntil);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
+    senderPid = database.number("SELECT pg_backend_pid()");
     database.execute(RAISE_DECODING_MEMORY);
     database.execute(
         "SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
@@ -134,7 +137,7 @@ public final class PostgresTail implements LogTail {
         throw wire.readError();
       }
     }
-    Database beside = connector.openRightsWatch();
+    beside = connector.openRightsWatch();
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
     Messages messages =
         new Messages(names, secrets, secretWatch, marks, receipts, guard, readsSpares);
@@ -275,6 +278,15 @@ public final class PostgresTail implements LogTail {
           }
         }
       }
+    }
+  }
+
+  @Override
+  public void requireLatest() {
+    String holds =
+        "SELECT count(*) > 0 FROM pg_replication_slots WHERE slot_name = '@name@' AND active_pid = ?";
+    if (!beside.test(names.sql(holds), senderPid)) {
+      throw new SourceException("the relay has lost the replication slot, so it restarts");
     }
   }
 
