@@ -224,6 +224,13 @@ final class Injector {
     }
   }
 
+  /** A source that has restarted and has no slot may be a backup, so the pipeline must stop. */
+  void acceptGap() throws Exception {
+    Time.await("the pipeline to stop", () -> hasStopped(operator.run("status")));
+    operator.expect(1, "--accept-gap", "status", "--wait-live", "60");
+    operator.expect(0, "Every table gets a gap", "new-epoch", "--accept-gap", "--yes");
+  }
+
   private boolean hasStopped(Installation.Result status) {
     String all = IntStream.range(0, history.setup.shards()).boxed().toList().toString();
     return Stream.of("the pipeline has stopped", all + " have stopped")

@@ -81,6 +81,11 @@ final class Storms {
       database.awaitRead(Table.HEAP);
     }
     rage(outage, acts, status);
+    // The store's cursor outlasts its log, and vouches for its history. A dropped slot cannot.
+    if (database instanceof Postgres
+        && acts.containsAll(List.of(Act.DISCARD_LOG, Act.CRASH_SOURCE))) {
+      injector.acceptGap();
+    }
     injector.inject(pick(AFTERSHOCKS), cluster.awaitNodes());
     relent();
   }
