@@ -41,7 +41,21 @@ final class TopicPolicy {
           TopicConfig.SEGMENT_BYTES_CONFIG, List.of(50 << 20, 100 << 20),
           TopicConfig.SEGMENT_MS_CONFIG, List.of(600_000, 3_600_000, 14_400_000));
 
-  private record Wish(Map<String, String> own, Map<String, String> chosen, int replicas) {}
+  /** Tidemark's own settings, and over them those that a user chose. */
+  record Wish(Map<String, String> own, Map<String, String> chosen, int replicas) {
+    /** With the settings that every topic has. */
+    static Wish of(int replicas, Map<String, String> own, Map<String, String> chosen) {
+      Map<String, String> settings = TopicSettings.common(replicas);
+      settings.putAll(own);
+      return new Wish(settings, chosen, replicas);
+    }
+
+    Map<String, String> all() {
+      Map<String, String> all = new TreeMap<>(own);
+      all.putAll(chosen);
+      return all;
+    }
+  }
 
   /** The settings that such a topic would have in effect, or else why there would be none. */
   private record Answer(Config settings, @Nullable ApiException refusal) {}
@@ -49,19 +63,36 @@ final class TopicPolicy {
   private final Clients clients;
   private final String unusedName;
   private final Map<Wish, Map<String, String>> fitted = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, String>> inEffect = new ConcurrentHashMap<>();
 
   TopicPolicy(Clients clients, String unusedName) {
     this.clients = clients;
     this.unusedName = unusedName;
   }
 
-  /** Tidemark's own settings as far as they are allowed, and over them those that a user chose. */
-  Map<String, String> fit(Map<String, String> own, Map<String, String> chosen, int replicas) {
-    Wish wish = new Wish(own, chosen, replicas);
+  /** Leaves out or replaces those of Tidemark's own settings that are not allowed. */
+  Map<String, String> fit(Wish wish) {
     if (!fitted.containsKey(wish)) {
       fitted.put(wish, negotiate(wish));
     }
     return requireNonNull(fitted.get(wish));
+  }
+
+  /**
+   * As above, but with no trial if the topic already has them all. A trial needs the controller,
+   * which brokers may not reach for most of a minute after it has moved.
+   */
+  Map<String, String> fit(Wish wish, String topic, TopicMaker maker) {
+    Map<String, String> all = wish.all();
+    if (!fitted.containsKey(wish) && !all.equals(inEffect.get(topic))) {
+      Config found = maker.configs(List.of(topic)).get(topic);
+      if (found != null
+          && all.keySet().stream().allMatch(key -> TopicSettings.value(found, key).equals(all.get(key)))
+          && TopicSettings.changes(all, found).isEmpty()) {
+        inEffect.put(topic, all);
+      }
+    }
+    return all.equals(inEffect.get(topic)) ? all : fit(wish);
   }
 
   /** Why Kafka would not create a topic with these settings. */
@@ -70,8 +101,7 @@ final class TopicPolicy {
   }
 
   private Map<String, String> negotiate(Wish wish) {
-    Map<String, String> all = new TreeMap<>(wish.own());
-    all.putAll(wish.chosen());
+    Map<String, String> all = wish.all();
     if (allows(all, wish)) {
       return all;
     }

@@ -43,6 +43,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import dev.tidemark.kafka.topics.TopicPolicy.Wish;
 import tools.jackson.core.JacksonException;
 
 /** Makes, finds, trims and deletes a pipeline's topics. Safe to share between threads. */
@@ -125,17 +126,14 @@ public final class Topics {
   }
 
   public void create(String name, int partitions, Map<String, String> settings) {
-    NewTopic topic = topic(name, partitions, layout().replicas(), settings, Map.of());
+    NewTopic topic = topic(name, partitions, Wish.of(layout().replicas(), settings, Map.of()));
     ensure(List.of(topic));
     makers.put(name, () -> create(name, partitions, settings));
   }
 
   /** Blobs last as long as the records that refer to them, so they get the settings of early. */
   public void createBlobs() {
-    NewTopic early = fixed(Topic.EARLY, layout());
-    ensure(
-        List.of(
-            new NewTopic(names.blobs(), 1, early.replicationFactor()).configs(early.configs())));
+    ensure(List.of(topic(names.blobs(), 1, wish(Topic.EARLY, layout().replicas()))));
     makers.put(names.blobs(), this::createBlobs);
   }
 
@@ -147,7 +145,7 @@ public final class Topics {
     if (options.alwaysReplicate() || replicas() < TopicSettings.REPLICAS) {
       return false;
     }
-    ensure(List.of(topic(name, partitions, 1, settings, Map.of())));
+    ensure(List.of(topic(name, partitions, Wish.of(1, settings, Map.of()))));
     return true;
   }
 
@@ -197,12 +195,8 @@ public final class Topics {
       topics.computeIfAbsent(
           placement.topic(),
           name ->
-              topic(
-                  name,
-                  partitions,
-                  layout.replicas(),
-                  Map.of(),
-                  compaction.settings(name, options.topicSettings())));
+              new NewTopic(name, partitions, (short) layout.replicas())
+                  .configs(policy.fit(Wish.of(layout.replicas(), Map.of(), compaction.settings(name, options.topicSettings())))));
     }
     return List.copyOf(topics.values());
   }
@@ -211,8 +205,13 @@ public final class Topics {
    * Throws unless all can be written to. One that has Tidemark's settings is taken to be its own.
    */
   private void ensure(List<NewTopic> wanted) {
-    TopicMaker.Outcome outcome = maker().create(wanted);
+    // A request to create them would wait for the controller, even if all exist.
+    Set<String> present =
+        clients.brokerClients().use(on -> TopicMetadata.present(on, TopicMaker.names(wanted)));
+    TopicMaker.Outcome outcome =
+        maker().create(wanted.stream().filter(one -> !present.contains(one.name())).toList());
     List<NewTopic> existing = outcome.existing();
+    wanted.stream().filter(one -> present.contains(one.name())).forEach(existing::add);
     Map<String, TopicDescription> found = maker().awaitAll(TopicMaker.names(existing), _ -> true);
     TopicAdopter adopter = new TopicAdopter(clients, this);
     List<TopicDescription> strange =
@@ -431,16 +430,18 @@ public final class Topics {
 
   /** Why Kafka would create no topic for a table, or none for the journal. */
   Optional<String> policyRefusal() {
-    Layout layout = new Layout(1, replicas());
-    return Stream.of(
-            fixed(Topic.JOURNAL, layout),
-            topic("", 1, layout.replicas(), Map.of(), options.topicSettings()))
-        .flatMap(topic -> policy.refusal(topic.configs(), layout.replicas()).stream())
+    int replicas = replicas();
+    return Stream.of(wish(Topic.JOURNAL, replicas), Wish.of(replicas, Map.of(), options.topicSettings()))
+        .flatMap(wish -> policy.refusal(policy.fit(wish), replicas).stream())
         .map(refusal -> String.valueOf(refusal.getMessage()))
         .findFirst();
   }
 
   private NewTopic fixed(Topic topic, Layout layout) {
+    return topic(names.of(topic), topic.partitions(layout.shards()), wish(topic, layout.replicas()));
+  }
+
+  private Wish wish(Topic topic, int replicas) {
     Map<String, String> own =
         Map.of(
             TopicConfig.SEGMENT_BYTES_CONFIG,
@@ -451,19 +452,10 @@ public final class Topics {
         new HashMap<>(topic == Topic.EARLY ? options.topicSettings() : Map.of());
     // The topic early has records of every table, and many have no key, so it cannot be compacted.
     chosen.remove(TopicConfig.CLEANUP_POLICY_CONFIG);
-    return topic(
-        names.of(topic), topic.partitions(layout.shards()), layout.replicas(), own, chosen);
+    return Wish.of(replicas, own, chosen);
   }
 
-  private NewTopic topic(
-      String name,
-      int partitions,
-      int replicas,
-      Map<String, String> own,
-      Map<String, String> chosen) {
-    Map<String, String> all = TopicSettings.common(replicas);
-    all.putAll(own);
-    return new NewTopic(name, partitions, (short) replicas)
-        .configs(policy.fit(all, chosen, replicas));
+  private NewTopic topic(String name, int partitions, Wish wish) {
+    return new NewTopic(name, partitions, (short) wish.replicas()).configs(policy.fit(wish, name, maker()));
   }
 }

@@ -55,6 +55,13 @@ public final class TopicMetadata {
     return missing;
   }
 
+  /** Those of these topics that every broker knows, and that are not denied. */
+  public static Set<String> present(BrokerClient brokerClient, List<String> topics) {
+    Set<String> present = new HashSet<>(topics);
+    confirmed(brokerClient, topics).forEach(answer -> present.retainAll(answer.topicsByError(Errors.NONE)));
+    return present;
+  }
+
   /** The brokers that a topic's replicas agree on. One that is cut off still lists itself. */
   public static List<Node> brokers(BrokerClient brokerClient, String anyTopic) {
     List<MetadataResponse> answers = confirmed(brokerClient, List.of(anyTopic));
