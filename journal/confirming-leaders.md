@@ -19,7 +19,8 @@ A view was believed once all its living replicas had answered, whatever they sai
 Take the newest view in the set. Its leader is in the set, and so is every replica that this leader calls alive. The next leader comes from the in-sync replicas, which only the leader can add to.
 If one of those had learnt that it leads, its view would be newer. Until one does, nothing is written under a later epoch, and the partition cannot move to other brokers.
 
-The exception is Kafka 4's eligible leader replicas: once fewer are in sync than a write takes, one that is dead can come back and lead. So a view does not count if its leader is alone in sync, of three replicas or more, and one is dead.
-No write is possible in that view either, but a read now waits too, and so does `status`.
+The exception is Kafka 4's eligible leader replicas: once fewer are in sync than a write takes, one that is dead can come back and lead. So a broker whose view has a dead replica is asked for those, and does not count if one is dead.
+No write is possible in that view either, but a read now waits too, and so does `status`. `MovedLeaderIT.aLeaderIsNotBelievedWhileADeadReplicaCouldReplaceIt` shows it on real brokers.
+I first inferred them from a leader that is alone in sync. A review showed that this is right only for a `min.insync.replicas` of 2.
 
-The argument assumes clean elections and a `min.insync.replicas` of at most 2, which is what Tidemark sets.
+The argument assumes clean elections, which is what Tidemark sets.

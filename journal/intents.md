@@ -33,5 +33,5 @@ Kafka can lose the intent too, though it had acknowledged it, and keep the commi
 1. A commit. Its records are lost from the table's partition. An intent, which is lost. A write that fills the hole exactly, and its owner's death. All expires, and so does the transactional id.
 2. The same commit. A clean restart of Kafka, and the owner's death. All expires.
 
-They leave the same checkpoints, start, end and epochs, and the second must not stop. Any other record in Kafka could be lost in the same way.
+They leave the same checkpoints, start, end and epochs, and the second must not stop, as the fault model calls it healed. Any other record in Kafka could be lost in the same way.
 Only one outside Kafka would do, such as a write to the source before each transaction of output, and output could then not go on while the source is down.

@@ -87,7 +87,8 @@ final class TopicPolicy {
     if (!fitted.containsKey(wish) && !all.equals(inEffect.get(topic))) {
       Config found = maker.configs(List.of(topic)).get(topic);
       if (found != null
-          && all.keySet().stream().allMatch(key -> TopicSettings.value(found, key).equals(all.get(key)))
+          && all.keySet().stream()
+              .allMatch(key -> TopicSettings.value(found, key).equals(all.get(key)))
           && TopicSettings.changes(all, found).isEmpty()) {
         inEffect.put(topic, all);
       }

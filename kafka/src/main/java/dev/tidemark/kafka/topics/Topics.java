@@ -14,6 +14,7 @@ import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.protocol.connection.RequiredRequests;
 import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.kafka.protocol.connection.Trimmer;
+import dev.tidemark.kafka.topics.TopicPolicy.Wish;
 import dev.tidemark.model.table.Placement;
 import java.util.Arrays;
 import java.util.Collection;
@@ -43,7 +44,6 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.tidemark.kafka.topics.TopicPolicy.Wish;
 import tools.jackson.core.JacksonException;
 
 /** Makes, finds, trims and deletes a pipeline's topics. Safe to share between threads. */
@@ -196,7 +196,12 @@ public final class Topics {
           placement.topic(),
           name ->
               new NewTopic(name, partitions, (short) layout.replicas())
-                  .configs(policy.fit(Wish.of(layout.replicas(), Map.of(), compaction.settings(name, options.topicSettings())))));
+                  .configs(
+                      policy.fit(
+                          Wish.of(
+                              layout.replicas(),
+                              Map.of(),
+                              compaction.settings(name, options.topicSettings())))));
     }
     return List.copyOf(topics.values());
   }
@@ -431,14 +436,16 @@ public final class Topics {
   /** Why Kafka would create no topic for a table, or none for the journal. */
   Optional<String> policyRefusal() {
     int replicas = replicas();
-    return Stream.of(wish(Topic.JOURNAL, replicas), Wish.of(replicas, Map.of(), options.topicSettings()))
+    return Stream.of(
+            wish(Topic.JOURNAL, replicas), Wish.of(replicas, Map.of(), options.topicSettings()))
         .flatMap(wish -> policy.refusal(policy.fit(wish), replicas).stream())
         .map(refusal -> String.valueOf(refusal.getMessage()))
         .findFirst();
   }
 
   private NewTopic fixed(Topic topic, Layout layout) {
-    return topic(names.of(topic), topic.partitions(layout.shards()), wish(topic, layout.replicas()));
+    return topic(
+        names.of(topic), topic.partitions(layout.shards()), wish(topic, layout.replicas()));
   }
 
   private Wish wish(Topic topic, int replicas) {
@@ -456,6 +463,7 @@ public final class Topics {
   }
 
   private NewTopic topic(String name, int partitions, Wish wish) {
-    return new NewTopic(name, partitions, (short) wish.replicas()).configs(policy.fit(wish, name, maker()));
+    return new NewTopic(name, partitions, (short) wish.replicas())
+        .configs(policy.fit(wish, name, maker()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -58,7 +59,8 @@ public final class TopicMetadata {
   /** Those of these topics that every broker knows, and that are not denied. */
   public static Set<String> present(BrokerClient brokerClient, List<String> topics) {
     Set<String> present = new HashSet<>(topics);
-    confirmed(brokerClient, topics).forEach(answer -> present.retainAll(answer.topicsByError(Errors.NONE)));
+    confirmed(brokerClient, topics)
+        .forEach(answer -> present.retainAll(answer.topicsByError(Errors.NONE)));
     return present;
   }
 
@@ -84,7 +86,10 @@ public final class TopicMetadata {
       // An address to bootstrap from has no id, and may stand for any broker.
       if (first != null && first.id() >= 0) {
         List<MetadataResponse> answers =
-            askAround(first, broker -> (MetadataResponse) brokerClient.call(broker, about(topics)));
+            askAround(
+                first,
+                broker -> (MetadataResponse) brokerClient.call(broker, about(topics)),
+                (broker, view) -> EligibleReplicas.areAlive(brokerClient, broker, view));
         if (!answers.isEmpty()) {
           return answers;
         }
@@ -93,9 +98,11 @@ public final class TopicMetadata {
     }
   }
 
-  /** Empty unless some of the answers {@link #confirmEachOther}. */
+  /** Empty unless some of the answers that count {@link #confirmEachOther}. */
   static List<MetadataResponse> askAround(
-      Node first, Function<Node, @Nullable MetadataResponse> ask) {
+      Node first,
+      Function<Node, @Nullable MetadataResponse> ask,
+      BiPredicate<Node, MetadataResponse> counts) {
     List<MetadataResponse> answers = new ArrayList<>();
     Map<Integer, List<Integer>> witnessIds = new HashMap<>();
     Set<Integer> asked = new HashSet<>();
@@ -110,7 +117,7 @@ public final class TopicMetadata {
       if (answer != null) {
         List<Node> witnesses = witnesses(answer);
         answers.add(answer);
-        if (!hasAbsentHeir(answer)) {
+        if (counts.test(next, answer)) {
           witnessIds.put(next.id(), witnesses.stream().map(Node::id).toList());
         }
         wanted.addAll(witnesses);
@@ -126,19 +133,6 @@ public final class TopicMetadata {
     return left.values().removeIf(ids -> !witnessIds.keySet().containsAll(ids))
         ? confirmEachOther(left)
         : !left.isEmpty();
-  }
-
-  /**
-   * Whether a replica that is dead in this view may lead by now. Once a leader is alone in sync
-   * where a write takes two, Kafka keeps the last one that left eligible, also while it is away.
-   */
-  private static boolean hasAbsentHeir(MetadataResponse answer) {
-    Set<Integer> living = answer.brokersById().keySet();
-    return answer.topicMetadata().stream()
-        .flatMap(topic -> topic.partitionMetadata().stream())
-        .filter(partition -> partition.inSyncReplicaIds.size() == 1)
-        .map(partition -> partition.replicaIds)
-        .anyMatch(replicas -> replicas.size() > 2 && !living.containsAll(replicas));
   }
 
   /** The living replicas in this view. Any broker may know a topic for which it has none. */

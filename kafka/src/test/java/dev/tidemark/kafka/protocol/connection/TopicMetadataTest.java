@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -27,7 +28,7 @@ class TopicMetadataTest {
     assertThat(leadersHeard(Set.of(0, 1, 3))).isEmpty();
 
     List<MetadataResponse> answers =
-        TopicMetadata.askAround(
+        askAround(
             new Node(0, "b0", 9092),
             broker ->
                 switch (broker.id()) {
@@ -51,7 +52,7 @@ class TopicMetadataTest {
   @Test
   void norDoTwoThatKnowOfOnlyOneOther() {
     List<MetadataResponse> answers =
-        TopicMetadata.askAround(
+        askAround(
             new Node(0, "b0", 9092),
             broker ->
                 broker.id() < 2 ? ledBy(0, List.of(0, 1, 2), 3) : ledBy(3, List.of(2, 3, 4), 5));
@@ -62,7 +63,7 @@ class TopicMetadataTest {
   @Test
   void evenIfThatOtherIsOutOfReach() {
     assertThat(
-            TopicMetadata.askAround(
+            askAround(
                 new Node(0, "b0", 9092),
                 broker -> broker.id() < 2 ? ledBy(0, List.of(0, 1, 2), 3) : null))
         .isEmpty();
@@ -72,7 +73,7 @@ class TopicMetadataTest {
   @Test
   void norDoTwoGroupsThatWereCutOffInTurn() {
     List<MetadataResponse> answers =
-        TopicMetadata.askAround(
+        askAround(
             new Node(0, "b0", 9092),
             broker ->
                 switch (broker.id()) {
@@ -82,14 +83,6 @@ class TopicMetadataTest {
                 });
 
     assertThat(leaders(answers)).isEmpty();
-  }
-
-  @Test
-  void norDoesALeaderWhoseFollowersMayHaveComeBack() {
-    MetadataResponse alone = ledBy(0, List.of(0, 3, 4), 2);
-    alone.data().topics().find("t").partitions().getFirst().setIsrNodes(List.of(0));
-
-    assertThat(TopicMetadata.askAround(new Node(0, "b0", 9092), _ -> alone)).isEmpty();
   }
 
   /** Each of the brokers 0 to 3 was cut off as it led, and the partition then moved on by one. */
@@ -105,7 +98,7 @@ class TopicMetadataTest {
       for (int first = 0; first < 7; first++) {
         List<Integer> heard =
             leaders(
-                TopicMetadata.askAround(
+                askAround(
                     new Node(first, "b" + first, 9092),
                     broker ->
                         (reachable >> broker.id() & 1) == 1 ? view.apply(broker.id()) : null));
@@ -116,6 +109,11 @@ class TopicMetadataTest {
         }
       }
     }
+  }
+
+  private static List<MetadataResponse> askAround(
+      Node first, Function<Node, MetadataResponse> ask) {
+    return TopicMetadata.askAround(first, ask, (_, _) -> true);
   }
 
   private static MetadataResponse without(MetadataResponse answer, Set<Integer> givenUp) {
@@ -132,7 +130,7 @@ class TopicMetadataTest {
     IntFunction<MetadataResponse> view =
         broker -> broker < 2 ? ledBy(0, formerReplicas, 5) : ledBy(3, replicas, 5);
     return leaders(
-        TopicMetadata.askAround(
+        askAround(
             new Node(0, "b0", 9092),
             broker -> reachable.contains(broker.id()) ? view.apply(broker.id()) : null));
   }

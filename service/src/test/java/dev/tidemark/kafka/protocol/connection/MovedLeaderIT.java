@@ -2,6 +2,7 @@ package dev.tidemark.kafka.protocol.connection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
@@ -33,8 +34,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -237,6 +240,37 @@ class MovedLeaderIT {
       assertThat(log.toString(UTF_8)).doesNotContain("ERROR", "WARN");
     } finally {
       System.setErr(console);
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  @Test
+  void aLeaderIsNotBelievedWhileADeadReplicaCouldReplaceIt(@TempDir Path directory)
+      throws Exception {
+    List<Broker> brokers =
+        Brokers.startCluster(directory, 3, Map.of("max.request.partition.size.limit", "1"));
+    Map<String, String> properties = Map.of("request.timeout.ms", "2000");
+    var options = new KafkaOptions("p", brokers.getFirst().bootstrap(), properties, 1, false);
+    try (Clients clients = new Clients(options);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", options.bootstrap()))) {
+      for (String inSync : List.of("2", "3")) {
+        var topic = new NewTopic("needs" + inSync, Map.of(0, List.of(0, 1, 2)));
+        admin
+            .createTopics(List.of(topic.configs(Map.of("min.insync.replicas", inSync))))
+            .all()
+            .get();
+      }
+      Function<List<String>, Set<String>> confirm =
+          names -> clients.brokerClients().use(on -> TopicMetadata.present(on, names));
+      List<String> both = List.of("needs2", "needs3");
+      brokers.getLast().close();
+      Observe.await(() -> retry(() -> clients.findLivingBrokers("needs2")).brokers().size() == 2);
+
+      assertThat(confirm.apply(List.of("needs2"))).containsExactly("needs2");
+      assertThatThrownBy(() -> confirm.apply(both)).hasMessageContaining("ask the replicas");
+      brokers.getLast().restart();
+      assertThat(retry(() -> confirm.apply(both))).containsAll(both);
+    } finally {
       brokers.forEach(Broker::close);
     }
   }
