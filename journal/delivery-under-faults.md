@@ -16,7 +16,11 @@ Nodes were killed and started, and `status` was run, at the moment of the fault.
 
 I suspected the wait for every living replica, wrongly. Kafka's admin client allows an hour for a handshake, so a paused broker used up each call, and stayed the client's choice. It now has the 1.5 s of the other clients.
 
-Two delays remain. In the third row the paused broker had been the active controller, and a starting node's trial of its topics' settings got no answer for 45 s. Skipping that trial where all topics exist might mend it. I did not find the cause of the 31 s in the second row.
+Two delays remained, with one cause. We suspected `confirmLeaders` and `commitAlone`, wrongly: in a run that took 53 s, thread dumps showed both nodes in the trial of their topics' settings, for three time-outs of 15 s.
+The broker that was away had been the active controller. Cutting off another took 13 s.
+
+A node now sends neither a trial nor a request to create for a fixed topic that has the settings that it wants. In one run, output then went on after 16, 14, 14 and 11 s, and the second and third broker were the active controller.
+`StartWithoutControllerIT` freezes the controller. Where a policy or an operator has changed those settings, the trial is still needed.
 
 ## Aborted records that expire unseen
 
