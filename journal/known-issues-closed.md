@@ -36,10 +36,10 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 12 | An old table's key gains trailing zeros | stop | `MovePlannerTest.soDoesATableWhoseEqualNumbersAreInDifferentLanes`. With one lane it is gone. The remedy passed on 0.4.0's topics, in `upgrade-partitions.sh apart`. |
 | 13 | A kept table is swapped in a gap | stop | `KeptRowsTest.aSwapInAGapIsRepairedThoughTheOldTableIsGone`, `EmptyingIT.aKeptNameThatIsTakenInAGapAsksWhatBecomesOfItsRows` |
 | 14 | A kept table's drop meets a loss in Kafka | stop | In two parts: `LostShardTest.itStopsAndThenGoesOnAboveTheBase`, `NewEpochIT.aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord`. The last report's figures may still be off, but it has an `error`. |
-| 15† | A drop just after the parent got `"keep"` | open | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`, `FamiliesIT.aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep`. Left: an attach, a detach and a drop between two lists. |
+| 15† | A drop just after the parent got `"keep"` | gone | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`, `FamiliesIT.aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep`, `RetirementsTest.evenIfTheTableIsDetachedBeforeItsDrop` |
 | 16 | A drop just after the parent got `"delete"` | gone | `RetirementsTest.itTakesItsParentsDelete` |
 | 17 | A kept table is dropped while not live | limit | `KeptRowsTest.earlyChangesReachTheTopicOfADroppedTable`, still marked |
-| 18 | A kept table is dropped in its new copy | open | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. Left: `debezium` loses all its rows if the copy follows a new epoch (`KeptDebtTest`, marked). |
+| 18 | A kept table is dropped in its new copy | remainder | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. So it is after a new epoch (`KeptDebtTest`, `KeptPartitionsIT`), and if [a second fault ends the copy](kept-rows.md#what-remains). |
 | 19 | A kept table's `TRUNCATE` lies in a gap | limit | `UnseenTruncateTest.itIsEmptiedAllTheSame`, still marked |
 | 20 | A kept table that 0.4.0 forgot | gone | `OldStateTest.keptRowsAreCountedInTheirTombstoneAndInANamesakeThatHasYetToStart`, `UpgradeIT.outputGoesOnAsThatReleaseWouldHave` |
 | 21 | Two roots exchange names | gone | `FamiliesIT.twoRootsExchangeTheirTopicsWithTheirNames` |
@@ -99,7 +99,7 @@ These guard less than their predecessors, or leave out a case that failed, and n
 3. **`Excuses.givenUp`** excuses a table's missed events and truncates for the whole run. It used to cover the shard, so it is also narrower.
 4. **`EventOracle`** gives an arrived table all of its shard's gaps, and skips the lanes of a report at position 0.
 5. **`Stops`** passes the halt of `new-epoch` by its text. A lost journal or an expired log, with any restart, excuses a halt of all. `Faults` counts a trim past an aborted offset as damage, which excuses a needless stop.
-6. **`FamilyOracle` on kept rows.** They may go after a gap, an unannounced drop or a move within the family. Each demands an `error`, except in a run that loses a history. It also allows the stop for `--keep-rows`, where it allowed none.
+6. **`FamilyOracle` on kept rows.** Its excuses are gone: a row that is removed after the detach must be put back by the end, also in a run that loses a history, and a leaf that lacks rows must say so. It allows the stop for `--keep-rows` after a detach, a gap, an unannounced drop or a lost history.
 7. **`PartitionTrees`** always begins with a leaf that matches the pattern, so seed 244616 cannot recur. It showed a change in the wrong topic. Whether a sink's rows would have been wrong was not found out.
 8. **`Secrets`** moves no secret in a table with no gate before the first list (seed 321115). It still draws more than at d5c6e607. `dropForgotten` and `dropDisguised` remove such secrets before a restore or a new epoch, so the waits of item 1 are hardly tried there.
 9. **`Oracle` and `FamilySimulation` after a lost history.** These draws are new, but a family's events are not checked in them, nor a `debezium` table's old rows under `"keep"` or after `--emptied`.
@@ -161,7 +161,7 @@ Those that give a wrong row, a lost event or a leak are also in [Known issues](.
 
 - Bounds are not compared, so a departed leaf that has failed holds back all new leaves of its family.
 - Without the triggers, a detached table can delete a sibling's key before the next list. 
-- After a loss, `"keep"` in `debezium` replaces rows without passing the barrier.
+- After a loss, `"keep"` in `debezium` replaces rows without passing the barrier. The merger [freezes the siblings](kept-rows.md) while a leaf pays its debt.
 - An archived tombstone keeps only the latest placement. `Placement.partitions` is stored and unused.
 - The simulator does not catch the removal of the wait for a lagging catch-all, or of `Departures.exposed`. 
 

@@ -76,7 +76,6 @@ It let a start's gap grow to its barrier only if the gap began at 0. And it had 
 - Real damage to a table cannot be replayed. If its shard then commits inside a transaction, which takes one of minutes, and is taken over before that ends, the shard halts. The cure would be to save the damage with the place.
 - The search for a head ends after 1,000 batches, as a Kafka that has gone back has none to be found. More late batches than that still cost a halt or a gap.
 - A route with no gate still means that a table is older than the exclusions, which is inferred and not recorded. A relay that is paused between a new table's gate and its route, until the table has been dropped and forgotten, could leave one while that log can still be read again.
-- A kept catch-all that is detached after its move within the family has been decided has its rows deleted from the root's topic. `FamilyOracle` allows that, as it was not live.
 - If both Kafka and the source are restored, only the operator's clock puts the base above the lost `seq`s. The bench's store keeps no base.
 
 ## The last sweep
@@ -89,4 +88,4 @@ The first three failed at 163ee8ba too, and passed there with the fixes below, w
 | 62113 | The oracle's. A swap gives a keyless table new lane columns by `Mark.Created`, and the oracle goes by the old ones. We first took it for a lost event. | Pass that mark's capture to `LaneFunctions.named`. |
 | 91949 | The simulator's. It drew a patience of 0, so the merger made 14,505 commits inside transactions, and went live only after 165 s. | At least 100 ms once the faults are over. |
 | 99045 | The product's. `Takeover.checkParkedStart` gives up all of a shard's parked records when one table's are lost. | Fail only the tracks whose backlog begins before the start. |
-| 15491, 27451, 50336 | Rows go that a detached partition was to leave. The last two match `KeptDebtTest`. The first is a truncate, for a partition that is detached just after a new epoch. Its cause was not proved. | |
+| 15491, 27451, 50336 | Rows go that a detached partition was to leave. The last two match `KeptDebtTest`. The first is a truncate, for a partition that is detached just after a new epoch. | [Kept rows go only for a stored copy](kept-rows.md). |

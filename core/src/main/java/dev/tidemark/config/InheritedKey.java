@@ -20,7 +20,7 @@ public final class InheritedKey<T> {
   }
 
   /** {@code parents} begins with the nearest. */
-  Optional<T> of(TableName table, List<TableName> parents) {
+  public Optional<T> of(TableName table, List<TableName> parents) {
     return section(table, parents).map(section -> requireNonNull(bySection.get(section)));
   }
 

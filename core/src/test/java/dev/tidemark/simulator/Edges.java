@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Checks that a table's records in a topic end where it is attached or detached. */
 final class Edges {
@@ -22,14 +23,17 @@ final class Edges {
   private final Set<Truncate> truncates = new HashSet<>();
   private final Map<TableName, Set<Slice>> kept = new HashMap<>();
 
-  /** The leaves whose move within their family was decided before their detach was seen. */
-  final Set<TableName> rejoined = new HashSet<>();
+  /** Each leaf's rows in its root's topic, by its own records. */
+  private final Map<TableName, Set<Slice>> held = new HashMap<>();
 
-  /** The leaves that have lost rows which were to stay. */
-  final Set<TableName> lacking = new HashSet<>();
+  /** The rows that were to stay, and have been removed since the detach and not put back. */
+  private final Map<TableName, Set<Slice>> taken = new HashMap<>();
 
-  /** The leaves that have been retired with an error since their detach. */
+  /** The leaves that have said since their detach that they lack rows. */
   final Set<TableName> reported = new HashSet<>();
+
+  /** The names under which a table has been detached. */
+  final Set<TableName> detached = new HashSet<>();
 
   void changed(Database.Half half, boolean attached) {
     changes.merge(half, attached, (one, other) -> one.equals(other) ? one : null);
@@ -42,13 +46,12 @@ final class Edges {
   /** These rows, in place of any others of this name, must stay in the root's topic. */
   void keep(TableName table, Collection<Slice> rows) {
     kept.put(table, Set.copyOf(rows));
-    rejoined.remove(table);
-    lacking.remove(table);
+    taken.remove(table);
     reported.remove(table);
   }
 
   /** For a record of a table's topic, which takes these rows from a sink. */
-  void check(Oracle.Sent sent, Collection<Slice> removed, boolean mayNotBeLive) {
+  void check(Oracle.Sent sent, Collection<Slice> removed) {
     OutputRow row = sent.row();
     TableName table = sent.id().table();
     boolean ofRoot = !sent.placement().topic().equals("simulated." + table);
@@ -63,12 +66,28 @@ final class Edges {
             changes.getOrDefault(half, ofRoot) == ofRoot, "a change in another's topic: %s", sent);
       }
     }
-    if (ofRoot && removed.stream().anyMatch(kept.getOrDefault(table, Set.of())::contains)) {
-      require(
-          mayNotBeLive || rejoined.contains(table),
-          "it removes rows that a detached partition was to leave: %s",
-          sent);
-      lacking.add(table);
+    if (ofRoot) {
+      Set<Slice> present = held.computeIfAbsent(table, _ -> new HashSet<>());
+      Set<Slice> gone = taken.computeIfAbsent(table, _ -> new HashSet<>());
+      removed.forEach(present::remove);
+      removed.stream().filter(kept.getOrDefault(table, Set.of())::contains).forEach(gone::add);
+      if (row.after() != null) {
+        present.add(row.after());
+        gone.remove(row.after());
+      }
     }
+  }
+
+  /** A leaf may lack only rows that its topic did not have at its detach, and must say so. */
+  void settled(Predicate<TableName> hasLastReport) {
+    taken.forEach((table, rows) ->
+        require(rows.isEmpty(), "%d rows are gone that %s was to leave", rows.size(), table));
+    kept.forEach((table, rows) ->
+        require(
+            reported.contains(table)
+                || hasLastReport.test(table)
+                || held.getOrDefault(table, Set.of()).containsAll(rows),
+            "%s has left only some of its rows, and has not said so",
+            table));
   }
 }

@@ -38,7 +38,7 @@ final class FamilyOracle implements Judge {
   private final World world;
   private final Database database;
   private final Setup setup;
-  private final Set<Placement.Id> joined = new HashSet<>();
+
   private final Map<Oracle.LaneId, List<Oracle.Sent>> records = new HashMap<>();
   private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
   private final Map<Run, Long> seqs = new HashMap<>();
@@ -52,6 +52,9 @@ final class FamilyOracle implements Judge {
 
   /** Whether a delete may hit another leaf's row, if that is emitted again afterwards. */
   boolean mayBeLate;
+
+  /** Whether a history was lost, across which a root's new name looks like a detach. */
+  boolean hasLost;
 
   final Edges edges = new Edges();
 
@@ -124,32 +127,39 @@ final class FamilyOracle implements Judge {
         sent);
   }
 
-  /**
-   * After a gap or an unannounced drop a catch-all is copied again, and may not be live at its
-   * detach. It must then say so.
-   */
   private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
-    edges.check(
-        sent, setup.keepsOnDrop() ? removed : List.of(), mayBeLate || database.expiredMicros >= 0);
+    edges.check(sent, setup.keepsOnDrop() ? removed : List.of());
   }
 
   @Override
   public void reported(ShardProgress report, long boot) {
     world.trace(report);
     for (LaneProgress lane : report.lanes()) {
-      boolean mayAsk = asksAboutKeptRows(lane) && (mayBeLate || database.expiredMicros >= 0);
+      TableName name = lane.placement().table();
+      boolean mayAsk =
+          asksAboutKeptRows(lane)
+              && setup.keepsOnDrop()
+              && (mayBeLate
+                  || database.expiredMicros >= 0
+                  || (lane.error().contains("not live")
+                      && (edges.detached.contains(name) || hasLost)));
       require(
           lane.state() != TableState.FAILED || lane.retry() || mayAsk, "failed: %s", lane.error());
       if (lane.gap() != null) {
         gaps.computeIfAbsent(lane.placement().table(), _ -> new HashSet<>()).add(lane.gap());
       }
-      if (lane.placement().version() > 0
-          && !lane.placement().parents().isEmpty()
-          && joined.add(lane.placement().id())) {
-        edges.rejoined.add(lane.placement().table());
+      if (mayAsk) {
+        world.count("leaf asks whether its rows stay");
       }
-      if (lane.state() == TableState.RETIRED && lane.error() != null) {
-        edges.reported.add(lane.placement().table());
+      if (lane.replacing() && lane.eventsTo() != null && edges.detached.contains(name)) {
+        world.count("copy after a detach");
+      }
+      // An error with no stop will do only for a table that is gone.
+      if (mayAsk
+          || (lane.state() == TableState.RETIRED
+              && lane.error() != null
+              && database.find(name).isEmpty())) {
+        edges.reported.add(name);
       }
       if (lane.placement().version() > 0 && lane.state() == TableState.LIVE) {
         world.count("live after a move");
@@ -164,6 +174,10 @@ final class FamilyOracle implements Judge {
 
   /** Once all is live, and nothing has been written since the reports. */
   void settled() {
+    // A new epoch itself ends a table that is gone, with an error that no shard reports.
+    if (setup.keepsOnDrop()) {
+      edges.settled(name -> hasLost && database.find(name).isEmpty());
+    }
     Map<String, Set<Slice>> expected = new TreeMap<>();
     for (Relation table : database.relations) {
       TableName root = table.parents.isEmpty() ? table.name : table.parents.getLast();
@@ -191,10 +205,7 @@ final class FamilyOracle implements Judge {
 
   /** Each change above the position is one event, unless it lies in a gap that has a cause. */
   void checkEvents(long fromPos, Predicate<TableName> mayHaveGaps) {
-    require(
-        edges.reported.containsAll(edges.lacking),
-        "kept rows went with no error: %s",
-        edges.lacking);
+
     gaps.forEach(
         (table, own) -> require(mayHaveGaps.test(table), "%s has the gaps %s", table, own));
     events.forEach((event, told) -> {

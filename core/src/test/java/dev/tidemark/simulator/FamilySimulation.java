@@ -79,7 +79,7 @@ final class FamilySimulation {
     repeat(world.pick(List.of(150, 600, 2000)), this::alter);
     repeat(world.pick(List.of(400, 1500, 20_000)), this::fail);
     repeat(world.pick(List.of(300, 20_000)), this::holdUp);
-    repeat(2000, losses::lose);
+    repeat(2000, this::lose);
     world.runUntil(() -> false, 4000 + world.random.nextInt(8000));
     world.stormy = false;
     resume();
@@ -90,6 +90,11 @@ final class FamilySimulation {
       oracle.checkEvents(
           livePos, name -> database.expiredMicros >= 0 || trees.disturbed.contains(name));
     }
+  }
+
+  private void lose() {
+    losses.lose();
+    oracle.hasLost = losses.hasLost;
   }
 
   private void alter() {

@@ -382,10 +382,11 @@ final class Oracle implements Judge {
                   && lane.earlySeq() <= undoneEarlySeqs.getOrDefault(id, 0L)),
           "progress is ahead of early: %s",
           lane);
-      // A lane that has started blank counts nothing until its start has been delivered.
+      // A lane that has started blank counts nothing until its jump has been delivered.
       boolean blank =
           excuses.hasBeenBlank(report.shard())
               && (lane.settings() == null
+                  || (lane.replacing() && lane.disowned() && lane.freshSeq() == 0)
                   || (lane.parked() != null
                       && lane.seq() == (earlier == null ? 0 : earlier.seq())));
       require(

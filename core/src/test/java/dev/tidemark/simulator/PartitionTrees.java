@@ -178,6 +178,7 @@ final class PartitionTrees {
     if (settled) {
       edges.keep(table.name, table.logged.values());
     }
+    edges.detached.add(table.name);
     world.count("detached");
     // As an archive job does.
     switch (world.random.nextInt(6)) {

@@ -22,8 +22,7 @@ record Generation(int epoch, long pos, boolean retracting) {
     List<LaneProgress> lanes = progress.lanes(placement);
     if (!sameEpoch
         || lanes.size() < placement.lanes()
-        || lanes.stream()
-            .anyMatch(lane -> lane.generation() != pos || lane.retracting() != retracting)) {
+        || lanes.stream().anyMatch(lane -> !includes(lane))) {
       return Optional.empty();
     }
     List<Repair.Records> records = new ArrayList<>();
@@ -39,5 +38,11 @@ record Generation(int epoch, long pos, boolean retracting) {
       }
     }
     return Optional.of(new Repair(records, digest, retracting, null));
+  }
+
+  /** A lane that has deleted its old rows for this copy reports the position of that. */
+  private boolean includes(LaneProgress lane) {
+    return lane.retracting() == retracting
+        && (lane.generation() == pos || (lane.replacing() && lane.generation() > pos));
   }
 }

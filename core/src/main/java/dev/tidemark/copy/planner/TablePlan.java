@@ -189,7 +189,12 @@ final class TablePlan {
 
   /** The old rows go once the new are stored, which a lone chunk is only if they go at once. */
   private boolean mustStoreItsRead() {
-    return table.replacing() && !(tiny() && table.capture().settings().format().hasTruncate());
+    Placement placement = table.capture().placement();
+    boolean replacing =
+        table.replacing()
+            || (placement.lanes() > 1
+                && progress.lanes(placement).stream().anyMatch(LaneProgress::replacing));
+    return replacing && !(tiny() && table.capture().settings().format().hasTruncate());
   }
 
   /** A chunk would be lost on a lane that is still deleting the rows that it replaces. */
@@ -202,8 +207,14 @@ final class TablePlan {
       return false;
     }
     List<LaneProgress> lanes = progress.lanes(capture.placement());
-    return lanes.stream()
-        .anyMatch(lane -> lane.retracting() || lane.generation() != lanes.getFirst().generation());
+    boolean begun =
+        lanes.stream().anyMatch(lane -> lane.replacing() && lane.generation() > generation);
+    return progress.pos(capture.placement()) < generation
+        || lanes.stream().anyMatch(LaneProgress::retracting)
+        || (!table.scans().isEmpty()
+            && lanes.stream()
+                .filter(lane -> lane.replacing() && lane.generation() == generation)
+                .anyMatch(lane -> begun || lane.disowned()));
   }
 
   /** Whether there may be a scan of this table, whose runs must be left alone. */

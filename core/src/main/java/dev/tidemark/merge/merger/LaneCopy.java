@@ -49,6 +49,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
       long estimatedBytes,
       long estimatedRows) {}
 
+  /** The entry of its table's detach, from which a stored copy takes no more changes. */
+  record CutOff(long pos, long entry) {}
+
   /**
    * @param truncatedBy the transaction whose truncate began the generation, or zero
    */
@@ -61,12 +64,14 @@ final class LaneCopy implements CopyView, AutoCloseable {
       long copiedRows,
       long copiedBytes,
       Windows.Saved windows,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CutOff cutOff) {
 
     static Saved start(Terms terms) {
       boolean readsNothing = terms.mode() == Mode.RETRACT;
       long barrier = readsNothing ? 0 : UNKNOWN;
-      return new Saved(terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0);
+      return new Saved(
+          terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0, null);
     }
 
     /**
@@ -76,7 +81,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     static Saved afterTruncate(Terms terms, @Nullable Saved ended, long txid) {
       long barrier = ended == null ? 0 : ended.barrier();
       boolean past = ended == null || ended.pastBarrier();
-      return new Saved(terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid);
+      return new Saved(terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid, null);
     }
   }
 
@@ -92,6 +97,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private final Map<Point, List<String>> regionPoints = new TreeMap<>();
   private final long truncatedBy;
   private Mode mode;
+  private @Nullable CutOff cutOff;
   private long barrier;
   private boolean pastBarrier;
   private int scanPercent;
@@ -119,6 +125,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     axis = new ValueAxis(capture.shape(), capture.chunkColumns());
     coverage = new Coverage(axis, saved.covered());
     truncatedBy = saved.truncatedBy();
+    cutOff = saved.cutOff();
     barrier = saved.barrier();
     pastBarrier = saved.pastBarrier();
     copiedRows = saved.copiedRows();
@@ -138,7 +145,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
         copiedRows,
         copiedBytes,
         windows.save(),
-        truncatedBy);
+        truncatedBy,
+        cutOff);
   }
 
   /** Takes its place under a shape in which the rows mean the same. */
@@ -153,6 +161,21 @@ final class LaneCopy implements CopyView, AutoCloseable {
   /** The rows that it is to replace are gone. */
   void goOnFresh() {
     mode = Mode.FRESH;
+  }
+
+  void cutOff(CutOff at) {
+    cutOff = at;
+  }
+
+  boolean isCutOff() {
+    return cutOff != null;
+  }
+
+  /** Whether this entry of the present transaction bears on it. */
+  boolean takes(long entry) {
+    return cutOff == null
+        || shard.pos() < cutOff.pos()
+        || (shard.pos() == cutOff.pos() && entry < cutOff.entry());
   }
 
   LaneProgress.Frozen frozen() {
@@ -224,6 +247,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   private boolean counts(long read, Token token) {
     return windows.isOpen(read)
+        && (cutOff == null || scans().stream().anyMatch(scan -> scan.token().equals(token)))
         && token.seesAllBelow(barrier)
         && (truncatedBy == 0 || token.sees(truncatedBy));
   }

@@ -119,7 +119,13 @@ final class LaneEmitter {
    * @param early the shape of early records, if it is another than that of the table's topic
    */
   void schema(Lane lane, @Nullable Shape early) {
-    shard.output.schema(lane.describingEarly(earlySeq + 1, early), seq + 1, shard.pos());
+    schema(lane, early, 0);
+  }
+
+  /** For records that will follow a jump to this base. */
+  void schema(Lane lane, @Nullable Shape early, long base) {
+    shard.output.schema(
+        lane.describingEarly(earlySeq + 1, early), Math.max(seq, base) + 1, shard.pos());
   }
 
   void raiseSeq(long base) {

@@ -4,6 +4,7 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Tombstone;
 import java.util.Optional;
@@ -40,7 +41,7 @@ final class LaneLifecycle {
       case Mark.Scanned scan -> scanned(lane, scan);
       case Mark.Fold fold ->
           lane.copies().forEach(copy -> copy.windows.branch(fold.read(), fold.scan()));
-      case Mark.GiveUp giveUp -> lane.copies().forEach(copy -> copy.windows.close(giveUp.read()));
+      case Mark.GiveUp giveUp -> giveUp(lane, giveUp.read());
       case Mark.Regions regions ->
           copyOf(lane, regions.generation()).ifPresent(copy -> copy.cut(regions.bounds()));
       case Mark.Stale stale -> stale(lane, stale);
@@ -57,7 +58,7 @@ final class LaneLifecycle {
           lane.move(new Work.Failed(refuse.reason(), refuse.retry(), refuse.relation()));
         }
       }
-      case Mark.Retire retire -> retire(lane, retire);
+      case Mark.Retire retire -> LaneRetirer.retire(lane, retire);
       case Mark.Forget forget -> Tombstones.forget(lane, forget.tombstone());
       case Mark.Revive revive -> {
         Tombstones.revive(lane, revive.tombstone());
@@ -65,12 +66,7 @@ final class LaneLifecycle {
           lane.note(Events.Simple.AWAIT);
         }
       }
-      case Mark.Resnapshot resnapshot -> {
-        if (resnapshot.keepsRows() != null && lane.work().awaitsOperator()) {
-          lane.output.note(resnapshot.keepsRows() ? Rows.Fact.DROP : Rows.Fact.DISOWNED);
-        }
-        approve(lane);
-      }
+      case Mark.Resnapshot resnapshot -> resnapshot(lane, resnapshot.keepsRows());
       case Mark.FreshCopy fresh -> freshCopy(lane, fresh);
 
       case Mark.Obsolete _ -> {}
@@ -127,9 +123,28 @@ final class LaneLifecycle {
     }
   }
 
+  private static void giveUp(LaneState lane, long read) {
+    lane.copies().forEach(copy -> copy.windows.close(read));
+    if (lane.copies().anyMatch(copy -> copy.isCutOff() && copy.scans().isEmpty())) {
+      lane.freeze();
+    }
+  }
+
+  private static void resnapshot(LaneState lane, @Nullable Boolean keepsRows) {
+    if (keepsRows != null && lane.work().awaitsOperator()) {
+      lane.output.note(keepsRows ? Rows.Fact.DROP : Rows.Fact.DISOWNED);
+      if (lane.verdict().question().isPresent()) {
+        lane.setVerdict(keepsRows ? Verdict.SETTLED : Verdict.DELETE);
+        // Rows can stay even if something keeps them from being repaired or deleted.
+        lane.move(Work.Step.APPROVE);
+      }
+    }
+    approve(lane);
+  }
+
   private static void scanned(LaneState lane, Mark.Scanned scan) {
     LaneCopy copy = lane.copy();
-    if (copy != null) {
+    if (copy != null && !copy.isCutOff()) {
       copy.windows.scanned(scan);
       if (copy.replacing() && copy.counts(scan) && lane.retraction() == null) {
         LaneStarter.replace(lane);
@@ -183,6 +198,9 @@ final class LaneLifecycle {
         lane.move(Work.Step.REOPEN);
       }
       lane.follow(created.capture(), new Events.Birth(relation, created.late(), created.renamed()));
+      lane.setVerdict(
+          lane.verdict()
+              .afterBirth(!Attachment.NONE.equals(created.capture().shape().attachment())));
       lane.output.jumpEarly();
       lane.output.describe(created.capture());
     }
@@ -261,85 +279,11 @@ final class LaneLifecycle {
     }
   }
 
-  private static void retire(LaneState lane, Mark.Retire retire) {
-    LaneOutput output = lane.output;
-    boolean retired = lane.work() instanceof Work.Retired;
-    if (lane.generation() > retire.basis()
-        || isOlderThanItsTable(lane, retire.listedAfter())
-        || (!retire.empties() && (retired || isFinishing(lane)))) {
-      return;
-    }
-    // Across a lost history, nothing tells a kept table's new name from its drop.
-    if (output.isInherited() && (!retire.empties() || (output.keepsOnDrop() && !retire.moves()))) {
-      if (retire.moves() || retire.listedAfter() != null) {
-        output.forgive();
-      }
-      lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
-      lane.move(
-          new Work.Retired(
-              retire.listedAfter() != null || (retire.moves() && lane.placement.isTiedLeaf())));
-      return;
-    }
-    agreeOnRows(lane, retire.written());
-    if (retire.empties() && output.isStarted()) {
-      output.note(Rows.Fact.DISOWNED);
-    }
-    boolean kept = !retire.empties() && retire.listedAfter() != null;
-    boolean leavesRows =
-        kept || (!retire.empties() && retire.moves() && lane.placement.isTiedLeaf());
-    if (leavesRows) {
-      output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
-    }
-    boolean whole =
-        output.rows() == Rows.DROPPED
-            && !(output.count() instanceof Count.GivenUp)
-            && (!lane.hasTable() || output.isOf(lane.table().capture().shape().relation()));
-    if (!retired) {
-      lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
-    }
-    boolean empties = retire.empties() || lane.owesDeletes();
-    Optional<String> obstacle = output.obstacle().filter(_ -> empties);
-    if (obstacle.isPresent()) {
-      lane.stop(obstacle.get());
-    } else if (empties && !emptyForGood(lane)) {
-      lane.dropCopies();
-      lane.beginRetraction();
-    } else {
-      if (kept && output.isStarted()) {
-        output.setCapture(output.capture().keepingOnDrop());
-      }
-      if (output.count() instanceof Count.GivenUp given
-          && given.seqBase() > output.emitter.save().seq()) {
-        // Its tombstone, and its schemas, must lie above the seqs that were lost.
-        output.leave();
-        if (output.isStarted()) {
-          output.describe(output.capture());
-        }
-      }
-      lane.move(new Work.Retired(leavesRows && !whole));
-    }
-  }
-
-  /** A lane that has only inherited its rows takes their table as its own. */
-  private static boolean emptyForGood(LaneState lane) {
-    boolean isEmpty = lane.output.empty(new LaneOutput.Cause.Retire());
-    if (lane.output.isStarted() && !lane.hasTable()) {
-      lane.setTable(lane.output.capture());
-      lane.shard.mustSave = true;
-    }
-    return isEmpty;
-  }
-
   /** A commit is in the log before a list shows it. An id beyond this mark's says nothing. */
-  private static boolean isOlderThanItsTable(LaneState lane, @Nullable Token list) {
+  static boolean isOlderThanItsTable(LaneState lane, @Nullable Token list) {
     return list != null
         && lane.alteredBy() != 0
         && lane.alteredBy() < lane.shard.transaction.txid()
         && !list.sees(lane.alteredBy());
-  }
-
-  /** Whether its table is dropped, and its copy goes on from what was read before. */
-  private static boolean isFinishing(LaneState lane) {
-    return lane.copy() != null && !lane.events().following();
   }
 }

@@ -48,9 +48,12 @@ final class LaneMerger {
   /** Puts back into the windows a change that was merged before the lane's state was saved. */
   static void restore(LaneState lane, Entry.Row row) {
     LaneCopy copy = lane.copy();
-    if (copy != null && lane.isOf(row.relation()) && lane.shard.pos() >= copy.generation()) {
-      Half before = half(lane, row.before());
-      Half after = half(lane, row.after());
+    if (copy != null
+        && lane.isOf(row.relation())
+        && lane.shard.pos() >= copy.generation()
+        && copy.takes(row.number())) {
+      Half before = half(lane, copy, row.before());
+      Half after = half(lane, copy, row.after());
       if (before != null && !before.covered()) {
         copy.windows.restore(before.hash(), -1, before.image());
       }
@@ -84,8 +87,8 @@ final class LaneMerger {
     Half before;
     Half after;
     try {
-      before = half(lane, row.before());
-      after = half(lane, row.after());
+      before = half(lane, openCopy(lane), row.before());
+      after = half(lane, openCopy(lane), row.after());
     } catch (UnorderedValueException | BlobValueException e) {
       // The value has no place in its column's order, so we cannot tell whether it is covered. A
       // lane that is frozen or stopped covers nothing, so the change then goes to early.
@@ -94,8 +97,8 @@ final class LaneMerger {
       } else {
         lane.freeze();
       }
-      before = half(lane, row.before());
-      after = half(lane, row.after());
+      before = half(lane, null, row.before());
+      after = half(lane, null, row.after());
     }
     LaneEmitter emitter = lane.output.emitter;
     boolean early = keepIfUncovered(lane, before, -1);
@@ -116,8 +119,15 @@ final class LaneMerger {
     return capture.settings().format() == Format.DEBEZIUM && !capture.shape().key().isEmpty();
   }
 
+  /** The copy that takes its changes, if any. */
+  private static @Nullable LaneCopy openCopy(LaneState lane) {
+    LaneCopy copy = lane.copy();
+    return copy == null || copy.isCutOff() ? null : copy;
+  }
+
   /** Null if there is no such half, or it belongs to another lane. */
-  private static @Nullable Half half(LaneState lane, @Nullable Slice image) {
+  private static @Nullable Half half(
+      LaneState lane, @Nullable LaneCopy copy, @Nullable Slice image) {
     if (image == null) {
       return null;
     }
@@ -126,7 +136,6 @@ final class LaneMerger {
     if (hasher.lane(image, hash, lane.placement.lanes()) != lane.index) {
       return null;
     }
-    LaneCopy copy = lane.copy();
     return new Half(image, hash, copy == null ? lane.isLive() : copy.covers(image, hash));
   }
 
@@ -134,7 +143,7 @@ final class LaneMerger {
     if (half == null || half.covered()) {
       return false;
     }
-    LaneCopy copy = lane.copy();
+    LaneCopy copy = openCopy(lane);
     if (copy != null) {
       copy.windows.add(half.hash(), count, half.image());
       copy.weigh(count, half.image());
@@ -177,8 +186,8 @@ final class LaneMerger {
     output.note(Rows.Fact.WRITTEN);
     if (!copy.retracting()) {
       lane.note(Events.Simple.BARRIER);
-      if (!lane.events().following()) {
-        // The drop may have come before the first of these rows.
+      if (lane.isFinishing()) {
+        // The drop or detach may have come before the first of these rows.
         output.note(Rows.Fact.DROP);
       }
     }
@@ -242,10 +251,10 @@ final class LaneMerger {
       } else {
         LaneStarter.replaced(lane);
       }
-    } else if (lane.events().following()) {
+    } else if (!lane.isFinishing()) {
       lane.complete();
     } else {
-      // It was dropped meanwhile, and the window had every change up to there.
+      // It was dropped or detached meanwhile, and the window had every change up to there.
       lane.output.note(Rows.Fact.CONFIRMED);
       lane.output.note(Rows.Fact.DROP_WHILE_LIVE);
       lane.freeze();

@@ -34,7 +34,7 @@ final class LaneOutput {
   /**
    * @param capture of the topic's latest records; null until the lane has been started
    * @param freshSeq where it last began to count afresh, with earlier rows left standing; or zero
-   * @param inherited the capture of its {@link Debt}, until a mark has settled that
+   * @param inherited the capture of its {@link Debt}, until that is paid or forgiven
    * @param first whether no row precedes its fresh seq after all
    */
   record Saved(
@@ -110,9 +110,27 @@ final class LaneOutput {
 
   /** The rows of its debt are to stay, as those of a dropped table. */
   void forgive() {
+    if (count instanceof Count.GivenUp && !isStarted()) {
+      count = new Count.Exact();
+    } else if (count instanceof Count.GivenUp && !hasTruncate()) {
+      // No later mark brings a base to a lane that knows its table.
+      leave();
+      describe(capture());
+    }
     inherited = null;
     rows = Rows.DROPPED_IN_DOUBT;
-    count = count instanceof Count.GivenUp ? new Count.Exact() : count;
+  }
+
+  /** The rows of its debt stand as this table's, until a stored copy replaces them. */
+  void adopt(Capture table) {
+    setCapture(table);
+    rows = Rows.OUTDATED;
+    jumpEarly();
+  }
+
+  /** Whether it has a debt, and no record since. */
+  boolean hasOnlyItsDebt() {
+    return inherited != null && freshSeq == 0;
   }
 
   Lane lane() {
@@ -180,6 +198,9 @@ final class LaneOutput {
       case Count.Lost(String reason, _, _) -> Optional.of(reason);
       case Count.Unreadable _ when !capture().takesTruncate() || mayFollowKeptRows() ->
           Optional.of(UNDELETABLE);
+      // Its deletes would end in the same stop, with no copy to follow them.
+      case Count.GivenUp _ when inherited != null && rows == Rows.OUTDATED && isDoubted() ->
+          Optional.of(UNDELETABLE);
       default -> Optional.empty();
     };
   }
@@ -212,14 +233,14 @@ final class LaneOutput {
   boolean empty(Cause cause) {
     boolean clear = rows == Rows.NONE && count instanceof Count.Exact;
     Capture next = cause instanceof Cause.Start start ? start.next() : inherited;
-    if (next != null && (!isStarted() || (clear && owesTruncate(next)))) {
+    if (next != null && (!isStarted() || hasOnlyItsDebt() || (clear && owesTruncate(next)))) {
       jumpEarly();
       // A truncate must have a schema, and the lane has none in a format with truncates.
       setCapture(next);
       if (hasTruncate()) {
         jump();
         emitter.schema(lane(), null);
-        return truncate(false);
+        return truncate(cause instanceof Cause.Truncate);
       }
     }
     if (cause instanceof Cause.Truncate) {
@@ -227,6 +248,7 @@ final class LaneOutput {
       return truncate(true);
     }
     if (clear || !isStarted()) {
+      inherited = null;
       return true;
     }
     if (hasTruncate() || count instanceof Count.Unreadable) {
@@ -234,7 +256,9 @@ final class LaneOutput {
       return truncate(false);
     }
     if (count instanceof Count.GivenUp given) {
+      Capture debt = inherited;
       leave();
+      inherited = debt;
       emitter.schema(lane(), null);
 
       if (capture().shape().key().isEmpty()
@@ -250,6 +274,7 @@ final class LaneOutput {
 
   /** The deletes that {@link #empty} has called for are out. */
   void retracted() {
+    inherited = null;
     if (count instanceof Count.GivenUp given && given.records().partial()) {
       // The deletes are for the sinks that skip a truncate event, which must follow.
       emitter.countAfresh();
@@ -288,7 +313,7 @@ final class LaneOutput {
 
   /** Records from here on have this capture. The caller tells consumers of any new schema. */
   void setCapture(Capture capture) {
-    inherited = null;
+    inherited = inherited == null ? null : capture;
     lane = new Lane(capture, index, capture.settings().format().hasTruncate() ? 0 : freshSeq);
   }
 
@@ -298,7 +323,9 @@ final class LaneOutput {
     Shape shape = own.capture().shape();
     boolean alike =
         shape.columns().equals(early.shape().columns()) && shape.key().equals(early.shape().key());
-    emitter.schema(own, alike ? null : early.shape());
+    long base =
+        isStarted() && isInherited() && count instanceof Count.GivenUp given ? given.seqBase() : 0;
+    emitter.schema(own, alike ? null : early.shape(), base);
   }
 
   private void jump() {
@@ -317,6 +344,7 @@ final class LaneOutput {
   }
 
   private void cleared() {
+    inherited = null;
     emitter.countAfresh();
     rows = Rows.NONE;
     count = new Count.Exact();

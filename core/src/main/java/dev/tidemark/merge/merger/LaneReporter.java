@@ -19,7 +19,11 @@ final class LaneReporter {
     LaneCopy copy = lane.copies().findFirst().orElse(null);
     Work.Failed failure = lane.work() instanceof Work.Failed failed ? failed : null;
     Capture capture =
-        copy != null ? copy.capture() : lane.output.isStarted() ? lane.output.capture() : null;
+        copy != null
+            ? copy.capture()
+            : lane.output.isStarted() && !lane.output.hasOnlyItsDebt()
+                ? lane.output.capture()
+                : null;
     return new LaneProgress(
         lane.placement,
         lane.index,
@@ -58,6 +62,9 @@ final class LaneReporter {
         lane.hasTable() && lane.events().left(Events.Departure.DROPPED)
             ? lane.table().capture().shape().attachment()
             : null;
+    if (last != null && !lane.passedParents().isEmpty()) {
+      last = last.under(lane.passedParents());
+    }
     return last == null || last.parents().isEmpty() ? null : last;
   }
 

@@ -35,7 +35,7 @@ final class LaneStarter {
     LaneOutput output = lane.output;
     // A debt's report has no settings, so the mark may lack a "keep" that only the lane knew of.
     Capture next =
-        output.isInherited() && output.keepsOnDrop()
+        output.isInherited() && !output.isStarted() && output.keepsOnDrop()
             ? start.capture().keepingOnDrop()
             : start.capture();
     // Without truncates, only a lane with rows of its own has any to delete.
@@ -66,6 +66,7 @@ final class LaneStarter {
       lane.note(new Events.Break(0));
     }
     lane.follow(next, new Events.Start(!start.late() && !rebased && lane.generation() == 0));
+    lane.setVerdict(Verdict.OPEN);
     if (isDroppedUnseen(lane, start)) {
       output.note(Rows.Fact.DROP);
     }
@@ -74,8 +75,14 @@ final class LaneStarter {
         : output.rows() != Rows.NONE) {
       output.leave();
     }
+    if (output.isInherited() && next.settings().keepOnDrop() && output.rows() != Rows.OWED) {
+      output.adopt(next);
+    }
     boolean mustEmpty = mustEmpty(lane, next, hadRows);
-    if (mustEmpty && waitsForItsCopy(lane, next)) {
+    if (output.obstacle().isPresent()) {
+      output.describe(next);
+      lane.stop(output.obstacle().get());
+    } else if (mustEmpty && waitsForItsCopy(lane, next)) {
       // With no columns to cut it by, the table is read whole before any of it is offered.
       lane.setTable(next.with(next.shape(), List.of()));
       output.describe(next);
@@ -98,10 +105,15 @@ final class LaneStarter {
 
   /** The copy that is to replace the rows has been read. Returns whether they are gone. */
   static boolean replace(LaneState lane) {
-    boolean empty = lane.output.empty(new Cause.Start(lane.table().capture()));
+    Capture next = requireNonNull(lane.copy()).capture();
+    boolean empty = lane.output.empty(new Cause.Start(next));
     if (empty) {
       replaced(lane);
     } else {
+      if (lane.output.isInherited()) {
+        // Should this copy be lost, the rest of the rows wait for the next.
+        lane.output.adopt(next);
+      }
       lane.beginRetraction();
     }
     return empty;
@@ -109,7 +121,7 @@ final class LaneStarter {
 
   /** The old rows are gone, so the copy goes on as a first one does. */
   static void replaced(LaneState lane) {
-    Capture next = lane.table().capture();
+    Capture next = requireNonNull(lane.copy()).capture();
     lane.output.setCapture(next);
     lane.output.describe(next);
     requireNonNull(lane.copy()).goOnFresh();
@@ -127,7 +139,7 @@ final class LaneStarter {
   private static Optional<String> objection(LaneState lane, Mark.Start start, boolean hadRows) {
     LaneOutput output = lane.output;
     Capture next = start.capture();
-    if (!output.isStarted() || !output.rows().mayHaveTable()) {
+    if (!output.isStarted() || output.isInherited() || !output.rows().mayHaveTable()) {
       return Optional.empty();
     }
     if (next.settings().stopOnSchemaChange()
@@ -197,6 +209,9 @@ final class LaneStarter {
 
   private static boolean waitsForItsCopy(LaneState lane, Capture next) {
     LaneOutput output = lane.output;
+    if (output.isInherited()) {
+      return next.settings().keepOnDrop() && output.rows() != Rows.OWED;
+    }
     return next.settings().keepOnDrop()
         && output.rows().mayHaveTable()
         && !(output.count() instanceof Count.GivenUp)

@@ -1,14 +1,17 @@
 package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.source.Description;
 import java.util.List;
@@ -61,6 +64,8 @@ final class LaneState {
   private long alteredBy;
   private long attachedTo;
   private boolean overwritten;
+  private Verdict verdict;
+  private List<TableName> passedParents;
 
   LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
@@ -76,6 +81,8 @@ final class LaneState {
     alteredBy = saved.alteredBy();
     attachedTo = saved.attachedTo();
     overwritten = saved.overwritten();
+    verdict = requireNonNullElse(saved.verdict(), Verdict.OPEN);
+    passedParents = saved.passedParents();
 
     Optional.ofNullable(saved.table() == null ? saved.output().capture() : saved.table())
         .ifPresent(this::setTable);
@@ -99,7 +106,9 @@ final class LaneState {
         watch,
         alteredBy,
         attachedTo,
-        overwritten);
+        overwritten,
+        verdict == Verdict.OPEN ? null : verdict,
+        passedParents);
   }
 
   Work work() {
@@ -123,6 +132,7 @@ final class LaneState {
   void move(Work.Move move) {
     if (move != Work.Step.FREEZE || work.active() || work instanceof Work.Pending) {
       work = work.after(move);
+      verdict = work instanceof Work.Retired ? Verdict.SETTLED : verdict;
       generation = shard.pos();
       dropCopies();
     }
@@ -144,9 +154,58 @@ final class LaneState {
     dropCopies();
   }
 
-  /** Its table is dropped, so its rows are no part of the source while its copy goes on. */
+  /** Its rows need be no part of the source any more while its copy goes on. */
   void outliveTable() {
     work = work.after(Work.Step.REPAIR);
+  }
+
+  /**
+   * Freezes it at its detach, unless a kept table's copy is stored. The old rows may have gone for
+   * that one, so it ends first, with the table as it is here.
+   */
+  void detach(long entry) {
+    if (copy == null
+        || copy.scans().isEmpty()
+        || !copy.capture().settings().keepOnDrop()
+        || (output.rows() == Rows.OWED && !copy.replacing())) {
+      freeze();
+    } else if (!copy.isCutOff()) {
+      copy.cutOff(new LaneCopy.CutOff(shard.pos(), entry));
+      outliveTable();
+      // A start that was decided before must not hold.
+      generation = shard.pos();
+      if (retraction != null) {
+        beginRetraction();
+      }
+    }
+  }
+
+  /** Whether its copy goes on as of its table's detach, so that the table no longer matters. */
+  boolean outlivesDetach() {
+    return copy != null && copy.isCutOff();
+  }
+
+  /** Whether its table is dropped or detached, and its copy goes on from what was read before. */
+  boolean isFinishing() {
+    return outlivesDetach() || (copy != null && !events.following());
+  }
+
+  Verdict verdict() {
+    return verdict;
+  }
+
+  void setVerdict(Verdict latest) {
+    verdict = latest;
+  }
+
+  /** The tables that it was attached under with no start to take their settings; latest first. */
+  List<TableName> passedParents() {
+    return passedParents;
+  }
+
+  void noteAttach(Attachment to) {
+    passedParents =
+        Stream.concat(to.parents().stream(), passedParents.stream()).distinct().toList();
   }
 
   Events events() {
@@ -208,6 +267,10 @@ final class LaneState {
     }
     note(how);
     dropCopies();
+    Attachment attachment = capture.shape().attachment();
+    if (!isOf(capture.shape().relation()) || (attachment != null && attachment.root() != 0)) {
+      passedParents = List.of();
+    }
     setTable(capture);
     watch = null;
     if (capture.shape().attachment() != null) {
@@ -242,7 +305,7 @@ final class LaneState {
   /** A copy under way carries on, with its covered part and windows. */
   void setTable(Capture capture) {
     table = new Table(capture, new Lane(capture, index), capture.hasher());
-    copy = copy == null ? null : copy.reshaped(capture);
+    copy = copy == null || copy.isCutOff() ? copy : copy.reshaped(capture);
   }
 
   /** Null unless the table is being read. */
@@ -253,6 +316,18 @@ final class LaneState {
   /** Null unless its rows are being deleted one by one. Any copy waits for that. */
   @Nullable LaneCopy retraction() {
     return retraction;
+  }
+
+  /** Whether it is deleting keys from before a lost history, which may lie in any leaf's range. */
+  boolean isPayingItsDebt() {
+    return retraction != null && output.isInherited();
+  }
+
+  /** Whether kept rows have begun to go for a copy, which has yet to end. */
+  boolean isSwapping() {
+    return copy != null
+        && (retraction != null
+            || (copy.mode() == LaneCopy.Mode.FRESH && state() == TableState.REPAIRING));
   }
 
   Stream<LaneCopy> copies() {
@@ -288,6 +363,7 @@ final class LaneState {
   void beginRetraction() {
     work = work.after(Work.Step.REPAIR);
     generation = shard.pos();
+    Optional.ofNullable(retraction).ifPresent(LaneCopy::close);
     long rows = output.emitter.save().digest().rows();
     retraction = newRetraction(LaneCopy.Saved.start(terms(LaneCopy.Mode.RETRACT, 0, rows)));
   }

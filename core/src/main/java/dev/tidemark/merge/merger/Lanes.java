@@ -54,7 +54,7 @@ final class Lanes {
     for (LaneState lane : all()) {
       LaneCopy copy =
           lane.retraction() != null || lane.index != 0 ? lane.retraction() : lane.copy();
-      if (copy != null) {
+      if (copy != null && !awaitsASwap(lane)) {
         copies.add(copy);
       }
     }
@@ -104,13 +104,28 @@ final class Lanes {
     indexed = false;
   }
 
+  /** Whether its deletes must wait, as a sibling has a copy that no freeze may interrupt. */
+  boolean awaitsASwap(LaneState lane) {
+    return lane.placement.family()
+        && lane.retraction() != null
+        && !lane.isSwapping()
+        && siblingsOf(lane).anyMatch(LaneState::isSwapping);
+  }
+
+  /** The other leaves of its family. */
+  Stream<LaneState> siblingsOf(LaneState leaf) {
+    return all().stream()
+        .filter(lane -> lane != leaf && lane.placement.family())
+        .filter(lane -> lane.placement.topic().equals(leaf.placement.topic()));
+  }
+
   /** The other leaves of its family that may get this one's keys as soon as it has gone. */
   List<LaneState> heirsOf(LaneState leaf) {
     boolean deletes = leaf.retraction() != null || !leaf.output.keepsOnDrop();
-    return all().stream()
-        .filter(lane -> lane != leaf && lane.placement.family())
-        .filter(lane -> lane.placement.topic().equals(leaf.placement.topic()))
-        .filter(lane -> !(lane.events() instanceof Events.Vacant))
+    return siblingsOf(leaf)
+        .filter(lane -> !(lane.events() instanceof Events.Vacant) && !lane.outlivesDetach())
+        // The deletes wait for such a one instead, and then spare the keys that it has taken.
+        .filter(lane -> !lane.isSwapping())
         .filter(lane -> !lane.hasTable() || lane.table().capture().inheritsKeys())
         // Most leaves whose bounds were never recorded are no heirs, and one that is frozen would
         // not be kept whole at its own drop.

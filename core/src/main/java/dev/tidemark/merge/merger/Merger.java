@@ -365,6 +365,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     boolean wasStarted = lane.output.isStarted();
     Work before = lane.work();
     apply(lane, _ -> LaneLifecycle.mark(lane, mark));
+
     if (mark instanceof Mark.Start || mark instanceof Mark.Created) {
       lanes.reindex();
       shard.mustSave |= !wasStarted;
@@ -380,6 +381,30 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** Their changes go to early until this leaf's deletes are out, so that none comes after them. */
   private void freezeHeirs(LaneState leaf) {
     lanes.heirsOf(leaf).forEach(heir -> apply(heir, LaneState::freeze));
+  }
+
+  /** A leaf that pays a debt looks only once whose its keys are, so no other may emit meanwhile. */
+  private void freezeSiblings(LaneState leaf) {
+    lanes
+        .siblingsOf(leaf)
+        .filter(lane ->
+            lane.isSwapping()
+                ? leaf.isSwapping()
+                : !lane.output.isInherited() && lane.retraction() == null)
+        .toList()
+        .forEach(lane -> apply(lane, LaneState::freeze));
+  }
+
+  /** The deletes that have waited for this leaf's copy look anew whose their keys are. */
+  private void resumeDeletes(LaneState leaf) {
+    lanes
+        .siblingsOf(leaf)
+        .filter(lane -> lane.retraction() != null && !lane.isSwapping())
+        .toList()
+        .forEach(lane -> {
+          apply(lane, LaneState::beginRetraction);
+          freezeHeirs(lane);
+        });
   }
 
   private void heartbeat(Mark.Heartbeat heartbeat) {
@@ -414,7 +439,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     touch(lane);
     Work before = lane.work();
     Rows rows = lane.output.rows();
-    boolean retracted = lane.retraction() != null;
+    LaneCopy retraction = lane.retraction();
+    boolean swapping = lane.isSwapping();
     LaneState.Table table = lane.isLive() ? lane.table() : null;
     try {
       step.accept(lane);
@@ -426,9 +452,15 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     lane.check();
     if (lane.state() != before.state()) {
       eventful = true;
-      shard.events.moved(lane, before, rows, retracted, merging);
+      shard.events.moved(lane, before, rows, retraction != null, merging);
     } else if (table != null && table != lane.table()) {
       shard.events.reshaped(lane, table.capture().shape());
+    }
+    if (lane.placement.family() && swapping && !lane.isSwapping()) {
+      resumeDeletes(lane);
+    }
+    if (lane.placement.family() && lane.isPayingItsDebt() && retraction != lane.retraction()) {
+      freezeSiblings(lane);
     }
   }
 

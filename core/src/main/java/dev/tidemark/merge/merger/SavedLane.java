@@ -1,10 +1,14 @@
 package dev.tidemark.merge.merger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     zero once a mark has confirmed that it was not
  * @param overwritten whether a sibling has the last record of one of its keys, so that this
  *     confirmation calls for a fresh copy
+ * @param verdict null if it is open, as it nearly always is
+ * @param passedParents as {@link LaneState#passedParents}
  */
 record SavedLane(
     Placement placement,
@@ -30,7 +36,10 @@ record SavedLane(
     LaneState.@Nullable Watch watch,
     long alteredBy,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long attachedTo,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overwritten) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overwritten,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Verdict verdict,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<TableName> passedParents) {
 
   static SavedLane blank(Placement placement) {
     return blank(placement, LaneOutput.Saved.NEW);
@@ -41,6 +50,7 @@ record SavedLane(
     Events events = new Events.Unseen();
 
     return new SavedLane(
-        placement, work, 0, events, null, null, output, null, null, null, null, 0, 0, false);
+        placement, work, 0, events, null, null, output, null, null, null, null, 0, 0, false, null,
+        List.of());
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
@@ -22,8 +23,13 @@ final class SourceChanges {
         copy == null
             ? lane.isLive()
             : copy.mode() == LaneCopy.Mode.FRESH && output.rows() != Rows.NONE;
-    if (output.isOf(relation) && !lane.mayHaveLeft(relation)) {
+    if (output.isOf(relation) && !(lane.placement.isTiedLeaf() && lane.mayHaveLeft(relation))) {
       disown(lane);
+    } else if (output.isOf(relation)
+        && output.rows().mayHaveTable()
+        && output.rows() != Rows.OWED
+        && lane.verdict() == Verdict.OPEN) {
+      lane.setVerdict(Verdict.TRUNCATED);
     }
     if (!lane.follows(relation)) {
       return;
@@ -81,14 +87,24 @@ final class SourceChanges {
                     .isPresent()))) {
       lane.output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }
+    if (dropped && (lane.isOf(relation) || lane.output.isOf(relation))) {
+      lane.setVerdict(lane.verdict().afterDrop());
+    }
     if (hasName) {
       // Until a move's mark, the name's former lanes answer for it.
       if (!lane.events().left(Events.Departure.AWAITED)) {
         lane.note(new Events.Claim(relation, true));
       }
 
-    } else if (lane.output.isOf(relation) && !mayBeDetached(lane, altered)) {
-      disown(lane);
+    } else if (!mayBeDetached(lane, altered)) {
+      if (lane.output.isOf(relation)) {
+        disown(lane);
+      }
+      if (lane.isOf(relation)
+          && !dropped
+          && altered.now().usableShape().filter(lane.table().capture()::endsAt).isEmpty()) {
+        lane.setVerdict(lane.verdict().afterRename());
+      }
     }
     if (lane.follows(relation)) {
       followed(lane, altered);
@@ -103,6 +119,7 @@ final class SourceChanges {
     if (dropped
         && lane.isOf(relation)
         && lane.work().awaitsOperator()
+        && lane.verdict().question().isEmpty()
         && lane.output.rows() != Rows.OWED
         && !(lane.output.count() instanceof Count.Lost)) {
       // What the operator was to decide has gone with the table.
@@ -141,6 +158,7 @@ final class SourceChanges {
       case Description.Usable(Shape shape) when hasName ->
           reshape(
               lane,
+              altered.number(),
               shape.withPriorColumns(null),
               altered.imagesChanged() || shape.wasWiderThan(known));
       case Description.Refused(_, String reason) when hasName -> {
@@ -150,7 +168,9 @@ final class SourceChanges {
         lane.unfollow();
       }
       case Description.Usable _, Description.Refused _ -> {
-        invalidate(lane);
+        if (!lane.outlivesDetach()) {
+          invalidate(lane);
+        }
         if (hasName) {
           lane.unfollow();
         } else {
@@ -174,6 +194,7 @@ final class SourceChanges {
     return !(lane.work() instanceof Work.Failed)
         && output.isStarted()
         && !lane.mayHaveLeft(relation)
+        && !lane.outlivesDetach()
         && !output.capture().endsAt(lane.table().capture().shape())
         && (output.isOf(relation) || output.rows() == Rows.NONE || output.rows() == Rows.OWED);
   }
@@ -187,7 +208,9 @@ final class SourceChanges {
 
   /** What a table does after it has left the topic says nothing of the rows that it left there. */
   private static void disown(LaneState lane) {
-    if (!(lane.work() instanceof Work.Retired) && !lane.output.rows().dropped()) {
+    if (!(lane.work() instanceof Work.Retired)
+        && !lane.output.rows().dropped()
+        && !lane.outlivesDetach()) {
       lane.output.note(Rows.Fact.DISOWNED);
     }
   }
@@ -197,19 +220,20 @@ final class SourceChanges {
     LaneCopy copy = lane.copy();
     return copy != null
         && lane.table().capture().settings().keepOnDrop()
-        && lane.output.rows() != Rows.OWED
-        && (!copy.scans().isEmpty()
-            || (copy.mode() == LaneCopy.Mode.FRESH && lane.work().equals(new Work.Copying(true))));
+        && (lane.output.rows() != Rows.OWED || copy.replacing())
+        && (!copy.scans().isEmpty() || lane.isSwapping());
   }
 
-  private static void reshape(LaneState lane, Shape logged, boolean imagesChanged) {
+  private static void reshape(LaneState lane, long entry, Shape logged, boolean imagesChanged) {
     Capture old = lane.table().capture();
     LaneOutput output = lane.output;
     Shape shape = imagesChanged ? logged : logged.withLabelsOf(old.shape());
+    // A detached table has other keys, but none of them in this topic.
+    Shape attached = old.endsAt(shape) ? shape.withAttachment(old.shape().attachment()) : shape;
     boolean sameRows =
         !imagesChanged
             && shape.continues(old.shape())
-            && !Codecs.changesKeys(old, old.with(shape, List.of()));
+            && !Codecs.changesKeys(old, old.with(attached, List.of()));
     boolean leaves = output.isStarted() && output.capture().isLeftBy(shape);
     Fingerprint fingerprint = lane.fingerprint();
     if (sameRows && fingerprint != null) {
@@ -217,8 +241,17 @@ final class SourceChanges {
     }
     if (!sameRows) {
       invalidate(lane);
+    } else if (leaves && output.capture().endsAt(shape)) {
+      lane.detach(entry);
     } else if (leaves || !lane.mirrorsItsTable() || (lane.copy() != null && reorders(old, shape))) {
       lane.freeze();
+    }
+    Attachment attachment = shape.attachment();
+    if (attachment != null && !attachment.equals(old.shape().attachment())) {
+      lane.noteAttach(attachment);
+    }
+    if (lane.placement.isTiedLeaf() && old.endsAt(shape)) {
+      lane.setVerdict(lane.verdict().afterDetach());
     }
     if (!shape.equals(old.shape())) {
       Capture next = old.with(shape, lane.copy() == null ? List.of() : old.chunkColumns());

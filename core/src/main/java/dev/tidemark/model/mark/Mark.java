@@ -210,21 +210,37 @@ public sealed interface Mark {
    *
    * @param empties whether its rows go with it; if not, they stand
    * @param listedAfter a token from before the list that lacked the table; null if it was listed
+   * @param detached whether rows are to stay of a table that has left its root and still exists
    */
   record Retire(
       Placement placement,
       long basis,
       boolean written,
       @JsonProperty("dropped") boolean empties,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean detached)
       implements ForTable {
+    public Retire(
+        Placement placement,
+        long basis,
+        boolean written,
+        boolean empties,
+        @Nullable Token listedAfter) {
+      this(placement, basis, written, empties, listedAfter, false);
+    }
+
     public Retire(Placement placement, long basis, boolean written, boolean empties) {
       this(placement, basis, written, empties, null);
     }
 
     /** For a placement that its table has left. That never comes back, so nothing overtakes it. */
     public static Retire ofMove(Placement old, boolean written, boolean empties) {
-      return new Retire(old, Long.MAX_VALUE, written, empties);
+      return new Retire(old, Long.MAX_VALUE, written, empties, null, !empties);
+    }
+
+    /** As {@link #ofMove}, for rows that stay although no list has shown a detach. */
+    public static Retire ofAbandoned(Placement old, boolean written) {
+      return new Retire(old, Long.MAX_VALUE, written, false);
     }
 
     public boolean moves() {

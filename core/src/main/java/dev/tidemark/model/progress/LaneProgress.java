@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * @param freshSeq as in its records
  * @param disowned whether its table was truncated or renamed, and its rows await their deletes
  * @param parked null unless it is shown as failed because a topic has yet to take some records
- * @param droppedFrom how its table was attached when the log showed its drop; null if it was not
+ * @param droppedFrom how its table was attached when the log showed its drop. With no root, it
+ *     names parents that came and went before any start. Null if there were none.
  * @param doubted whether a sink may hold keys of records that Kafka has lost
  */
 public record LaneProgress(
@@ -211,7 +212,12 @@ public record LaneProgress(
    * Whether it may have yet to delete keys that only its topic knows, which can lie in any range.
    */
   public boolean owesOldKeys() {
-    return inherited() || (disowned && (freshSeq != 0 || parked != null));
+    return inherited() || (disowned && (freshSeq != 0 || parked != null || replacing()));
+  }
+
+  /** Whether it has a copy that takes the place of its rows, and is not compared with them. */
+  public boolean replacing() {
+    return state == TableState.REPAIRING && frozen == null;
   }
 
   /** Whether the lane is deleting what it has emitted, row by row. */

@@ -55,7 +55,10 @@ public record TableRecord(
   /** What a table that moves does with the rows in its old topic. */
   public enum Leaving {
     DELETE,
-    KEEP
+    /** They stay, and should equal the table at its detach. */
+    KEEP,
+    /** They stay as they are, and no list has shown a detach. */
+    ABANDON
   }
 
   /** For a name that has none yet. */

@@ -2,10 +2,15 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -16,11 +21,17 @@ import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** After a lost history, a leaf under "keep" has begun to delete its keys before its new copy. */
+/** After a lost history, a leaf under "keep" gives up its rows only for a stored copy. */
+@ParameterizedClass
+@EnumSource(
+    value = Format.class,
+    names = {"JSON", "DEBEZIUM"})
 class KeptDebtTest {
   private static final Placement LEAF =
       new Placement(
@@ -30,26 +41,110 @@ class KeptDebtTest {
               List.of(0),
               List.of(new TableName("public", "root")))
           .inFamily(List.of(0), null);
-  private static final Capture KEPT = Samples.capture(LEAF, Format.DEBEZIUM).keepingOnDrop();
+  private static final Mark MOVE = Mark.Retire.ofMove(LEAF, true, false);
 
+  @Parameter private Format format;
+  @TempDir private Path spills;
   private ScriptedMerger shard;
 
-  @BeforeEach
-  void start(@TempDir Path spills) {
-    Debt debt = new Debt(KEPT, null, new Abandoned(1, null, false, 0));
-    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
-    Shape attached = KEPT.shape().withAttachment(new Attachment(5, "1", false, true));
-    shard.mark(shard.startOf(KEPT.with(attached, List.of())));
-    assertThat(shard.lane().retracting()).isTrue();
+  @Test
+  void aDetachBeforeItsCopyIsStoredTakesNoRow() {
+    start(false);
+    shard.commit(detach());
+    shard.mark(MOVE);
+    assertThat(shard.lane().error()).endsWith("--keep-rows");
+    shard.mark(new Mark.Resnapshot(LEAF, true));
+    shard.mark(MOVE);
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.records).isEmpty();
   }
 
   @Test
-  @KnownIssue("a kept table that goes as it is copied after a new epoch leaves no rows")
-  void itsDetachEndsTheDeletes() {
-    Shape detached = KEPT.shape().withAttachment(Attachment.NONE);
-    shard.commit(new Entry.Altered(1, 7, new Description.Usable(detached), false));
-    shard.mark(Mark.Retire.ofMove(LEAF, true, false));
+  void norDoesADrop() {
+    start(false);
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    shard.mark(new Mark.Retire(LEAF, shard.pos, true, false, new Token(shard.pos + 1, List.of())));
 
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.records).isEmpty();
+  }
+
+  @Test
+  void anOperatorCanHaveThemDeleted() {
+    start(false);
+    shard.mark(MOVE);
+    shard.mark(new Mark.Resnapshot(LEAF, false));
+    shard.mark(MOVE);
+
+    assertThat(shard.lane().retracting() || shard.records.contains("truncate 5001")).isTrue();
+  }
+
+  @Test
+  void aStoredCopyEndsWithTheTableAsItWasAtItsDetach() {
+    start(false);
+    Mark.Scanned scan = shard.scan();
+    shard.insert(kept());
+    Mark.Start late = shard.startOf(kept());
+    shard.commit(detach());
+    shard.mark(late);
+    shard.commit(new Entry.Truncate(1, 7));
+    shard.insert(kept());
+    shard.mark(MOVE);
+    if (format == Format.DEBEZIUM) {
+      endDeletes();
+    }
+    shard.fold(scan);
+    shard.mark(MOVE);
+
+    assertThat(shard.lane())
+        .returns(TableState.RETIRED, LaneProgress::state)
+        .returns(null, LaneProgress::error)
+        .returns(1L, lane -> lane.digest().rows());
+  }
+
+  @Test
+  void deletesThatNoCopyCouldFollowDoNotBegin() {
+    start(true);
+
+    assertThat(shard.lane().state())
+        .isEqualTo(format == Format.DEBEZIUM ? TableState.FAILED : TableState.REPAIRING);
+    shard.mark(new Mark.FreshCopy(LEAF, 9000, true, List.of(), null));
+    shard.mark(shard.startOf(kept()));
+    Mark.Scanned scan = shard.scan();
+    if (format == Format.DEBEZIUM) {
+      endDeletes();
+    }
+    shard.fold(scan);
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  private void start(boolean doubted) {
+    Debt debt = new Debt(kept(), null, new Abandoned(1, null, doubted, 0));
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
+    shard.mark(shard.startOf(kept()));
+    shard.reopen();
     assertThat(shard.lane().retracting()).isFalse();
+    assertThat(shard.records).isEmpty();
+  }
+
+  private void endDeletes() {
+    assertThat(shard.lane().retracting()).isTrue();
+    long generation = shard.lane().generation();
+    shard.mark(new Mark.Low(LEAF, generation, 1, Range.ALL));
+    Token token = new Token(shard.pos + 1, List.of());
+    shard.mark(
+        new Mark.High(
+            LEAF, generation, 1, token, Chunk.of(Range.ALL), List.of(Staged.NOTHING), true, true));
+  }
+
+  private Entry detach() {
+    Shape detached = kept().shape().withAttachment(Attachment.NONE);
+    return new Entry.Altered(1, 7, new Description.Usable(detached), false);
+  }
+
+  private Capture kept() {
+    Capture plain = Samples.capture(LEAF, format).keepingOnDrop();
+    return plain.with(plain.shape().withAttachment(new Attachment(5, "1", false, true)), List.of());
   }
 }

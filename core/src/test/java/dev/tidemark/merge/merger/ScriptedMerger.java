@@ -75,6 +75,33 @@ public final class ScriptedMerger extends MutedOutput {
             true));
   }
 
+  /** Has the present copy's table scanned and stored. */
+  Mark.Scanned scan() {
+    LaneProgress lane = lane();
+    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), lane.generation()));
+    mark(new Mark.Low(lane.placement(), lane.generation(), 2, Range.ALL));
+    Token token = new Token(pos + 1, List.of());
+    Mark.Scanned scan =
+        new Mark.Scanned(lane.placement(), lane.generation(), 2, token, 1, List.of(), false, false);
+    mark(scan);
+    return scan;
+  }
+
+  /** Emits all of that scan, which found no rows. */
+  void fold(Mark.Scanned scan) {
+    mark(new Mark.Fold(scan.placement(), 3, scan.read()));
+    mark(
+        new Mark.High(
+            scan.placement(),
+            scan.generation(),
+            3,
+            scan.token(),
+            Chunk.of(Range.ALL),
+            List.of(Staged.NOTHING),
+            false,
+            true));
+  }
+
   void insert(Capture capture) {
     Slice row = Samples.image(String.valueOf(pos));
     commit(new Entry.Row(1, capture.shape().relation(), capture.shape().layout(), null, row));

@@ -2,7 +2,6 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
@@ -54,7 +53,7 @@ class UnseenDetachTest {
     afterAGap();
     truncate();
 
-    assertThat(keepsItsRows()).isTrue();
+    assertThat(keepsItsRowsAfterTheAnswer(true, "which came first")).isTrue();
   }
 
   @Test
@@ -62,7 +61,7 @@ class UnseenDetachTest {
     afterAGap();
     alter(new Description.Refused(ARCHIVED, "it is not included"));
 
-    assertThat(keepsItsRows()).isTrue();
+    assertThat(keepsItsRowsAfterTheAnswer(true, "not live")).isTrue();
   }
 
   @Test
@@ -71,6 +70,7 @@ class UnseenDetachTest {
     rename(ATTACHED);
 
     assertThat(keepsItsRows()).isFalse();
+    assertThat(shard.lane().state()).isNotEqualTo(TableState.FAILED);
   }
 
   @Test
@@ -89,7 +89,7 @@ class UnseenDetachTest {
     truncate();
     rename(null);
 
-    assertThat(keepsItsRows()).isTrue();
+    assertThat(keepsItsRowsAfterTheAnswer(true, "which came first")).isTrue();
     assertThat(shard.records).containsExactly("early 1", "early 2");
     assertThat(shard.lane().gap()).isNull();
   }
@@ -153,7 +153,6 @@ class UnseenDetachTest {
   }
 
   @Test
-  @KnownIssue("a kept partition that is detached during its copy leaves only some of its rows")
   void aRowThatAwaitedTheCopyReachesTheRootsTopic() {
     shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.mark(shard.startOf(capture(ATTACHED).keepingOnDrop()));
@@ -168,13 +167,46 @@ class UnseenDetachTest {
   }
 
   @Test
-  @KnownIssue("a kept partition keeps the rows that a truncate just after a gap has removed")
   void aLaterDetachShowsThatTheTruncateTookTheRows() {
     afterAGap();
     truncate();
     alter(new Description.Usable(capture(Attachment.NONE).shape()));
 
     assertThat(keepsItsRows()).isFalse();
+  }
+
+  @Test
+  void itAsksWhichCameFirstEvenAfterADropAndThenDeletesThem() {
+    afterAGap();
+    truncate();
+    alter(new Description.Dropped());
+
+    assertThat(keepsItsRowsAfterTheAnswer(false, "which came first")).isFalse();
+    assertThat(shard.lane().retracting() || shard.records.contains("truncate 2")).isTrue();
+  }
+
+  @Test
+  void aDropEndsTheQuestionAboutRowsThatNothingCanBringAnyMore() {
+    afterAGap();
+    assertThat(keepsItsRows()).isFalse();
+    alter(new Description.Dropped());
+
+    assertThat(keepsItsRows()).isTrue();
+    assertThat(shard.lane().error()).contains("may be incomplete");
+  }
+
+  /** It must stop with nothing emitted, and take no other mark for the answer. */
+  private boolean keepsItsRowsAfterTheAnswer(boolean keep, String question) {
+    List<String> before = List.copyOf(shard.records);
+    keepsItsRows();
+    shard.mark(new Mark.Resnapshot(LEAF));
+    shard.reopen();
+    keepsItsRows();
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(shard.lane().error()).contains(question).endsWith("--keep-rows");
+    shard.mark(new Mark.Resnapshot(LEAF, keep));
+    assertThat(shard.records).isEqualTo(before);
+    return keepsItsRows();
   }
 
   private void afterAGap() {

@@ -6,6 +6,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session.Listing;
@@ -19,7 +20,8 @@ import java.util.Set;
  * Knows which leaves have left their families, and keeps their deletes from a catch-all's rows. A
  * merger freezes the catch-alls where the log tells of a departure. Where it does not, as for a
  * leaf that had failed, one may have emitted the keys already. It then leaves and joins again, and
- * that is on record before the deletes begin.
+ * that is on record before the deletes begin. One whose rows may be their only copy stays, and
+ * relies on the deletes sparing each key that it has taken.
  */
 final class Departures {
   private final Placements placements;
@@ -47,6 +49,7 @@ final class Departures {
     seen = new HashMap<>();
     Set<String> owing = new HashSet<>();
     Set<String> unlogged = new HashSet<>();
+    Set<String> blind = new HashSet<>();
     for (Placement leaf : departed()) {
       long pos = earlier.containsKey(leaf.id()) ? earlier.get(leaf.id()) : sightings.mark();
       seen.put(leaf.id(), pos);
@@ -56,6 +59,9 @@ final class Departures {
         owing.add(leaf.topic());
         if (progress.lanes(leaf).stream().anyMatch(Departures::missedItsDeparture)) {
           unlogged.add(leaf.topic());
+        }
+        if (progress.lanes(leaf).stream().anyMatch(Departures::deletesTakenKeys)) {
+          blind.add(leaf.topic());
         }
       }
     }
@@ -68,6 +74,8 @@ final class Departures {
           && !placements.isLeaving(table.name())
           && owing.contains(leaf.topic())
           && progress.lanes(leaf).stream()
+              .filter(
+                  lane -> blind.contains(leaf.topic()) || !(lane.keepsOnDrop() || lane.inherited()))
               .anyMatch(
                   unlogged.contains(leaf.topic())
                       ? Departures::mayDelete
@@ -132,6 +140,11 @@ final class Departures {
   /** Then a catch-all that stands still now may have taken its keys before. */
   private static boolean missedItsDeparture(LaneProgress lane) {
     return (isEmitting(lane) && !lane.retracting()) || lane.retry();
+  }
+
+  private static boolean deletesTakenKeys(LaneProgress lane) {
+    Settings settings = lane.settings();
+    return settings != null && settings.plainKeys();
   }
 
   private static boolean isEmitting(LaneProgress lane) {

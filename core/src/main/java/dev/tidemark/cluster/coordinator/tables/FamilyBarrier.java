@@ -32,9 +32,9 @@ import java.util.stream.Stream;
  * </ul>
  *
  * A leaf that has been admitted under its present bounds waits for no failed one. After a loss,
- * each leaf first deletes the keys that the topic shows of it, and none is copied until all have.
- * Bounds are not compared, so a new leaf waits for all that have departed. An instance serves one
- * look.
+ * each leaf first deletes the keys that the topic shows of it, and none is copied until all have. A
+ * kept leaf brings its copy with it, so the merger freezes that one while the next deletes. Bounds
+ * are not compared, so a new leaf waits for all that have departed. An instance serves one look.
  */
 final class FamilyBarrier {
   /**
@@ -45,9 +45,14 @@ final class FamilyBarrier {
    * @param lagging the catch-alls that have rows, and are not current
    * @param forgetful the leaves that have yet to delete the keys which they emitted before a loss.
    *     Those may lie in any range.
+   * @param paying those of them that are at work on it
    */
   private record Debts(
-      boolean departed, boolean deleting, Set<TableName> lagging, Set<TableName> forgetful) {}
+      boolean departed,
+      boolean deleting,
+      Set<TableName> lagging,
+      Set<TableName> forgetful,
+      Set<TableName> paying) {}
 
   private static final long REST_MILLIS = 300;
 
@@ -107,9 +112,8 @@ final class FamilyBarrier {
     Predicate<TableName> isOther = other -> !other.equals(table.name());
     return (ownsItsKeys ? owed.deleting() : owed.departed())
         || (!admitted && owed.lagging().stream().anyMatch(isOther))
-        || ((!admitted || afresh)
-            && pending.lanes().stream().noneMatch(LaneProgress::owesOldKeys)
-            && owed.forgetful().stream().anyMatch(isOther));
+        || (pending.lanes().stream().noneMatch(LaneProgress::owesOldKeys)
+            && (!admitted || afresh ? owed.forgetful() : owed.paying()).stream().anyMatch(isOther));
   }
 
   private Debts debts(Placement family) {
@@ -132,7 +136,9 @@ final class FamilyBarrier {
                 owing.stream()
                     .filter(lane -> lags(lane) && departures.isCatchAll(lane.placement().table())))
             .collect(toSet()),
-        names(owing.stream().filter(LaneProgress::owesOldKeys)).collect(toSet()));
+        names(owing.stream().filter(LaneProgress::owesOldKeys)).collect(toSet()),
+        names(owing.stream().filter(lane -> lane.owesOldKeys() && lane.state().hasCopy()))
+            .collect(toSet()));
   }
 
   private static Stream<TableName> names(Stream<LaneProgress> lanes) {

@@ -95,7 +95,7 @@ record MovePlanner(
     Placement placed = record.placement();
     if (table.parents().equals(record.parents())
         && config.topics().conflict(placed, table.parents()).isPresent()) {
-      return Leaving.KEEP;
+      return Leaving.ABANDON;
     }
     Admission admission = record.admission();
     Attachment was = admission == null ? null : admission.attachment();
@@ -109,7 +109,16 @@ record MovePlanner(
         (admission != null && admission.relation() != table.relation())
             ? Retirements.hasGone(record, existing.get(admission.relation()))
             : leftItsRoot && !destination.topic().equals(placed.topic());
-    return gone && Retirements.keeps(config, record, lanes) ? Leaving.KEEP : Leaving.DELETE;
+    if (!gone || !Retirements.keeps(config, record, lanes)) {
+      return Leaving.DELETE;
+    }
+    boolean detached =
+        admission == null
+            ? table.parents().isEmpty()
+            : admission.relation() == 0
+                || admission.relation() == table.relation()
+                || existing.containsKey(admission.relation());
+    return detached ? Leaving.KEEP : Leaving.ABANDON;
   }
 
   private List<Integer> ownShards(Placement placed) {

@@ -153,6 +153,8 @@ final class Moves {
       if (lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)) {
         Tombstone dead = DroppedTableCleaner.withSeqs(Tombstone.of(old, List.of()), lanes);
         decisions.add(new Decision(old, new Mark.Forget(dead), REST_MILLIS));
+      } else if (RequiredAction.isStranded(old, progress)) {
+        decisions.add(new Decision(old, new Mark.Resnapshot(old), REST_MILLIS));
       } else if (RequiredAction.mustRetire(lanes)) {
         decisions.add(new Decision(old, retire(old, record), REST_MILLIS));
       }
@@ -195,6 +197,8 @@ final class Moves {
 
   private Mark retire(Placement old, TableRecord record) {
     boolean written = PendingTable.written(progress.lanes(old));
-    return Mark.Retire.ofMove(old, written, record.leaving() != TableRecord.Leaving.KEEP);
+    return record.leaving() == TableRecord.Leaving.ABANDON
+        ? Mark.Retire.ofAbandoned(old, written)
+        : Mark.Retire.ofMove(old, written, record.leaving() != TableRecord.Leaving.KEEP);
   }
 }

@@ -1,7 +1,9 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
@@ -24,6 +26,17 @@ enum RequiredAction {
         && (lanes.isEmpty() || lanes.stream().anyMatch(lane -> lane.state() != TableState.RETIRED));
   }
 
+  /** Whether a table that is gone has a lane whose copy the first one no longer plans. */
+  static boolean isStranded(Placement table, ProgressView progress) {
+    long pos = progress.pos(table);
+    List<LaneProgress> lanes = progress.lanes(table);
+    return pos >= PendingTable.basis(lanes)
+        && !isBusy(lanes)
+        && lanes.stream().noneMatch(lane -> lane.lane() == 0 && lane.state().hasCopy())
+        && lanes.stream()
+            .anyMatch(lane -> lane.state() == TableState.REPAIRING && lane.eventsTo() != null);
+  }
+
   /**
    * Only an operator's resnapshot ends such a failure, and a retraction turns pending by itself.
    */
@@ -31,6 +44,14 @@ enum RequiredAction {
     return lanes.stream()
         .anyMatch(
             lane -> (lane.state() == TableState.FAILED && !lane.retry()) || lane.retracting());
+  }
+
+  /** After the loss of one shard, its lane deletes its rows while the other is only repaired. */
+  private static boolean areInStep(LaneProgress one, LaneProgress other) {
+    LaneProgress later = one.generation() > other.generation() ? one : other;
+    LaneProgress earlier = one.generation() > other.generation() ? other : one;
+    return one.generation() == other.generation()
+        || (later.replacing() && earlier.frozen() != null);
   }
 
   static RequiredAction of(Listing listing, List<LaneProgress> lanes, Settings settings) {
@@ -43,6 +64,10 @@ enum RequiredAction {
     LaneProgress first = lanes.getFirst();
     RequiredAction need = lanes.size() < first.placement().lanes() ? REALIGN : AUDIT;
     for (LaneProgress lane : lanes) {
+      if (first.replacing() && lane.state() == TableState.PENDING && lane.eventsTo() == null) {
+        // A start would end the copy that the first lane's rows go for. This one loses no event.
+        continue;
+      }
       switch (lane.state()) {
         case PENDING, RETIRED -> {
           return START;
@@ -56,7 +81,7 @@ enum RequiredAction {
           }
           // The first lane plans the copy, so none can finish once that one has.
           boolean stranded = first.state() == TableState.LIVE && lane.state() != TableState.LIVE;
-          need = lane.generation() == first.generation() && !stranded ? need : REALIGN;
+          need = areInStep(first, lane) && !stranded ? need : REALIGN;
         }
       }
     }

@@ -7,7 +7,6 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
@@ -44,7 +43,8 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
             PendingTable.basis(lanes),
             PendingTable.written(lanes),
             empties,
-            gone ? listedAfter : null));
+            gone ? listedAfter : null,
+            gone && exists && !empties));
   }
 
   /**
@@ -59,14 +59,20 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
 
   /** The log knows the last parents of a table that was attached and dropped between two lists. */
   static boolean keeps(Config config, TableRecord record, List<LaneProgress> lanes) {
-    List<TableName> parents =
+    Attachment logged =
         lanes.stream()
             .flatMap(lane -> Stream.ofNullable(lane.droppedFrom()))
-            .filter(logged -> !logged.equals(lastListed(record)))
-            .map(Attachment::parents)
             .findFirst()
-            .orElse(record.parents());
-    return config.keepsOnDrop(record.name(), parents, lanes);
+            .orElse(null);
+    if (logged == null || (logged.root() != 0 && logged.equals(lastListed(record)))) {
+      return config.keepsOnDrop(record.name(), record.parents(), lanes);
+    }
+    boolean asPartition = config.keepsOnDrop(record.name(), logged.parents(), lanes);
+    // A topic of its root would have kept the rows, which now have no other copy than this.
+    boolean byParents = logged.root() != 0 || (asPartition && record.placement().tie() != null);
+    return byParents
+        ? asPartition
+        : config.keepOnDrop().of(record.name(), List.of()).orElse(asPartition);
   }
 
   private static @Nullable Attachment lastListed(TableRecord record) {

@@ -5,6 +5,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.Halts;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
@@ -253,7 +254,9 @@ public final class TableReconciler implements AutoCloseable {
       }
       List<LaneProgress> lanes = progress.lanes(placement);
       TableRecord record = placements.record(name);
-      if (record != null && !moves.holds(name, lanes)) {
+      if (RequiredAction.isStranded(placement, progress)) {
+        decisions.add(new Decision(placement, new Mark.Resnapshot(placement), LIST_MILLIS));
+      } else if (record != null && !moves.holds(name, lanes)) {
         retirements
             .choose(record, lanes)
             .ifPresent(mark -> {

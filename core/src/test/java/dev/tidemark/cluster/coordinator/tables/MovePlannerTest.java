@@ -66,7 +66,7 @@ class MovePlannerTest {
     assertThat(first.topic()).isEqualTo(second.topic()).isEqualTo("fresh");
     assertThat(first.shards()).isEqualTo(second.shards());
     assertThat(planner(NEW_TOPIC).moved(one, listing(one), first, 0).leaving())
-        .isEqualTo(Leaving.KEEP);
+        .isEqualTo(Leaving.ABANDON);
   }
 
   @Test
@@ -136,7 +136,7 @@ class MovePlannerTest {
     assertThat(Retirements.hasGone(plain, now)).isFalse();
     assertThat(planner.moved(plain.with((Admission) null), now, next, 0).leaving())
         .as("those of a namesake")
-        .isEqualTo(Leaving.KEEP);
+        .isEqualTo(Leaving.ABANDON);
   }
 
   private Optional<Placement> destination(String config, TableRecord record) {

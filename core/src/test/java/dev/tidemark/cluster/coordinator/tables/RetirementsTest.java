@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.merge.merger.MergerState;
@@ -91,9 +90,19 @@ class RetirementsTest {
   }
 
   @Test
-  @KnownIssue("a table that is attached, detached and dropped at once takes its own on_drop")
   void evenIfTheTableIsDetachedBeforeItsDrop(@TempDir Path spills) {
     assertThat(dropBetweenTwoLists(spills, ATTACHED, Attachment.NONE).empties()).isFalse();
+  }
+
+  @Test
+  void aLaterParentWithNoKeyChangesNothing(@TempDir Path spills) {
+    Attachment other = new Attachment(6, "2", false, true, List.of(new TableName("old", "scans")));
+
+    assertThat(
+            dropBetweenTwoLists(spills, ATTACHED, Attachment.NONE, other, Attachment.NONE)
+                .empties())
+        .isFalse();
+    assertThat(dropBetweenTwoLists(spills, ATTACHED, Attachment.NONE, other).empties()).isFalse();
   }
 
   private static Mark.Retire dropBetweenTwoLists(Path spills, Attachment... logged) {

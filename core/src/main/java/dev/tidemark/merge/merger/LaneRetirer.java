@@ -1,0 +1,119 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.model.mark.Mark;
+import java.util.Optional;
+
+/** Obeys a retire mark. The lane's rows go, or stay, or it stops for a {@link Verdict}. */
+final class LaneRetirer {
+  private LaneRetirer() {}
+
+  static void retire(LaneState lane, Mark.Retire retire) {
+    boolean retired = lane.work() instanceof Work.Retired;
+    if (lane.generation() > retire.basis()
+        || LaneLifecycle.isOlderThanItsTable(lane, retire.listedAfter())
+        || (!retire.empties() && retired)) {
+      return;
+    }
+    if (!retire.empties() && lane.isFinishing()) {
+      if (retire.moves()) {
+        // Its new lanes take the events from here on.
+        lane.note(Events.Simple.MOVE);
+      }
+      return;
+    }
+
+    if (!retired) {
+      lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
+    }
+    if (keepsItsDebt(lane, retire)) {
+      boolean leavesRows =
+          retire.listedAfter() != null || (retire.moves() && lane.placement.isTiedLeaf());
+      if (leavesRows && asks(lane, retire)) {
+        return;
+      }
+      if (retire.moves() || retire.listedAfter() != null) {
+        lane.output.forgive();
+      }
+      lane.move(new Work.Retired(leavesRows));
+    } else {
+      settle(lane, retire);
+    }
+  }
+
+  /** Across a lost history, nothing tells a kept table's new name from its drop. */
+  private static boolean keepsItsDebt(LaneState lane, Mark.Retire retire) {
+    LaneOutput output = lane.output;
+    return output.isInherited()
+        && output.rows() != Rows.OWED
+        && lane.verdict() != Verdict.DELETE
+        && (!retire.empties() || (output.keepsOnDrop() && !output.isStarted() && !retire.moves()));
+  }
+
+  private static void settle(LaneState lane, Mark.Retire retire) {
+    LaneOutput output = lane.output;
+    LaneLifecycle.agreeOnRows(lane, retire.written());
+    boolean disowned = retire.empties() || lane.verdict() == Verdict.DELETE;
+    if (disowned && output.isStarted()) {
+      output.note(Rows.Fact.DISOWNED);
+    }
+    boolean kept = !disowned && retire.listedAfter() != null;
+    boolean leavesRows = kept || (!disowned && retire.moves() && lane.placement.isTiedLeaf());
+    if (leavesRows) {
+      output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
+    }
+    boolean whole =
+        output.rows() == Rows.DROPPED
+            && !(output.count() instanceof Count.GivenUp)
+            && isOfItsTable(lane);
+    boolean empties = disowned || lane.owesDeletes();
+    if (leavesRows && !whole && !empties && asks(lane, retire)) {
+      return;
+    }
+    Optional<String> obstacle = output.obstacle().filter(_ -> empties);
+    if (obstacle.isPresent()) {
+      lane.stop(obstacle.get());
+    } else if (empties && !emptyForGood(lane)) {
+      lane.dropCopies();
+      lane.beginRetraction();
+    } else {
+      if (kept && output.isStarted()) {
+        output.setCapture(output.capture().keepingOnDrop());
+      }
+      if (output.count() instanceof Count.GivenUp given
+          && given.seqBase() > output.emitter.save().seq()) {
+        // Its tombstone, and its schemas, must lie above the seqs that were lost.
+        output.leave();
+        if (output.isStarted()) {
+          output.describe(output.capture());
+        }
+      }
+      lane.move(new Work.Retired(leavesRows && !whole));
+    }
+  }
+
+  /** For rows that are not known to equal their table. Returns whether the lane has stopped. */
+  private static boolean asks(LaneState lane, Mark.Retire retire) {
+    // The mark speaks of the table that was last started, whose rows may be gone already.
+    boolean emptied =
+        lane.output.rows() == Rows.NONE && lane.output.isStarted() && !isOfItsTable(lane);
+    if (retire.detached() && lane.placement.isTiedLeaf() && !emptied) {
+      lane.setVerdict(lane.verdict().afterDetach());
+    }
+    lane.verdict().question().ifPresent(lane::stop);
+    return lane.verdict().question().isPresent();
+  }
+
+  private static boolean isOfItsTable(LaneState lane) {
+    return !lane.hasTable() || lane.output.isOf(lane.table().capture().shape().relation());
+  }
+
+  /** A lane that has only inherited its rows takes their table as its own. */
+  private static boolean emptyForGood(LaneState lane) {
+    boolean isEmpty = lane.output.empty(new LaneOutput.Cause.Retire());
+    if (lane.output.isStarted() && !lane.hasTable()) {
+      lane.setTable(lane.output.capture());
+      lane.shard.mustSave = true;
+    }
+    return isEmpty;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.tidemark.merge.merger;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a lane may retire and leave its rows. They can be the only copy, so where the log does
+ * not show that they are the right ones, the lane stops and asks.
+ */
+enum Verdict {
+  /** Nothing has been asked or answered. */
+  OPEN(null),
+  /** Its table was truncated when it may have been detached already. */
+  TRUNCATED(
+      "it was truncated and has left its parent, and the log does not show which came first; if the truncate did, run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),
+  /** Its table has left its root, and so may still have any rows that the topic lacks. */
+  DETACHED(
+      "it left its topic while it was not live, so the rows there may be incomplete or out of date; to have them copied, attach it again and run tidemark resnapshot --delete-rows, or accept them with --keep-rows"),
+  /** Nothing is left to ask, so they stay unless the log has taken them. */
+  SETTLED(null),
+  /** An operator has said that they go. */
+  DELETE(null);
+
+  private final @Nullable String question;
+
+  Verdict(@Nullable String question) {
+    this.question = question;
+  }
+
+  /** What to ask, unless the rows are known to equal their table as it went. */
+  Optional<String> question() {
+    return Optional.ofNullable(question);
+  }
+
+  Verdict afterDetach() {
+    return this == OPEN ? DETACHED : this;
+  }
+
+  /** Its table takes its rows to another name, whose lanes answer for any later detach. */
+  Verdict afterRename() {
+    return this == OPEN || this == TRUNCATED ? SETTLED : this;
+  }
+
+  /** A table takes the name. Any question about the last one's rows stands. */
+  Verdict afterBirth(boolean attached) {
+    return this == OPEN || this == SETTLED ? (attached ? OPEN : SETTLED) : this;
+  }
+
+  /** Nothing can bring the rows that it lacks any more. */
+  Verdict afterDrop() {
+    return this == OPEN || this == DETACHED ? SETTLED : this;
+  }
+}

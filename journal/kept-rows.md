@@ -1,0 +1,45 @@
+# Kept rows go only for a stored copy, and stay in doubt only by an operator's word
+
+## The problem, and how we knew
+
+Under `on_drop = "keep"` a topic can be the only copy. Four known issues lost such rows, or left wrong ones, and so did seeds 15491, 27451 and 50336, which we reproduced at 163ee8ba.
+In all three the record that removes the row has the first `seq`s above a new epoch's base: a truncate in the first, deletes in the others. A debt was paid at the start mark, before anything had been read.
+
+## The design
+
+1. **A debt is replaced as outdated rows are.** The lane adopts the old rows, scans the table into Kafka, and only then empties itself. That *swap* outlives a drop, as before, and now a detach: the copy is cut off at that entry, and ends with the table as it was there.
+   A `debezium` debt that would end in the stop for `--emptied` stops before its deletes.
+2. **A retirement that would leave doubtful rows stops, if an operator can do better** (`Verdict`). That is so for a leaf that was detached while not live, as it can be attached again, and for a truncate that may have come before or after a hidden detach.
+3. **A kept catch-all never leaves and joins.** A departed leaf's deletes spare each key whose last record is a sibling's, and the retire mark freezes the catch-all first.
+4. **A lane records the parents that no start has seen,** and reports them at the drop.
+
+A leaf's old keys can lie in any range, and its deletes look only once whose they are. The rule was that no leaf is copied until all have deleted. A shard has room for one scan, so kept leaves take turns instead:
+the merger freezes the siblings when one begins to pay, and deletes that have no copy wait for a swap and then look again.
+
+## Options
+
+| option | outcome |
+|---|---|
+| End the deletes at the detach, as the marked test asked | Saves only the rows not yet deleted, and none after a truncate. |
+| Stop every kept table after a new epoch | The same race follows the operator's answer. |
+| Copy in place, then sweep stale keys | The sweep's deletes do not add up, which every counting consumer would have to learn, and they race siblings. Not built. |
+| Emit the topic's own rows again as reads, then repair | Never removes a row that the source has. But it needs a key, unchanged columns, and in a family a pass of deletes alone, so the swap would be needed too. Not built. It is the best lead for replacing rows in place. |
+| Go on copying a detached table | Its later writes and truncates would have to be undone, and its late reads can overwrite an heir's keys. |
+| Take a later `ALTER` with no parent for the detach | Any DDL on a table that was detached in the gap looks the same. |
+| Ask whenever the coordinator keeps rows | Our first try. Most of 33 failures in 185 seeds were needless stops, for roots that swapped names and tables that were renamed and then detached. The lane's own log now decides where it has one. |
+| Cut a catch-all's swap off when a sibling leaves | It could then emit a key that a new leaf had. It now goes on, and the deletes wait. |
+
+Wrong guesses: we blamed a sibling's freeze for a swap that died at its detach. The cause was that a detached table has qualified keys, which passed for a change of key.
+And after the loss of one shard, one lane swaps while the other repairs. Their generations then differ, which stalled the planner in at least 4 of 1,163 seeds.
+
+## What it costs
+
+None of this was measured.
+
+- After a new epoch each kept table passes through Kafka twice, one table of a shard at a time. Each `debezium` leaf but the last is also repaired once, and is `pending` until then.
+- A leaf that asks holds up the new leaves and the catch-all of its family, as the answer may be to delete.
+
+## What remains
+
+- A swap is not atomic. A gap, a second lost history, a `resnapshot` or DDL that rewrites the table ends it. A drop before the next copy then leaves fewer rows than the topic had, with the `error` of a table that was not live. A detach stops and asks.
+- A table that is attached and detached between two lists never reaches its root's topic. If it is then dropped, its rows stay in its own.

@@ -1,0 +1,84 @@
+package dev.tidemark.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Recovery;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Partitions under {@code on_drop = "keep"} go while they are not live. */
+class KeptPartitionsIT {
+  @AutoClose
+  private final Rig rig =
+      Rig.on(Kind.POSTGRES)
+          .nodes(1)
+          .set("output.format", "debezium")
+          .set("output.topic", "rig.{root}")
+          .set("tables.\"public.kept\".on_drop", "keep")
+          .build();
+
+  private final PostgresServer server = ((TestPostgres) rig.source()).server();
+  private final RootSinks sinks = new RootSinks(rig);
+
+  @Test
+  void oneThatIsDetachedBeforeItsCopyStopsAndIsWholeAfterTheRemedy() {
+    start();
+    rig.run("pause").succeeded();
+    server.execute(
+        "CREATE TABLE kept_d PARTITION OF kept FOR VALUES IN (5)",
+        "INSERT INTO kept VALUES (5, 'd')",
+        "ALTER TABLE kept DETACH PARTITION kept_d");
+    awaitInStatus("--keep-rows", 1);
+
+    assertThat(rig.run("resnapshot", "kept_d").code()).isOne();
+    server.execute("ALTER TABLE kept ATTACH PARTITION kept_d FOR VALUES IN (5)");
+    rig.run("resnapshot", "--delete-rows", "kept_d").succeeded();
+    rig.run("resume").succeeded();
+    sinks.awaitLive();
+    server.execute("ALTER TABLE kept DETACH PARTITION kept_d; TRUNCATE kept_d");
+    sinks.assertHas("kept", "1a", "2b", "3c", "4c", "5d");
+  }
+
+  @Test
+  void afterANewEpochNoRowGoesBeforeItsCopyIsStored() throws Exception {
+    start();
+    rig.killNodes();
+    new TopicAccess(rig).delete("rig._catalog");
+    server.execute("DELETE FROM kept WHERE id = 4");
+    rig.startNodes();
+    Recovery.awaitHalt(rig);
+    // No copy can begin while this transaction is open.
+    try (var connection = server.connect();
+        var statement = connection.createStatement()) {
+      statement.execute("BEGIN; SELECT pg_current_xact_id()");
+      Recovery.beginNewEpoch(rig, "catalog");
+      awaitInStatus("\"repairing\"", 3);
+      server.execute("DROP TABLE kept_a");
+    }
+
+    sinks.assertHas("kept", "1a", "2b", "3c");
+  }
+
+  private void start() {
+    rig.startNodes();
+    sinks.awaitLive();
+    server.execute(
+        """
+        CREATE TABLE kept (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
+        CREATE TABLE kept_a PARTITION OF kept FOR VALUES IN (1);
+        CREATE TABLE kept_b PARTITION OF kept FOR VALUES IN (2);
+        CREATE TABLE kept_c PARTITION OF kept FOR VALUES IN (3, 4);
+        INSERT INTO kept VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'c')
+        """);
+    sinks.awaitLive();
+  }
+
+  private void awaitInStatus(String text, int times) {
+    rig.watch().await(text, () -> rig.run("status", "--json").out().split(text, -1).length > times);
+  }
+}
