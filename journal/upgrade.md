@@ -65,7 +65,7 @@ That includes the detached table, which lost its keys rightly, and the command d
 | **A fact in the lane, which `Attached` or the next start settles (chosen)** | One more field, and one pass over those topics in the stop. |
 
 Where records have expired there is no evidence, so the command asks for `--yes`. It cannot mend a successor that was itself dropped or detached under `"keep"`, as the root no longer has those rows.
-Records that the replay adds beyond a tail of `"auto"` are not searched.
+Records that the replay adds beside a tail of `"auto"` cannot be searched, so it asks then too.
 
 ## Tables that the old triggers missed
 

@@ -3,6 +3,7 @@ package dev.tidemark.upgrade;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.encoding.SinkReplay;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,7 +40,7 @@ final class OverwrittenKeys implements Step {
   public void apply(OldData old) {
     Set<String> overwritten = new TreeSet<>();
     Set<String> expired = new TreeSet<>();
-    keyedLeaves(old)
+    keyedLeaves(old.shards())
         .forEach((partition, leaves) -> {
           long budgetBytes = Runtime.getRuntime().maxMemory() / 4;
           try (SinkReplay sink =
@@ -60,16 +61,27 @@ final class OverwrittenKeys implements Step {
               + String.join(", ", overwritten)
               + ".");
     }
-    if (!expired.isEmpty()) {
+    doubt(old, expired, "Records have expired from");
+  }
+
+  /** Its replay can add records that were not there to be searched. */
+  static void noteTail(OldData old, OldShard shard) {
+    Set<String> topics = new TreeSet<>();
+    keyedLeaves(List.of(shard)).keySet().forEach(partition -> topics.add(partition.topic()));
+    doubt(old, topics, "The old nodes had not finished their last writes to");
+  }
+
+  private static void doubt(OldData old, Set<String> topics, String cause) {
+    if (!topics.isEmpty()) {
       old.needsConsent(
-          "Records have expired from %s. They may have hidden that a detached or dropped partition replaced another's rows. If a range of keys there has ever passed between partitions, empty the sinks after the upgrade, and run tidemark resnapshot --fresh --emptied for its tables."
-              .formatted(String.join(", ", expired)));
+          "%s %s. That can hide that a detached or dropped partition replaced another's rows. If a range of keys there has ever passed between partitions, empty the sinks after the upgrade, and run tidemark resnapshot --fresh --emptied for its tables."
+              .formatted(cause, String.join(", ", topics)));
     }
   }
 
-  private static Map<Partition, Leaves> keyedLeaves(OldData old) {
+  private static Map<Partition, Leaves> keyedLeaves(List<OldShard> shards) {
     Map<Partition, Leaves> found = new HashMap<>();
-    for (OldShard shard : old.shards()) {
+    for (OldShard shard : shards) {
       for (ObjectNode lane : shard.lanes()) {
         Placement leaf = Trees.as(lane.get("placement"), Placement.class);
         if (leaf.family() && !lane.at("/output/capture/shape/key").isEmpty()) {

@@ -109,6 +109,9 @@ public final class Upgrade {
   /** Returns the position that the merger has come to. */
   private long replay(OldShard shard, boolean writes) {
     try (OldStore.Replay replay = storedOf(shard).replay(shard.sealed(), writes)) {
+      if (!writes && !replay.isPastTails()) {
+        OverwrittenKeys.noteTail(old, shard);
+      }
       long pos = ShardReplay.run(shard.index(), replay, old.config().node().spillDirectory());
       if (writes) {
         replay.commit();

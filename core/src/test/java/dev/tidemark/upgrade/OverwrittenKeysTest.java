@@ -48,6 +48,14 @@ class OverwrittenKeysTest implements OutputKeys {
         .contains("p.root", "--fresh --emptied");
   }
 
+  @Test
+  void andWhereTheReplayWillAddSome() {
+    OldData old = upgrade();
+    OverwrittenKeys.noteTail(old, old.shards().getFirst());
+
+    assertThat(old.risks()).singleElement().asString().contains("last writes to p.root");
+  }
+
   @Override
   public void read(String name, int partition, Consumer<Stored> records) {
     topic.forEach(records);
