@@ -3,6 +3,7 @@ package dev.tidemark.checker;
 import dev.tidemark.checker.consumer.Consumers;
 import dev.tidemark.checker.consumer.Decoded;
 import dev.tidemark.checker.consumer.Delivery;
+import dev.tidemark.checker.consumer.KeyedSink;
 import dev.tidemark.checker.consumer.Progress;
 import dev.tidemark.checker.evidence.Acknowledgements;
 import dev.tidemark.checker.evidence.Columns;
@@ -52,6 +53,7 @@ public final class Checker implements AutoCloseable {
   private final List<Stretch> unrecorded = new ArrayList<>();
   private final Progress progress;
   private final Consumers consumers;
+  private final KeyedSink sink;
   private volatile Map<String, Columns> columns = Map.of();
   private Recorder recorder;
   private long earlierChanges;
@@ -70,6 +72,7 @@ public final class Checker implements AutoCloseable {
             () -> columns,
             evidence,
             foundWhileReading);
+    sink = new KeyedSink(pipeline.rootTopics(), pipeline.causes());
     recorder = record(Long.MIN_VALUE, Set.of());
     if (mode == Mode.EVERY_POSITION) {
       // The progress topic is trimmed as it goes, so its claims cannot be read afterwards.
@@ -93,6 +96,11 @@ public final class Checker implements AutoCloseable {
    */
   public void observe(BiConsumer<Delivery, Decoded> observer) {
     consumers.observe(observer);
+  }
+
+  /** Also judges what a sink that goes by key would hold. Call it before any output is read. */
+  public void sinkByKey() {
+    consumers.feed(sink);
   }
 
   /** The source told a writer that this transaction, which changed rows, had committed. */
@@ -179,6 +187,7 @@ public final class Checker implements AutoCloseable {
     try (Hold _ = recorder.hold()) {
       Findings findings = new Findings();
       acknowledgements.check(due, findings);
+      sink.check(findings);
       List<Evidence.Table> tables = progress.tables(columns);
       Evidence.Context context =
           new Evidence.Context(

@@ -5,6 +5,7 @@ import dev.tidemark.checker.evidence.Deadline;
 import dev.tidemark.checker.evidence.Evidence;
 import dev.tidemark.checker.source.SourceLog;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the checker is told about the pipeline that it judges.
@@ -12,17 +13,20 @@ import java.util.Map;
  * @param kafka the properties with which a stock client reaches the brokers
  * @param source opens the source's history from the present on, each time that it is called
  * @param outputs by table, the topic and format that it must have; any will do for one left out
+ * @param rootTopics those that hold the partitions of one table, and so feed one table of a sink
  */
 public record Pipeline(
     String name,
     Map<String, Object> kafka,
     Deadline.Attempt<SourceLog> source,
     Causes causes,
-    Map<String, Evidence.Output> outputs) {
+    Map<String, Evidence.Output> outputs,
+    Set<String> rootTopics) {
 
   /** Whether several tables have been asked to go to this topic, or may have been. */
   boolean shares(String topic) {
     return topic.equals(name + ".tables")
+        || rootTopics.contains(topic)
         || (outputs.isEmpty() && !topic.startsWith(name + "."))
         || outputs.values().stream().filter(output -> output.topic().equals(topic)).count() > 1;
   }

@@ -37,6 +37,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * skip                           Kafka says that reports were deleted unread
  * schema  seq                    a later schema; one from seq 1 is always there
  * compacted                      the topic was asked to be
+ * rewritten pos row              after a truncate in the source, DDL has put this row there
+ * dropped                        the source no longer has the table
+ * witness pos                    from here on the history has all DDL
  * disturb pos                    these two are declared causes
  * excuse  kind from to
  * </pre>
@@ -57,6 +60,7 @@ final class Story {
   private final Deliveries uncommitted;
   private final boolean laned;
   private boolean compacted;
+  private boolean dropped;
   private final Digest[] digests = {Digest.ZERO, Digest.ZERO};
   private final long[] earlySeqs = {0, 0};
 
@@ -112,7 +116,7 @@ final class Story {
       Map<String, Evidence.Output> outputs =
           Map.of(TABLE, new Evidence.Output("p.public.t", "json", story.compacted));
       evidence.judge(
-          story.progress.tables(COLUMNS),
+          story.progress.tables(story.dropped ? Map.of() : COLUMNS),
           new Evidence.Context(List.of(), causes, outputs, row -> row),
           story.findings);
       return story.findings.list();
@@ -131,6 +135,17 @@ final class Story {
               json("{'shard':0,'epoch':0,'pos':0,'ts':0,'lanes':[{'table':'public.t','lane':0}]}"));
       case "skip" -> progress.skipped(line.lane());
       case "compacted" -> compacted = true;
+      case "dropped" -> dropped = true;
+      case "witness" -> causes.witnessDdlFrom(line.number(1));
+      case "rewritten" ->
+          evidence.source(
+              TABLE,
+              new SourceChange(
+                  line.number(1),
+                  SourceChange.Kind.EXISTING,
+                  RowIdentity.NONE,
+                  row(line.word(2)),
+                  0));
       case "schema" -> schema(line);
       case "disturb" -> causes.disturb(TABLE, line.number(1));
       case "excuse" ->
@@ -198,7 +213,7 @@ final class Story {
   }
 
   private void report(Line line) {
-    Digest digest = digests[line.lane()];
+    Digest digest = line.number(4) == 0 ? Digest.ZERO : digests[line.lane()];
     String lane =
         "'table':'public.t','topic':'p.public.t','lane':%d,'shards':%s,'state':'%s','generation':%s,'seq':%s,'rows':%s"
                 .formatted(

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Starts the checker on a configured pipeline. The checker itself knows none of Tidemark's code.
@@ -28,7 +29,8 @@ public final class Checkers {
             connection(config),
             () -> url.startsWith("store:") ? new StoreLog(url, scope) : new PostgresLog(url, scope),
             Causes.unknown(),
-            Map.of());
+            Map.of(),
+            Set.of());
     return Checker.start(pipeline, directory, mode);
   }
 

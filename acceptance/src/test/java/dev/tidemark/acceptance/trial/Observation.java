@@ -18,6 +18,7 @@ import dev.tidemark.checker.evidence.Evidence;
 import dev.tidemark.checker.evidence.Received;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** What every trial has around its faults: writers, consumers, and a calm at the end. */
 final class Observation implements AutoCloseable {
@@ -40,6 +41,7 @@ final class Observation implements AutoCloseable {
     checker =
         Checker.start(pipeline(), operator.installation().folder(), Checker.Mode.EVERY_POSITION);
     checker.observe(this::received);
+    checker.sinkByKey();
     checker.followOutput();
     eavesdropper = new Eavesdropper(operator.bootstrap(), history);
     writers.start();
@@ -59,7 +61,8 @@ final class Observation implements AutoCloseable {
         Map.of("bootstrap.servers", operator.bootstrap()),
         () -> log,
         history.causes,
-        outputs);
+        outputs,
+        Set.of());
   }
 
   private void received(Delivery delivery, Decoded decoded) {

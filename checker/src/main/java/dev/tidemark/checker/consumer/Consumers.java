@@ -92,6 +92,10 @@ public final class Consumers implements AutoCloseable {
     decoded.observe(observer);
   }
 
+  public void feed(KeyedSink sink) {
+    decoded.feed(sink);
+  }
+
   public long earlyRecords() {
     return decoded.earlyRecords();
   }

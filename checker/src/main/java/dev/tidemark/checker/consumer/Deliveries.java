@@ -33,6 +33,7 @@ public final class Deliveries {
   private final Map<Evidence.LaneName, Received> firstHalves = new HashMap<>();
   private volatile BiConsumer<Delivery, Decoded> observer = (_, _) -> {};
   private Predicate<String> shared;
+  private @Nullable KeyedSink sink;
   private long records;
   private long earlyRecords;
 
@@ -67,6 +68,11 @@ public final class Deliveries {
   /** It is shown each record of a table's topic. If it throws, the record is a finding. */
   void observe(BiConsumer<Delivery, Decoded> newObserver) {
     observer = newObserver;
+  }
+
+  /** Unlike an observer, it gets each partition's records in order. */
+  synchronized void feed(KeyedSink newSink) {
+    sink = newSink;
   }
 
   /** How many records of tables' topics have been decoded. */
@@ -148,6 +154,9 @@ public final class Deliveries {
     if (opened.decoded() != null) {
       checkPart(delivery, topic, opened.decoded().half());
       fileRecords(delivery, topic, opened.decoded());
+      if (sink != null && topic == Evidence.Topic.TABLE) {
+        sink.apply(delivery, opened.decoded());
+      }
     }
   }
 

@@ -182,6 +182,20 @@ public final class Progress {
         }
       }
     }
+    return causes.witnessesDdl() ? unretired(names) : Optional.empty();
+  }
+
+  /** A lane that a table has left takes its rows away before it is retired. */
+  private Optional<String> unretired(Set<String> existing) {
+    for (var table : placements.entrySet()) {
+      TreeMap<Integer, Lanes> own = table.getValue();
+      if (own.headMap(own.lastKey(), !existing.contains(table.getKey())).values().stream()
+          .flatMap(lanes -> lanes.timelines().stream())
+          .map(Timeline::latest)
+          .anyMatch(latest -> latest != null && !latest.state().equals("retired"))) {
+        return Optional.of("a lane that " + table.getKey() + " has left is not retired");
+      }
+    }
     return Optional.empty();
   }
 

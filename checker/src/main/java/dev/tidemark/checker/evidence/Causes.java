@@ -15,6 +15,7 @@ public final class Causes {
   private final boolean complete;
   private final Map<String, Long> disturbed = new ConcurrentHashMap<>();
   private final List<Excuse> excuses = new CopyOnWriteArrayList<>();
+  private volatile long witnessedPos = Long.MAX_VALUE;
 
   public enum Kind {
     /** Changes could not be read from the log, so there may be a gap. */
@@ -24,7 +25,9 @@ public final class Causes {
     /** DDL fired no trigger, so rows may be wrong until it is found. */
     HIDDEN_DDL,
     /** The table may be failed, and have a gap. */
-    UNPUBLISHED
+    UNPUBLISHED,
+    /** The table is dropped or detached under {@code on_drop = "keep"}, so its rows must stay. */
+    KEPT
   }
 
   /** It holds at both of its ends. */
@@ -49,6 +52,23 @@ public final class Causes {
 
   public boolean complete() {
     return complete;
+  }
+
+  /**
+   * Every table was live at this position, and all later DDL is a {@code Migration}. So each later
+   * change owes an event, also in a table that is new or is dropped.
+   */
+  public void witnessDdlFrom(long pos) {
+    witnessedPos = pos;
+  }
+
+  /** {@code Long.MAX_VALUE} if the history may lack DDL. */
+  public long witnessedPos() {
+    return witnessedPos;
+  }
+
+  public boolean witnessesDdl() {
+    return witnessedPos != Long.MAX_VALUE;
   }
 
   /** From this position on, the table may be copied or repaired again. */
@@ -88,6 +108,12 @@ public final class Causes {
       }
     }
     return false;
+  }
+
+  /** Whether such a cause had begun by this position, though it may have ended. */
+  public boolean declaresBy(Kind kind, String table, long pos) {
+    return excuses.stream()
+        .anyMatch(one -> one.kind == kind && one.fromPos <= pos && one.table.equals(table));
   }
 
   public boolean mayHaveLostATopicSince(long pos) {

@@ -68,7 +68,8 @@ public interface Evidence extends AutoCloseable {
    * @param left whether the table has moved on from it
    * @param lanes each lane's timeline, by lane
    * @param reached the position that each lane's progress has reached
-   * @param columns null for a dropped table, which is not compared with the source
+   * @param columns null for a dropped table, which is compared with the source only if DDL is
+   *     witnessed
    */
   record Table(
       String name,

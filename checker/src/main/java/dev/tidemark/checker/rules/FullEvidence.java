@@ -13,11 +13,14 @@ import dev.tidemark.checker.evidence.Stretch;
 import dev.tidemark.checker.evidence.Timeline;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Keeps every change and record on disk, and judges every position. */
 public final class FullEvidence implements Evidence {
@@ -100,6 +103,14 @@ public final class FullEvidence implements Evidence {
     committedSpool.flush();
     uncommittedSpool.flush();
     progressSpool.flush();
+    if (context.causes().witnessesDdl()) {
+      Set<String> unreported = new HashSet<>(histories.keySet());
+      tables.forEach(table -> unreported.remove(table.name()));
+      for (String name : unreported) {
+        new DepartureRules(name, context.causes(), text -> findings.add(name, text))
+            .checkUnreported(read(histories, name));
+      }
+    }
     return tables.stream()
         .gather(Gatherers.mapConcurrent(JUDGING_THREADS, t -> judge(t, context, findings)))
         .reduce(Totals.NONE, Totals::plus);
@@ -125,6 +136,14 @@ public final class FullEvidence implements Evidence {
               read(records, main),
               read(records, new Run(lane, Topic.EARLY)),
               debezium));
+    }
+    if (context.causes().witnessesDdl() && (table.left() || !table.exists())) {
+      List<Spool.Reader> lanes =
+          IntStream.range(0, table.lanes().size())
+              .mapToObj(index -> read(records, new Run(table.lane(index), Topic.TABLE)))
+              .toList();
+      new DepartureRules(table.name(), context.causes(), inTable)
+          .checkRowsLeft(lanes, read(histories, table.name()), tenure(table));
     }
     Replay replay =
         new Replay(

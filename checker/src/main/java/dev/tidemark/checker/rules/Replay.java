@@ -53,8 +53,11 @@ final class Replay {
     this.broken = broken;
     causes = context.causes();
     unrecorded = new ArrayList<>(context.unrecorded());
-    // Only a test that writes its own history knows the very position of each rewrite.
-    boolean emptiesByDeletes = causes.complete() && lanes.stream().anyMatch(lane -> lane.debezium);
+    // Only a test that writes its own history, or witnesses DDL, knows the very position of each
+    // rewrite.
+    boolean emptiesByDeletes =
+        (causes.complete() || causes.witnessesDdl())
+            && lanes.stream().anyMatch(lane -> lane.debezium);
     rows =
         new RowRules(
             lanes.size(), rowLanes, causes.disturbedFrom(table.name()), emptiesByDeletes, broken);
@@ -62,7 +65,7 @@ final class Replay {
     startPos =
         causes.complete()
             ? lanes.stream().mapToLong(LaneCursor::startPos).max().orElseThrow()
-            : Long.MAX_VALUE;
+            : causes.witnessedPos();
     Evidence.Output asked = context.outputs().get(table.name());
     compacted = asked != null && asked.compacted();
     nextChange = SourceChange.next(history);
@@ -109,8 +112,10 @@ final class Replay {
 
   private void step(long pos) {
     boolean own = tenure.from() < pos && pos <= tenure.to();
+    boolean emptied = false;
     for (; nextChange != null && nextChange.pos() <= pos; nextChange = SourceChange.next(history)) {
       rows.apply(nextChange);
+      emptied |= nextChange.kind() == SourceChange.Kind.TRUNCATE;
       if (own && nextChange.kind() == SourceChange.Kind.WRITE) {
         events.happened(nextChange);
       }
@@ -127,7 +132,11 @@ final class Replay {
     if (weakest != Timeline.Promise.COPYING || hidden) {
       rows.endCopy();
     }
-    if (table.exists() && !Stretch.anyHolds(unrecorded, pos)) {
+    if (emptied && causes.witnessesDdl()) {
+      // A migration's own writes are emitted as they were made, before its DDL changed their rows.
+      rows.forgetTouchedRows();
+    }
+    if ((table.exists() || causes.witnessesDdl()) && !Stretch.anyHolds(unrecorded, pos)) {
       if (own && !hidden) {
         rows.judge(pos, live, weakest == Timeline.Promise.COPYING);
       }
@@ -145,7 +154,10 @@ final class Replay {
     if (lane.enterPhaseOf(pos)) {
       rows.endCopy();
     }
-    boolean mustSayExact = !hidden && !compacted && lane.phase().promise() == Timeline.Promise.LIVE;
+    // In debezium a move is a fresh copy, after which no record says exact.
+    boolean fresh = lane.debezium && table.placement() > 0;
+    boolean mustSayExact =
+        !hidden && !compacted && !fresh && lane.phase().promise() == Timeline.Promise.LIVE;
     lane.takeRecords(
         record -> record.pos() <= pos,
         record -> {

@@ -150,9 +150,14 @@ final class RowRules {
         .formatted(row, counts.inSource(row), counts.inOutput(row));
   }
 
-  void forgetPosition() {
+  /** Leaves only the claims of this position to be judged. */
+  void forgetTouchedRows() {
     emitted.clear();
     written.clear();
+  }
+
+  void forgetPosition() {
+    forgetTouchedRows();
     exact.clear();
   }
 

@@ -34,6 +34,9 @@ final class DecodedLine {
     DecodedLine line = new DecodedLine(text);
     if (line.skip("table ")) {
       line.change(scope, sink);
+    } else if (line.skip("message: transactional: 1 prefix: " + Migration.PREFIX + ",")) {
+      line.until(" content:");
+      Migration.deliver(text.substring(line.at), sink);
     } else if (line.skip("COMMIT ")) {
       long txid = Long.parseLong(line.until(" (at "));
       OffsetDateTime time = OffsetDateTime.parse(line.until(")").replace(' ', 'T'));

@@ -70,6 +70,11 @@ final class PostgresBaseline {
     }
   }
 
+  /** Reads one table in the caller's own transaction. */
+  void readWhole(Statement statement, Scope.Captured table, String quotedName) throws SQLException {
+    read(statement, new Piece(table, "SELECT * FROM ONLY " + quotedName));
+  }
+
   private void read(Statement statement, Piece piece) throws SQLException {
     try (ResultSet result = statement.executeQuery(piece.query())) {
       List<String> columns = new ArrayList<>();

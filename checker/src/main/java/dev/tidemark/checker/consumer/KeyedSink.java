@@ -1,0 +1,93 @@
+package dev.tidemark.checker.consumer;
+
+import dev.tidemark.checker.evidence.Causes;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.Received;
+import dev.tidemark.checker.evidence.RowIdentity;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A sink of the debezium format that upserts and deletes by Kafka key. Counts can be exact while
+ * such a sink is wrong, as when a key's new row comes before the delete of its old one. The two
+ * agree if each record finds its {@code before} under its key. Safe to share between threads.
+ */
+public final class KeyedSink {
+  private final Set<String> rootTopics;
+  private final Causes causes;
+  private final Map<Target, Map<Long, Slot>> targets = new HashMap<>();
+  private final Map<String, Fault> firstFaults = new HashMap<>();
+
+  /** One of the sink's tables. In a root's topic, all partitions feed the same one. */
+  private record Target(String topic, String table) {}
+
+  /** It outlasts its row, as nothing would order a key's records across Kafka partitions. */
+  private record Slot(long row, String table, int partition) {}
+
+  private record Fault(long pos, String text) {}
+
+  public KeyedSink(Set<String> rootTopics, Causes causes) {
+    this.rootTopics = rootTopics;
+    this.causes = causes;
+  }
+
+  synchronized void apply(Delivery delivery, Decoded decoded) {
+    if (!decoded.format().equals("debezium")) {
+      return;
+    }
+    String topic = delivery.record().topic();
+    String table = delivery.lane().table();
+    Map<Long, Slot> slots =
+        targets.computeIfAbsent(
+            new Target(topic, rootTopics.contains(topic) ? "" : table), _ -> new HashMap<>());
+    Received record = decoded.records().isEmpty() ? null : decoded.records().getFirst();
+    if (record == null) {
+      write(slots, delivery, RowIdentity.NONE, RowIdentity.NONE);
+    } else if (record.truncates()) {
+      if (slots.values().stream()
+          .anyMatch(slot -> slot.row() != RowIdentity.NONE && !slot.table().equals(table))) {
+        fault(delivery, "empties a sink of another table's rows");
+      }
+      slots.clear();
+    } else if (delivery.record().key() != null) {
+      write(slots, delivery, record.before(), record.after());
+    }
+  }
+
+  private void write(Map<Long, Slot> slots, Delivery delivery, long before, long after) {
+    String table = delivery.lane().table();
+    int partition = delivery.record().partition();
+    Slot old =
+        slots.put(RowIdentity.bytes(delivery.record().key()), new Slot(after, table, partition));
+    if (old != null && old.partition() != partition) {
+      fault(delivery, "has a key that another Kafka partition has had");
+    } else if (old == null || old.row() == RowIdentity.NONE) {
+      if (before != RowIdentity.NONE) {
+        fault(delivery, "changes a key that a sink lacks");
+      }
+    } else if (old.table().equals(table)) {
+      if (before != old.row()) {
+        fault(delivery, "replaces a row in a sink that is not its before");
+      }
+    } else if (before != RowIdentity.NONE
+        || after == RowIdentity.NONE
+        || !causes.declaresBy(Causes.Kind.KEPT, old.table(), delivery.pos())) {
+      fault(delivery, "takes a key that a sink has from " + old.table());
+    }
+  }
+
+  private void fault(Delivery delivery, String text) {
+    firstFaults.putIfAbsent(
+        delivery.lane().table(), new Fault(delivery.pos(), "seq " + delivery.seq() + " " + text));
+  }
+
+  /** After hidden DDL only counts are promised. A test may declare that after its records came. */
+  public synchronized void check(Findings findings) {
+    firstFaults.forEach((table, fault) -> {
+      if (!causes.declaresBy(Causes.Kind.HIDDEN_DDL, table, fault.pos())) {
+        findings.add(table, fault.text());
+      }
+    });
+  }
+}
