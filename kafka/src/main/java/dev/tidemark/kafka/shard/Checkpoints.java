@@ -29,7 +29,6 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.compress.Compression;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +83,7 @@ public final class Checkpoints {
   static EncodedBatch intent(Set<TopicPartition> partitions) {
     ByteWriter out = new ByteWriter(48 * partitions.size());
     partitions.forEach(partition -> Destinations.of(partition).write(out));
-    BatchBuilder batch = new BatchBuilder(Compression.NONE, out.length());
-    batch.add(INTENT, Slice.of(Envelope.seal(VERSION, out.slice())));
-    return batch.build();
+    return EncodedBatch.of(INTENT, Slice.of(Envelope.seal(VERSION, out.slice())));
   }
 
   /**

@@ -8,13 +8,18 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** A record batch whose header is still blank, as its sequence number is not yet known. */
 public record EncodedBatch(ByteBuffer bytes, int records, CompressionType compression) {
   /** One uncompressed record with no key. */
   public static EncodedBatch of(Slice value) {
+    return of(null, value);
+  }
+
+  public static EncodedBatch of(@Nullable Slice key, Slice value) {
     BatchBuilder builder = new BatchBuilder(Compression.NONE, value.length());
-    builder.add(null, value);
+    builder.add(key, value);
     return builder.build();
   }
 
