@@ -64,7 +64,7 @@ That includes the detached table, which lost its keys rightly, and the command d
 | Have the coordinator write `FreshCopy` | A gap can lose that mark. |
 | **A fact in the lane, which `Attached` or the next start settles (chosen)** | One more field, and one pass over those topics in the stop. |
 
-Where records have expired there is no evidence, so the command asks for `--yes`. It cannot mend a successor that was itself dropped or detached under `"keep"`, as the root no longer has those rows.
+Where records have expired there is no evidence, so the command asks for `--yes`. It cannot mend a successor that was itself dropped or detached under `"keep"`, as the root no longer has those rows. So it names every kept table that has lost a key, and asks.
 Records that the replay adds beside a tail of `"auto"` cannot be searched, so it asks then too.
 
 ## Tables that the old triggers missed

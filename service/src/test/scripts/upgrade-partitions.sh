@@ -60,6 +60,7 @@ keys() {
   printf 'tables."public.%s".on_drop = "keep"\n' kept spared >>config.toml
   for root in detached renamed merged calm kept busy robbed spared; do partitioned $root $root; done
   sql <<END
+CREATE TABLE passing (id int);
 CREATE TABLE leafy (id int, v text, p int) PARTITION BY LIST (p);
 CREATE TABLE leafy_1 PARTITION OF leafy (PRIMARY KEY (id)) FOR VALUES IN (1);
 CREATE TABLE leafy_2 PARTITION OF leafy (PRIMARY KEY (id)) FOR VALUES IN (2);
@@ -95,9 +96,17 @@ ALTER TABLE kept DETACH PARTITION kept_1;
 DELETE FROM kept_1 WHERE id > 95; TRUNCATE kept_1;
 UPDATE busy SET v = 'changed' WHERE id = 95;
 CREATE TABLE fleeting (id int); INSERT INTO fleeting VALUES (1); DROP TABLE fleeting;
+BEGIN;
+ALTER TABLE passing RENAME TO busy_3; INSERT INTO busy_3 VALUES (1); DROP TABLE busy_3;
+CREATE TABLE busy_3 PARTITION OF busy FOR VALUES FROM (200) TO (300);
+COMMIT;
 END
   sql -Atc "SELECT pg_current_wal_lsn() - '0/0'" -o dropped
-  upgrade
+  [[ $("$new" upgrade --config config.toml --dir run 2>&1) == *spared_3*'add --yes'* ]]
+  upgrade --yes
+  # The old triggers logged its truncate, but not the detach before it.
+  until [[ $("$new" status --config config.toml) == *--keep-rows* ]]; do sleep 1; done
+  "$new" resnapshot --config config.toml --keep-rows public.kept_1
   live "$new"
   echo "INSERT INTO leafy VALUES (1, 'd', 2); DELETE FROM leafy WHERE v = 'd'; INSERT INTO calm VALUES (1, 'e')" | sql
   live "$new"

@@ -27,7 +27,7 @@ final class OverwrittenKeys implements Step {
 
     @Override
     public boolean isCurrent(String table, long seq) {
-      return seq >= firstSeqs.getOrDefault(table, Long.MAX_VALUE);
+      return seq >= firstSeqs.getOrDefault(table, 1L);
     }
 
     @Override
@@ -52,9 +52,21 @@ final class OverwrittenKeys implements Step {
             expired.add(partition.topic());
           }
         });
-    old.lanes().stream()
-        .filter(lane -> overwritten.contains(Trees.table(lane).toString()))
-        .forEach(lane -> lane.put("overwritten", true));
+    Set<String> kept = new TreeSet<>(overwritten);
+    for (ObjectNode lane : old.lanes()) {
+      String table = Trees.table(lane).toString();
+      if (overwritten.contains(table)) {
+        lane.put("overwritten", true);
+        if (!lane.at("/output/capture/settings/keepOnDrop").asBoolean(false)) {
+          kept.remove(table);
+        }
+      }
+    }
+    if (!kept.isEmpty()) {
+      old.needsConsent(
+          "Another table's records have replaced rows of %s, which keep their rows. For those that are dropped or detached by now, nothing can bring them back. That is right if a successor took their keys."
+              .formatted(String.join(", ", kept)));
+    }
     if (!overwritten.isEmpty()) {
       old.note(
           "Another table's records have replaced rows of these partitions, so those that are still attached get a fresh copy: "

@@ -35,7 +35,16 @@ class OverwrittenKeysTest implements OutputKeys {
     write("heir", "{}");
 
     assertThat(upgrade().lanes().getFirst().has("overwritten")).isFalse();
+  }
+
+  @Test
+  void keptRowsThatNoCopyCanMendNeedConsent() {
+    write("heir", "{}");
+    write("former", "{}");
     assertThat(upgrade().risks()).isEmpty();
+
+    write("heir", "null");
+    assertThat(upgrade().risks()).singleElement().asString().contains("public.former");
   }
 
   @Test
