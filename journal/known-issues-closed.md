@@ -100,8 +100,8 @@ These guard less than their predecessors, or leave out a case that failed, and n
 4. **`EventOracle`** gives an arrived table all of its shard's gaps, and skips the lanes of a report at position 0.
 5. **`Stops`** passes the halt of `new-epoch` by its text. A lost journal or an expired log, with any restart, excuses a halt of all. `Faults` counts a trim past an aborted offset as damage, which excuses a needless stop.
 6. **`FamilyOracle` on kept rows.** Its excuses are gone: a row that is removed after the detach must be put back by the end, also in a run that loses a history, and a leaf that lacks rows must say so. It allows the stop for `--keep-rows` after a detach, a gap, an unannounced drop or a lost history.
-7. **`PartitionTrees`** always begins with a leaf that matches the pattern, so seed 244616 cannot recur. It showed a change in the wrong topic. Whether a sink's rows would have been wrong was not found out.
-8. **`Secrets`** moves no secret in a table with no gate before the first list (seed 321115). It still draws more than at d5c6e607. `dropForgotten` and `dropDisguised` remove such secrets before a restore or a new epoch, so the waits of item 1 are hardly tried there.
+7. **`PartitionTrees`** forces a first leaf only where a pattern names the topic. With no first leaves but the `DEFAULT` one, 7 of 400 seeds failed, and in one a sink lost a row. That is the remainder of 7: a plain table in a pattern's topic before its first partition.
+8. **`Secrets`** moves no secret in a table with no gate before the first list (seed 321115). That cannot be drawn again: by its trace, the column was renamed before any node had looked at its table, which leaves what a rename before the first start does. It still draws more than at d5c6e607. `dropForgotten` and `dropDisguised` remove such secrets before a restore or a new epoch, so the waits of item 1 are hardly tried there.
 9. **`Oracle` and `FamilySimulation` after a lost history.** These draws are new, but a family's events are not checked in them, nor a `debezium` table's old rows under `"keep"` or after `--emptied`.
 10. **`TopicMetadataTest.aReplicaMayBeSilentOnceKafkaHasGivenItUp`** expects a wait that its predecessor forbade. A node that is cut off from one living broker used to go on, as the fault model asks.
 11. **`PartitionGoesBackIT`** no longer asserts that a hole leaves other topics' forgotten tables alone. That filter has no test.

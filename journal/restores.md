@@ -39,3 +39,24 @@ With neither, and a `debezium` table, the command refuses until it has `--kafka-
   Every byte that Tidemark can read is the same. A is a plain restart, which must go on with no operator, and B needs its sinks emptied. So nothing stops. `new-epoch` on a running pipeline doubts Kafka, and is the remedy.
 - **A lost base came from a clock that was ahead of both present ones.** Whatever base b is chosen from what is left, there is a history with the same remains whose lost base was b.
   A refusal would not help, as the operator does not know that number either. `BasesTest.andOneThatTheSourceHasLostToo` stays marked.
+
+## A restore undoes a kept table
+
+Under `on_drop = "keep"` rows stay after a drop or a detach, and go after a rename or an attach. A restore to before any of those, or to before the table, looks like one of them, and the rows always stayed.
+
+Now `Doubts` gives each kept lane's debt a `Verdict`, and the lane stops for `resnapshot --keep-rows` or `--delete-rows` where it would have left its rows.
+
+| the name is | it asks |
+|---|---|
+| gone | unless a relay has accepted the source's present run and the table's id is gone too, which proves a drop |
+| there | if it is retired or moved before its first start |
+| there, `debezium`, with an earlier table's kept rows, and the source in doubt | before its start, unless the present table has the id that the lane last had |
+
+| turned down | why |
+|---|---|
+| Decide by the table's id | A restored source hands the same ids out again, and the rows may be the only copy. |
+| Have `new-epoch` refuse until each table is named | It holds up all tables for one, needs the answer stored, and misses DDL between the command and the first start. |
+
+It asks needlessly about a `debezium` name whose rows a rename had deleted, as no report says so, and about each kept `debezium` table at a second restore from a dump.
+A table that was both made and dropped in what the restore undid keeps its rows, as its captured drop decided. To ask would stop every table that was ever dropped at each `pg_upgrade`.
+`NewEpochIT.keptTablesThatARestoreMayHaveUndoneAskWhetherTheirRowsStay` has each case. Its first form showed a coordinator that began a move on the restored source before the relay had halted it, so such a move asks too.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -37,7 +38,8 @@ record Debts(
     Map<TableName, TableRecord> records,
     Set<TableName> present,
     Map<TableName, Shape> shapes,
-    boolean wentBack) {
+    boolean wentBack,
+    Doubts doubts) {
   /** Whether a table that is not present was dropped or renamed, and its rows go with it. */
   static boolean goWithTheirTable(
       Config config, TableName table, List<TableName> parents, List<LaneProgress> lanes) {
@@ -75,16 +77,29 @@ record Debts(
             ? config.settings(name, record.parents(), lanes)
             : last.settings();
     boolean owes;
+    Verdict verdict = Verdict.OPEN;
     if (table.version() < record.placement().version()) {
       owes = !retired && (record.leaving() != null || !settings.keepOnDrop());
+      // A coordinator can see a restored source, and begin a move, before a relay halts it.
+      if (settings.keepOnDrop() && record.leaving() == TableRecord.Leaving.KEEP) {
+        verdict = Verdict.UNWATCHED;
+      }
     } else if (present.contains(name)) {
-      owes = !(retired && settings.keepOnDrop());
+      if (settings.keepOnDrop()
+          || (!retired && config.keepsOnDrop(name, record.parents(), lanes))) {
+        verdict = doubts.ofPresent(record, last, settings);
+      }
+      owes = verdict != Verdict.OPEN || !(retired && settings.keepOnDrop());
     } else if (!config.includes(name)) {
       // It may be included again.
       owes = !settings.keepOnDrop();
-    } else {
-      owes = !retired && goWithTheirTable(config, name, record.parents(), lanes);
+    } else if (goWithTheirTable(config, name, record.parents(), lanes)) {
+      owes = !retired;
       settings = settings.withKeepOnDrop(false);
+    } else {
+      verdict = doubts.ofAbsent(record, last);
+      owes = verdict != Verdict.OPEN;
+      settings = settings.withKeepOnDrop(true);
     }
     Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
     Tombstone earlier = requireNonNullElse(record.tombstone(), Tombstone.of(table, List.of()));
@@ -94,11 +109,21 @@ record Debts(
     // Only a report can show that the topic of a started table is whole.
     boolean doubted =
         wentBack || (last == null ? isUnreported && record.admission() != null : last.doubted());
+    // Nothing says where the rows of a table that has retired begin.
     Abandoned owed =
-        owed(last, earlier.keptIn(lane), settings.keepOnDrop() ? earlier.seqs().get(lane) + 1 : 1);
+        verdict == Verdict.VANISHED && present.contains(name)
+            ? new Abandoned(1, null, false, 0)
+            : owed(
+                last,
+                earlier.keptIn(lane),
+                settings.keepOnDrop() ? earlier.seqs().get(lane) + 1 : 1);
 
     return Optional.of(
-            new Debt(new Capture(shape, table, settings, List.of()), last, owed.orPartial(doubted)))
+            new Debt(
+                new Capture(shape, table, settings, List.of()),
+                last,
+                owed.orPartial(doubted),
+                verdict))
         .filter(_ -> owes);
   }
 

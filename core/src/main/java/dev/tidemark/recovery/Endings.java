@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 record Endings(
     List<Integer> shards, Set<TableName> present, Map<TableName, Shape> shapes, List<Debt> debts) {
   /** A present table has it too, as that may be dropped before it starts. */
-  private static final String ERROR =
+  static final String ERROR =
       "its history was lost, so unless it is copied again, its topic may lack its last changes";
 
   /**

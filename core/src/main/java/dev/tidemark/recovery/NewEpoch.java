@@ -15,6 +15,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import java.util.Collection;
@@ -77,6 +78,7 @@ public final class NewEpoch {
       throw new IllegalStateException(Prospect.KAFKA_QUESTION);
     }
     Optional<Binding> last = bindingOf(shown);
+    Doubts doubts = survey.doubts();
     boolean whole = shown.shards().isEmpty();
     Binding halted =
         whole
@@ -105,8 +107,12 @@ public final class NewEpoch {
     if (shown.wentBack() && whole) {
       placeForgotten(turn, included.values());
     }
+    if (whole && !doubts.hasItsSource()) {
+      exhume(turn, included.keySet());
+    }
     Debts debts =
-        new Debts(survey.config(), catalog.tables(), included.keySet(), shapes, shown.wentBack());
+        new Debts(
+            survey.config(), catalog.tables(), included.keySet(), shapes, shown.wentBack(), doubts);
     List<Debt> owed = reports.stream().flatMap(report -> debts.of(report).stream()).toList();
     Set<TableName> present = new HashSet<>(debts.present());
     owed.forEach(debt -> present.add(debt.capture().name()));
@@ -165,6 +171,17 @@ public final class NewEpoch {
     placer.place(
         tables.stream()
             .filter(table -> !config.table(table.name()).format().hasTruncate())
+            .toList());
+  }
+
+  /** A restore can bring back a table whose kept rows no truncate would take away. */
+  private void exhume(Turn turn, Set<TableName> present) {
+    turn.add(
+        catalog.allTombstones().values().stream()
+            .filter(Tombstone::leavesRows)
+            .map(dead -> new Catalog.Route(0, dead.placement()))
+            .filter(route -> present.contains(route.table()))
+            .filter(route -> !survey.config().table(route.table()).format().hasTruncate())
             .toList());
   }
 

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param shards those that would start blank; empty if all would, and the epoch would rise
  * @param dropped those that are gone, and are emptied downstream
  * @param replaced those of the {@code copied} that keep their rows at a drop, and may have had one
+ * @param undecided those that are gone and kept, and stop until an operator says if their rows stay
  * @param absent those that are kept or no longer included, whose topics stay as they are
  * @param reshaped those of the {@code copied} that are to stop at a change of schema, and have one
  * @param wentBack whether Kafka may have, so that sinks can hold keys which no topic shows
@@ -25,6 +26,7 @@ public record Prospect(
     List<TableName> copied,
     List<TableName> dropped,
     List<TableName> replaced,
+    List<TableName> undecided,
     List<TableName> absent,
     List<TableName> reshaped) {
   public static final String KAFKA_QUESTION =

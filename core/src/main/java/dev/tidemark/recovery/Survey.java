@@ -50,14 +50,21 @@ public record Survey(Config config, Remains remains, Session session) {
             !own.isEmpty() && own.stream().allMatch(lane -> lane.state() == TableState.RETIRED));
     List<TableName> dropped = new ArrayList<>();
     List<TableName> replaced = new ArrayList<>();
+    List<TableName> undecided = new ArrayList<>();
+    Doubts doubts = doubts();
     List<TableName> absent = new ArrayList<>();
     lanes.forEach((name, own) -> {
       Listing now = included.get(name);
       TableRecord record = records.get(name);
       if (now == null) {
-        List<TableName> parents =
-            record == null ? own.getFirst().placement().parents() : record.parents();
-        (Debts.goWithTheirTable(config, name, parents, own) ? dropped : absent).add(name);
+        TableRecord known =
+            record == null ? TableRecord.of(own.getFirst().placement(), false) : record;
+        if (Debts.goWithTheirTable(config, name, known.parents(), own)) {
+          dropped.add(name);
+        } else {
+          (config.includes(name) && doubts.askAboutAbsent(known, own) ? undecided : absent)
+              .add(name);
+        }
       } else if (own.stream()
           .anyMatch(lane ->
               lane.keepsOnDrop()
@@ -91,12 +98,13 @@ public record Survey(Config config, Remains remains, Session session) {
         fate == KafkaFate.UNSAID
             && !wentBack
             && hasKeyedSinks
-            && !hasItsSource()
+            && !doubts.hasItsSource()
             && remains.mayHaveRestarted(),
         shards,
         copied,
         dropped,
         replaced,
+        undecided,
         absent,
         reshaped(copied.stream().map(included::get).toList()));
   }
@@ -112,8 +120,14 @@ public record Survey(Config config, Remains remains, Session session) {
     return remains.isCatalogLost() ? Optional.empty() : remains.catalog().binding();
   }
 
+  /** Only until the epoch has been raised. */
+  Doubts doubts() {
+    return new Doubts(
+        hasItsSource(), session.list().stream().collect(toMap(Listing::relation, Listing::name)));
+  }
+
   /** Whether a relay has accepted this very run of the source, so that no restore has followed. */
-  boolean hasItsSource() {
+  private boolean hasItsSource() {
     long boot = session.boot();
     return boot != 0
         && binding()

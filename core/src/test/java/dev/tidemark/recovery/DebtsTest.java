@@ -2,8 +2,9 @@ package dev.tidemark.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
+import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -11,7 +12,6 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,16 +24,23 @@ class DebtsTest {
   @ParameterizedTest
   @CsvSource({"public.t, delete, 1", "public.t, keep, 0", "public.*, delete, 0"})
   void aKeptTableThatIsGoneIsEmptiedOnlyByItsOwnSection(String section, String onDrop, int count) {
-    Debts debts = new Debts(config(section, onDrop), Map.of(), Set.of(), Map.of(), false);
+    Debts debts =
+        new Debts(
+            config(section, onDrop),
+            Map.of(),
+            Set.of(),
+            Map.of(),
+            false,
+            new Doubts(true, Map.of()));
 
     assertThat(debts.of(REPORT))
         .hasSize(count)
         .noneMatch(debt -> debt.capture().settings().keepOnDrop());
   }
 
-  @Test
-  @KnownIssue("a kept table's rows stay although a restore has undone its name")
-  void soIsOneThatIsBackUnderItsFormerName() {
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "false, false"})
+  void itAsksIfItHasAnotherNameOrTheSourceMayBeRestored(boolean hasItsSource, boolean listed) {
     TableRecord former =
         TableRecord.of(Samples.placement("p", "former", 0), false)
             .withRelation(KEPT.shape().relation());
@@ -43,9 +50,14 @@ class DebtsTest {
             Map.of(former.name(), former),
             Set.of(former.name()),
             Map.of(),
-            false);
+            false,
+            new Doubts(
+                hasItsSource, listed ? Map.of(KEPT.shape().relation(), former.name()) : Map.of()));
 
-    assertThat(debts.of(REPORT)).anyMatch(debt -> debt.capture().name().equals(KEPT.name()));
+    assertThat(debts.of(REPORT))
+        .filteredOn(debt -> debt.capture().name().equals(KEPT.name()))
+        .extracting(Debt::verdict)
+        .containsExactly(Verdict.VANISHED);
   }
 
   private static Config config(String section, String onDrop) {

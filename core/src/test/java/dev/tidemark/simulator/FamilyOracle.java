@@ -137,12 +137,14 @@ final class FamilyOracle implements Judge {
     for (LaneProgress lane : report.lanes()) {
       TableName name = lane.placement().table();
       boolean mayAsk =
-          asksAboutKeptRows(lane)
-              && setup.keepsOnDrop()
-              && (mayBeLate
-                  || database.expiredMicros >= 0
-                  || (lane.error().contains("not live")
-                      && (edges.detached.contains(name) || hasLost)));
+          KeptRowsOracle.asksAfterALoss(lane)
+              ? hasLost && setup.keepsOnDrop()
+              : asksAboutKeptRows(lane)
+                  && setup.keepsOnDrop()
+                  && (mayBeLate
+                      || database.expiredMicros >= 0
+                      || (lane.error().contains("not live")
+                          && (edges.detached.contains(name) || hasLost)));
       require(
           lane.state() != TableState.FAILED || lane.retry() || mayAsk, "failed: %s", lane.error());
       if (lane.gap() != null) {

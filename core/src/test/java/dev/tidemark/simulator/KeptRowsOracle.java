@@ -39,6 +39,11 @@ final class KeptRowsOracle {
     return lane.error() != null && lane.error().endsWith("--keep-rows");
   }
 
+  /** Only a lane that has had no start since the loss may. */
+  static boolean asksAfterALoss(LaneProgress lane) {
+    return asksWhetherRowsStay(lane) && lane.inherited() && lane.error().contains("lost history");
+  }
+
   /**
    * Only a namesake's truncate may follow a drop, or one that finds no row to keep, or the rest of
    * a repair whose scan was stored before it. {@link #wholeAt} judges where that one ends.

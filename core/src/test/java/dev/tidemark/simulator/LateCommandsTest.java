@@ -9,10 +9,13 @@ import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.recovery.Bases;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
+import dev.tidemark.recovery.Remains;
 import dev.tidemark.recovery.Restarter;
 import dev.tidemark.source.Session;
 import java.lang.reflect.InvocationHandler;
@@ -181,6 +184,44 @@ class LateCommandsTest {
     world.runUntil(() -> false, 10_000);
 
     assertThat(broker.binding.history().seqBase()).isGreaterThan(forgotten);
+  }
+
+  @Test
+  void aRestarterWaitsIfNothingVouchesForKafkaAndSinksGoByKey() {
+    world.stormy = false;
+    Catalog.Binding halted = others.with(others.history().with(Halt.ofAll("it was restored")));
+    broker.binding = halted;
+    database.crashes = 1;
+    Placement table = new Placement(new TableName("public", "t"), "p.t", false, List.of(0));
+    broker.tables.write(TableRecord.of(table, false).withRelation(7).withVersion(1));
+    Config keyed =
+        Config.parse(
+            """
+            name = 'p'
+            kafka.bootstrap = 'k:1'
+            source.url = 'store://s:1'
+            tables.'public.t' = { format = 'debezium', on_drop = 'keep' }
+            """);
+    Remains plain = new SimulatedRemains(broker, host);
+    InvocationHandler restarted =
+        (_, method, arguments) ->
+            method.getName().equals("mayHaveRestarted") ? true : method.invoke(plain, arguments);
+    Remains remains =
+        (Remains)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Remains.class}, restarted);
+
+    world.spawn(
+        host,
+        () -> {
+          Session session = new SimulatedSource(database, host).connect(host.name);
+          NewEpoch epoch = new NewEpoch(keyed, remains, session, "simulated", world::wallMillis);
+          assertThat(epoch.prospect().asksAboutKafka()).isTrue();
+          new Restarter(keyed).step(epoch, 0);
+        });
+    world.runUntil(() -> false, 10_000);
+
+    assertThat(broker.binding).isEqualTo(halted);
   }
 
   private NewEpoch command() {

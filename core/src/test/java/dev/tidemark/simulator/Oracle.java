@@ -421,6 +421,7 @@ final class Oracle implements Judge {
               || (lane.error().endsWith("--emptied")
                   && (keyless.contains(id.table()) || neverReported.contains(report.shard()))
                   && excuses.hasBeenBlank(report.shard()))
+              || (KeptRowsOracle.asksAfterALoss(lane) && excuses.hasBeenBlank(report.shard()))
               || (KeptRowsOracle.asksWhetherRowsStay(lane)
                   && (lane.eventsTo() != null || lane.gap() != null)
                   && database.droppedAt.containsKey(lane.relation())),

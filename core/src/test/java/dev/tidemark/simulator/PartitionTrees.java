@@ -83,8 +83,11 @@ final class PartitionTrees {
     if (world.chance(0.7)) {
       create(new TableName("public", "rest"), new Seat(roots.getFirst(), CATCH_ALL));
     }
-    create(freeName().orElseThrow(), new Seat(someRoot(), world.random.nextInt(SLOTS)));
-    for (int count = 0; count < 3; count++) {
+    if (hasOneRoot) {
+      // Until a pattern has had a leaf, it puts plain tables in the topic, which promises nothing.
+      create(freeName().orElseThrow(), new Seat(someRoot(), world.random.nextInt(SLOTS)));
+    }
+    for (int count = 0; count < 4; count++) {
       freeSeat().ifPresent(seat -> freeName().ifPresent(name -> create(name, seat)));
       IntStream.range(0, 12).forEach(_ -> write());
     }

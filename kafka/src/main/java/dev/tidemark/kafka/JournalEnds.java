@@ -12,23 +12,27 @@ import org.apache.kafka.common.TopicPartition;
 /** What the journal's last batches show of the time since they were written. */
 record JournalEnds(BrokerClientPool brokerClients, Topics topics) {
   boolean hasOneOf(long boot) {
-    return any((fetches, partition) ->
-        fetches
-            .last(partition)
-            .flatMap(last -> BatchParser.parseIfIntact(last.value()))
-            .filter(batch -> batch.lineage().boot() == boot)
-            .isPresent());
+    return exists()
+        && any((fetches, partition) ->
+            fetches
+                .last(partition)
+                .flatMap(last -> BatchParser.parseIfIntact(last.value()))
+                .filter(batch -> batch.lineage().boot() == boot)
+                .isPresent());
   }
 
   boolean mayHaveNewLeaders() {
-    return any(Fetches::mayHaveNewLeader);
+    return !exists() || any(Fetches::mayHaveNewLeader);
+  }
+
+  private boolean exists() {
+    return topics.exists(topics.names().of(Topic.JOURNAL));
   }
 
   private boolean any(BiPredicate<Fetches, TopicPartition> test) {
-    return topics.exists(topics.names().of(Topic.JOURNAL))
-        && IntStream.range(0, topics.shards())
-            .mapToObj(shard -> topics.names().partition(Topic.JOURNAL, shard))
-            .anyMatch(one ->
-                brokerClients.fetch(fetches -> test.test(fetches, one), topics::createFixed));
+    return IntStream.range(0, topics.shards())
+        .mapToObj(shard -> topics.names().partition(Topic.JOURNAL, shard))
+        .anyMatch(
+            one -> brokerClients.fetch(fetches -> test.test(fetches, one), topics::createFixed));
   }
 }

@@ -38,6 +38,8 @@ class NewEpochIT {
                   "public.kept", Map.of("on_drop", "keep"),
                   "public.kept_keyed", Map.of("on_drop", "keep", "format", "debezium"),
                   "public.keyed", Map.of("format", "debezium", "compact", true),
+                  "public.old*", Map.of("on_drop", "keep", "format", "debezium"),
+                  "public.root", Map.of("format", "debezium", "topic", topic("root")),
                   "public.day*", Map.of("format", "debezium"),
                   "public.st*", Map.of("on_schema_change", "stop")))
           .build();
@@ -68,8 +70,14 @@ class NewEpochIT {
     assertThat(records("strict")).hasSize(2);
     assertThat(Recovery.beginNewEpoch(rig, "has been replaced"))
         .containsSubsequence(
-            "copied again:", "public.keyed", "left as they are:", "public.kept", "public.left_out")
+            "copied again:",
+            "public.keyed",
+            "--delete-rows:",
+            "public.kept",
+            "left as they are:",
+            "public.left_out")
         .containsPattern("other columns:\\s+public.strict\\s+Done");
+    answer("--keep-rows", "kept", "kept_keyed");
     awaitLive();
 
     assertThat(ABSENT.stream().map(this::records)).isEqualTo(before);
@@ -163,6 +171,87 @@ class NewEpochIT {
           .allMatch(epoch -> epoch > 1_000_000);
     }
     rig.run("verify").succeeded();
+  }
+
+  @Test
+  void keptTablesThatARestoreMayHaveUndoneAskWhetherTheirRowsStay() {
+    create(
+        "old_name", "old_back", "old_swapped", "old_leaf", "old_plain", "old_dropped", "old_late");
+    source.execute("CREATE TABLE root (id int PRIMARY KEY) PARTITION BY RANGE (id)");
+    start();
+    Path backup = rig.directory().resolve("source-backup");
+    source.crash();
+    Programs.copy(source.dataDirectory(), backup);
+    source.resume();
+    awaitLive();
+    source.execute(
+        "INSERT INTO old_back VALUES (3)",
+        "INSERT INTO old_swapped VALUES (3)",
+        "DROP TABLE old_back, old_swapped",
+        "ALTER TABLE old_name RENAME TO old_renamed",
+        "ALTER TABLE root ATTACH PARTITION old_leaf FOR VALUES FROM (0) TO (10)");
+    awaitLive();
+    create("kept", "old_swapped");
+    source.execute("INSERT INTO old_leaf VALUES (3)");
+    awaitLive();
+    rig.killNodes();
+    source.crash();
+    Programs.copy(backup, source.dataDirectory());
+    source.resume();
+    rig.startNodes();
+    Recovery.awaitHalt(rig);
+    rig.killNodes();
+    source.execute(
+        "DROP TABLE old_dropped",
+        "ALTER TABLE root ATTACH PARTITION old_plain FOR VALUES FROM (0) TO (10)");
+    rig.run("new-epoch", "--yes").succeeded();
+    source.execute("ALTER TABLE old_late RENAME TO old_later");
+    rig.startNodes();
+
+    answer("--keep-rows", "old_dropped", "old_name");
+    answer(
+        "--delete-rows",
+        "kept",
+        "old_renamed",
+        "old_back",
+        "old_swapped",
+        "old_leaf",
+        "old_plain",
+        "old_late");
+    awaitLive();
+
+    assertThat(ops(records("kept"))).endsWith("truncate");
+    for (String table : List.of("old_renamed", "old_plain", "old_late")) {
+      assertThat(keysDownstream(table)).as(table).isEmpty();
+    }
+    for (String table :
+        List.of(
+            "old_name",
+            "old_back",
+            "old_swapped",
+            "old_leaf",
+            "old_dropped",
+            "old_later",
+            "root")) {
+      assertThat(keysDownstream(table)).as(table).containsExactly(1L, 2L);
+    }
+    rig.run("verify").succeeded();
+  }
+
+  private void answer(String option, String... tables) {
+    List<String> names = Stream.of(tables).map(table -> "public." + table).toList();
+    for (String name : names) {
+      rig.watch()
+          .await(
+              name + " asks",
+              () ->
+                  rig.watch().shards().stream()
+                      .flatMap(shard -> shard.lanes().stream())
+                      .filter(lane -> lane.placement().table().toString().equals(name))
+                      .anyMatch(lane -> String.valueOf(lane.error()).contains(option)));
+    }
+    rig.run("resnapshot", Stream.concat(Stream.of(option), names.stream()).toArray(String[]::new))
+        .succeeded();
   }
 
   /** It may hold a key that the restored topic does not show. */

@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param capture what its deletes or its truncate are written with, unless a start brings another
  * @param last null if no report of the lane is left
+ * @param verdict what to ask before kept rows are left
  */
-public record Debt(Capture capture, @Nullable LaneProgress last, Abandoned records) {
+public record Debt(
+    Capture capture, @Nullable LaneProgress last, Abandoned records, Verdict verdict) {
+  public Debt(Capture capture, @Nullable LaneProgress last, Abandoned records) {
+    this(capture, last, records, Verdict.OPEN);
+  }
 
   /** As {@link LaneProgress#doubted}. */
   public boolean isDoubted() {
@@ -28,6 +33,7 @@ public record Debt(Capture capture, @Nullable LaneProgress last, Abandoned recor
     Count count = new Count.GivenUp(capture.placement().baseAfter(seqBase), records);
     return SavedLane.blank(
         capture.placement(),
-        new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture, false));
+        new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture, false),
+        verdict);
   }
 }

@@ -134,6 +134,11 @@ final class LaneLifecycle {
     if (keepsRows != null && lane.work().awaitsOperator()) {
       lane.output.note(keepsRows ? Rows.Fact.DROP : Rows.Fact.DISOWNED);
       if (lane.verdict().question().isPresent()) {
+        if (keepsRows && lane.verdict() == Verdict.VANISHED) {
+          lane.output.forgive();
+        } else if (!keepsRows && lane.verdict() == Verdict.REPLACED) {
+          lane.output.oweEarlierRows();
+        }
         lane.setVerdict(keepsRows ? Verdict.SETTLED : Verdict.DELETE);
         // Rows can stay even if something keeps them from being repaired or deleted.
         lane.move(Work.Step.APPROVE);

@@ -121,6 +121,13 @@ final class LaneOutput {
     rows = Rows.DROPPED_IN_DOUBT;
   }
 
+  /** Its debt takes in the rows that earlier tables of its name have left. */
+  void oweEarlierRows() {
+    if (count instanceof Count.GivenUp(long seqBase, Abandoned own)) {
+      count = new Count.GivenUp(seqBase, new Abandoned(1, null, own.partial(), own.reportedSeq()));
+    }
+  }
+
   /** The rows of its debt stand as this table's, until a stored copy replaces them. */
   void adopt(Capture table) {
     setCapture(table);

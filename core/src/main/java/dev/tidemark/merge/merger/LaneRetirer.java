@@ -28,7 +28,7 @@ final class LaneRetirer {
     if (keepsItsDebt(lane, retire)) {
       boolean leavesRows =
           retire.listedAfter() != null || (retire.moves() && lane.placement.isTiedLeaf());
-      if (leavesRows && asks(lane, retire)) {
+      if ((leavesRows || retire.moves()) && asks(lane, retire)) {
         return;
       }
       if (retire.moves() || retire.listedAfter() != null) {

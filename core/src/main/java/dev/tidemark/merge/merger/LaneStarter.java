@@ -139,7 +139,10 @@ final class LaneStarter {
   private static Optional<String> objection(LaneState lane, Mark.Start start, boolean hadRows) {
     LaneOutput output = lane.output;
     Capture next = start.capture();
-    if (!output.isStarted() || output.isInherited() || !output.rows().mayHaveTable()) {
+    if (output.isInherited()) {
+      return lane.verdict().questionAtStart().filter(_ -> !next.settings().format().hasTruncate());
+    }
+    if (!output.isStarted() || !output.rows().mayHaveTable()) {
       return Optional.empty();
     }
     if (next.settings().stopOnSchemaChange()

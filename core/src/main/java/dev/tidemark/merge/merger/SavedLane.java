@@ -42,15 +42,15 @@ record SavedLane(
         List<TableName> passedParents) {
 
   static SavedLane blank(Placement placement) {
-    return blank(placement, LaneOutput.Saved.NEW);
+    return blank(placement, LaneOutput.Saved.NEW, Verdict.OPEN);
   }
 
-  static SavedLane blank(Placement placement, LaneOutput.Saved output) {
+  static SavedLane blank(Placement placement, LaneOutput.Saved output, Verdict verdict) {
     Work work = new Work.Pending(false);
     Events events = new Events.Unseen();
 
     return new SavedLane(
-        placement, work, 0, events, null, null, output, null, null, null, null, 0, 0, false, null,
-        List.of());
+        placement, work, 0, events, null, null, output, null, null, null, null, 0, 0, false,
+        verdict, List.of());
   }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Whether a lane may retire and leave its rows. They can be the only copy, so where the log does
  * not show that they are the right ones, the lane stops and asks.
  */
-enum Verdict {
+public enum Verdict {
   /** Nothing has been asked or answered. */
   OPEN(null),
   /** Its table was truncated when it may have been detached already. */
@@ -16,6 +16,15 @@ enum Verdict {
   /** Its table has left its root, and so may still have any rows that the topic lacks. */
   DETACHED(
       "it left its topic while it was not live, so the rows there may be incomplete or out of date; to have them copied, attach it again and run tidemark resnapshot --delete-rows, or accept them with --keep-rows"),
+  /** A new epoch has found its table, but it may go before any start says which one that is. */
+  UNWATCHED(
+      "its table has left it, and after a lost history nothing shows how; if by a restore, a rename or an attach, run tidemark resnapshot --delete-rows, and if by a drop or a detach, --keep-rows"),
+  /** Its table was gone by a new epoch, and a restore may have undone the table or its drop. */
+  VANISHED(
+      "its rows are of a table that had gone, and after a lost history nothing shows that this was a drop which still holds; after a rename, or if a restore has undone the table or its drop, run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),
+  /** Earlier tables of its name may have left rows, and a restore may have brought one back. */
+  REPLACED(
+      "its topic may keep rows of an earlier table of its name, and after a lost history nothing shows whether that is back; if it is, run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),
   /** Nothing is left to ask, so they stay unless the log has taken them. */
   SETTLED(null),
   /** An operator has said that they go. */
@@ -30,6 +39,11 @@ enum Verdict {
   /** What to ask, unless the rows are known to equal their table as it went. */
   Optional<String> question() {
     return Optional.ofNullable(question);
+  }
+
+  /** What to ask before a start in a format with no truncate, where earlier rows can stay. */
+  Optional<String> questionAtStart() {
+    return question().filter(_ -> this == VANISHED || this == REPLACED);
   }
 
   Verdict afterDetach() {

@@ -222,11 +222,11 @@ public final class Fetches {
     }
   }
 
-  /** False if the partition is empty, or is known to have had one leader since its last batch. */
+  /** False only if the partition is known to have had one leader since its last batch. */
   public boolean mayHaveNewLeader(TopicPartition partition) {
     var last = batches(partition, Math.max(0, end(partition) - 1), 1).iterator();
     if (!last.hasNext()) {
-      return false;
+      return true;
     }
     int writtenUnder = last.next().partitionLeaderEpoch();
     brokerClient.confirmLeaders(List.of(partition));

@@ -1,0 +1,71 @@
+package dev.tidemark.recovery;
+
+import dev.tidemark.merge.merger.Verdict;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What only an operator can say about a lane under {@code on_drop = "keep"}. Its rows stay after a
+ * drop and go after a rename, and a restore that undoes its table looks like either.
+ *
+ * @param hasItsSource whether the source is known not to have been restored
+ * @param names of all the source's tables, by relation
+ */
+record Doubts(boolean hasItsSource, Map<Long, TableName> names) {
+  /** For a name that the source lacks. */
+  Verdict ofAbsent(TableRecord record, @Nullable LaneProgress last) {
+    boolean dropped =
+        hasItsSource
+            && last != null
+            && last.relation() != 0
+            && !last.disowned()
+            // Such a report has the ids of the history before.
+            && !Endings.ERROR.equals(last.error())
+            && !names.containsKey(last.relation());
+    return dropped || !mayHaveRows(record, last) ? Verdict.OPEN : Verdict.VANISHED;
+  }
+
+  boolean askAboutAbsent(TableRecord record, List<LaneProgress> lanes) {
+    return lanes.isEmpty()
+        ? mayHaveRows(record, null)
+        : lanes.stream().anyMatch(lane -> ofAbsent(record, lane) != Verdict.OPEN);
+  }
+
+  /** For a name that it has. Only a format with no truncate keeps an earlier table's rows then. */
+  Verdict ofPresent(TableRecord record, @Nullable LaneProgress last, Settings settings) {
+    if (!hasItsSource && !settings.format().hasTruncate()) {
+      if (last == null || last.settings() == null
+          ? hasOnlyKeptRows(record)
+          : last.state() == TableState.RETIRED) {
+        return Verdict.VANISHED;
+      }
+      if (last != null
+          && last.freshSeq() != 0
+          && !record.name().equals(names.get(last.relation()))) {
+        return Verdict.REPLACED;
+      }
+    }
+    return mayHaveRows(record, last) ? Verdict.UNWATCHED : Verdict.OPEN;
+  }
+
+  private static boolean hasOnlyKeptRows(TableRecord record) {
+    Tombstone dead = record.tombstone();
+    return record.admission() == null
+        && dead != null
+        && dead.leavesRows()
+        && record.hasWrittenTo(record.placement().topic());
+  }
+
+  private static boolean mayHaveRows(TableRecord record, @Nullable LaneProgress last) {
+    return last == null
+        ? record.admission() != null
+        : last.state() != TableState.RETIRED && (last.settings() != null || last.disowned());
+  }
+}
