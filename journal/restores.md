@@ -58,5 +58,7 @@ Now `Doubts` gives each kept lane's debt a `Verdict`, and the lane stops for `re
 | Have `new-epoch` refuse until each table is named | It holds up all tables for one, needs the answer stored, and misses DDL between the command and the first start. |
 
 It asks needlessly about a `debezium` name whose rows a rename had deleted, as no report says so, and about each kept `debezium` table at a second restore from a dump.
-A table that was both made and dropped in what the restore undid keeps its rows, as its captured drop decided. To ask would stop every table that was ever dropped at each `pg_upgrade`.
+A table that was both made and dropped in what the restore undid keeps its rows. **That is still open.** Asking about all would stop every table that was ever dropped at each `pg_upgrade`.
+It would do to ask where the database has the same identity, and the table's last report lies above the last confirmation that the source knows of. That is not built.
+The simulator found one bug of the stop, in 1 of 800 runs with partitions: a namesake that came before the answer `--keep-rows` missed the base, and used a `seq` again (`ForgivenDebtTest`).
 `NewEpochIT.keptTablesThatARestoreMayHaveUndoneAskWhetherTheirRowsStay` has each case. Its first form showed a coordinator that began a move on the restored source before the relay had halted it, so such a move asks too.

@@ -41,7 +41,7 @@ record Doubts(boolean hasItsSource, Map<Long, TableName> names) {
   /** For a name that it has. Only a format with no truncate keeps an earlier table's rows then. */
   Verdict ofPresent(TableRecord record, @Nullable LaneProgress last, Settings settings) {
     if (!hasItsSource && !settings.format().hasTruncate()) {
-      if (last == null || last.settings() == null
+      if ((last == null || last.settings() == null)
           ? hasOnlyKeptRows(record)
           : last.state() == TableState.RETIRED) {
         return Verdict.VANISHED;

@@ -2,16 +2,20 @@ package dev.tidemark.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.Verdict;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +62,22 @@ class DebtsTest {
         .filteredOn(debt -> debt.capture().name().equals(KEPT.name()))
         .extracting(Debt::verdict)
         .containsExactly(Verdict.VANISHED);
+  }
+
+  @Test
+  @KnownIssue("a kept table's rows stay although a restore has undone both it and its drop")
+  void soDoesOneWhoseDropTheRestoreHasUndoneToo() {
+    LaneProgress dropped = Samples.live(KEPT, 5).cutOff(100, TableState.RETIRED, "", false);
+    Debts debts =
+        new Debts(
+            config("public.*", "keep"),
+            Map.of(),
+            Set.of(),
+            Map.of(),
+            false,
+            new Doubts(false, Map.of()));
+
+    assertThat(debts.of(ShardProgress.ending(0, 1, 100, 0, dropped))).isNotEmpty();
   }
 
   private static Config config(String section, String onDrop) {

@@ -135,7 +135,7 @@ final class LaneLifecycle {
       lane.output.note(keepsRows ? Rows.Fact.DROP : Rows.Fact.DISOWNED);
       if (lane.verdict().question().isPresent()) {
         if (keepsRows && lane.verdict() == Verdict.VANISHED) {
-          lane.output.forgive();
+          lane.output.forgive(lane.hasTable());
         } else if (!keepsRows && lane.verdict() == Verdict.REPLACED) {
           lane.output.oweEarlierRows();
         }

@@ -109,8 +109,13 @@ final class LaneOutput {
   }
 
   /** The rows of its debt are to stay, as those of a dropped table. */
-  void forgive() {
-    if (count instanceof Count.GivenUp && !isStarted()) {
+  void forgive(boolean hasNamesake) {
+    if (count instanceof Count.GivenUp given && !isStarted()) {
+      if (hasNamesake) {
+        // The debt has kept it from the base that its creation brought.
+        emitter.raiseSeq(given.seqBase());
+        emitter.countAfresh();
+      }
       count = new Count.Exact();
     } else if (count instanceof Count.GivenUp && !hasTruncate()) {
       // No later mark brings a base to a lane that knows its table.

@@ -32,7 +32,7 @@ final class LaneRetirer {
         return;
       }
       if (retire.moves() || retire.listedAfter() != null) {
-        lane.output.forgive();
+        lane.output.forgive(lane.hasTable());
       }
       lane.move(new Work.Retired(leavesRows));
     } else {
