@@ -10,7 +10,7 @@ In all three the record that removes the row has the first `seq`s above a new ep
 1. **A debt is replaced as outdated rows are.** The lane adopts the old rows, scans the table into Kafka, and only then empties itself. That *swap* outlives a drop, as before, and now a detach: the copy is cut off at that entry, and ends with the table as it was there.
    A `debezium` debt that would end in the stop for `--emptied` stops before its deletes.
 2. **A retirement that would leave doubtful rows stops, if an operator can do better** (`Verdict`). That is so for a leaf that was detached while not live, as it can be attached again, and for a truncate that may have come before or after a hidden detach.
-3. **A kept catch-all never leaves and joins.** A departed leaf's deletes spare each key whose last record is a sibling's, and the retire mark freezes the catch-all first.
+3. **A kept catch-all leaves and joins only if the log lacks the departure.** Otherwise it is safe: a departed leaf's deletes spare each key whose last record is a sibling's, and the retire mark freezes the catch-all first.
 4. **A lane records the parents that no start has seen,** and reports them at the drop.
 
 A leaf's old keys can lie in any range, and its deletes look only once whose they are. The rule was that no leaf is copied until all have deleted. A shard has room for one scan, so kept leaves take turns instead:
@@ -32,6 +32,8 @@ the merger freezes the siblings when one begins to pay, and deletes that have no
 Wrong guesses: we blamed a sibling's freeze for a swap that died at its detach. The cause was that a detached table has qualified keys, which passed for a change of key.
 And after the loss of one shard, one lane swaps while the other repairs. Their generations then differ, which stalled the planner in at least 4 of 1,163 seeds.
 
+We first exempted every kept catch-all. Family seed 7032 then lost a row in silence: after an unlogged drop, the leaf's last delete was committed after its heir's insert.
+
 ## What it costs
 
 None of this was measured.
@@ -41,5 +43,6 @@ None of this was measured.
 
 ## What remains
 
-- A swap is not atomic. A gap, a second lost history, a `resnapshot` or DDL that rewrites the table ends it. A drop before the next copy then leaves fewer rows than the topic had, with the `error` of a table that was not live. A detach stops and asks.
+- A swap is not atomic. A gap, a second lost history, a `resnapshot` or DDL that rewrites the table ends it. A drop before the next copy then leaves fewer rows than the topic had, with the `error` of a table that was not live. A detach stops and asks. Family seed 9628 of 5a2f0b85 shows it with a second lost history, and the oracle does not excuse it. It stays a known issue.
+- A catch-all that leaves and joins still deletes before it has read.
 - A table that is attached and detached between two lists never reaches its root's topic. If it is then dropped, its rows stay in its own.

@@ -39,7 +39,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 15† | A drop just after the parent got `"keep"` | gone | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`, `FamiliesIT.aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep`, `RetirementsTest.evenIfTheTableIsDetachedBeforeItsDrop` |
 | 16 | A drop just after the parent got `"delete"` | gone | `RetirementsTest.itTakesItsParentsDelete` |
 | 17 | A kept table is dropped while not live | limit | `KeptRowsTest.earlyChangesReachTheTopicOfADroppedTable`, still marked |
-| 18 | A kept table is dropped in its new copy | remainder | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. So it is after a new epoch (`KeptDebtTest`, `KeptPartitionsIT`), and if [a second fault ends the copy](kept-rows.md#what-remains). |
+| 18 | A kept table is dropped in its new copy | open | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. So it is after a new epoch (`KeptDebtTest`, `KeptPartitionsIT`), and if [a second fault ends the copy](kept-rows.md#what-remains). |
 | 19 | A kept table's `TRUNCATE` lies in a gap | limit | `UnseenTruncateTest.itIsEmptiedAllTheSame`, still marked |
 | 20 | A kept table that 0.4.0 forgot | gone | `OldStateTest.keptRowsAreCountedInTheirTombstoneAndInANamesakeThatHasYetToStart`, `UpgradeIT.outputGoesOnAsThatReleaseWouldHave` |
 | 21 | Two roots exchange names | gone | `FamiliesIT.twoRootsExchangeTheirTopicsWithTheirNames` |
@@ -99,7 +99,7 @@ These guard less than their predecessors, or leave out a case that failed, and n
 3. **`Excuses.givenUp`** excuses a table's missed events and truncates for the whole run. It used to cover the shard, so it is also narrower.
 4. **`EventOracle`** gives an arrived table all of its shard's gaps, and skips the lanes of a report at position 0.
 5. **`Stops`** passes the halt of `new-epoch` by its text. A lost journal or an expired log, with any restart, excuses a halt of all. `Faults` counts a trim past an aborted offset as damage, which excuses a needless stop.
-6. **`FamilyOracle` on kept rows.** Its excuses are gone: a row that is removed after the detach must be put back by the end, also in a run that loses a history, and a leaf that lacks rows must say so. It allows the stop for `--keep-rows` after a detach, a gap, an unannounced drop or a lost history.
+6. **`FamilyOracle` on kept rows.** Its excuses are gone: a row may be removed after the detach only in a run that loses a history, and must then be put back, and a leaf that lacks rows must say so. It allows the stop for `--keep-rows` after a detach, a gap, an unannounced drop or a lost history.
 7. **`PartitionTrees`** forces a first leaf only where a pattern names the topic. With no first leaves but the `DEFAULT` one, 7 of 400 seeds failed, and in one a sink lost a row. That is the remainder of 7: a plain table in a pattern's topic before its first partition.
 8. **`Secrets`** moves no secret in a table with no gate before the first list (seed 321115). That cannot be drawn again: by its trace, the column was renamed before any node had looked at its table, which leaves what a rename before the first start does. It still draws more than at d5c6e607. `dropForgotten` and `dropDisguised` remove such secrets before a restore or a new epoch, so the waits of item 1 are hardly tried there.
 9. **`Oracle` and `FamilySimulation` after a lost history.** These draws are new, but a family's events are not checked in them, nor a `debezium` table's old rows under `"keep"` or after `--emptied`.

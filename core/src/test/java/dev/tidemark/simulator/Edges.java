@@ -51,7 +51,7 @@ final class Edges {
   }
 
   /** For a record of a table's topic, which takes these rows from a sink. */
-  void check(Oracle.Sent sent, Collection<Slice> removed) {
+  void check(Oracle.Sent sent, Collection<Slice> removed, boolean mayBeCopiedAgain) {
     OutputRow row = sent.row();
     TableName table = sent.id().table();
     boolean ofRoot = !sent.placement().topic().equals("simulated." + table);
@@ -71,6 +71,10 @@ final class Edges {
       Set<Slice> gone = taken.computeIfAbsent(table, _ -> new HashSet<>());
       removed.forEach(present::remove);
       removed.stream().filter(kept.getOrDefault(table, Set.of())::contains).forEach(gone::add);
+      require(
+          gone.isEmpty() || mayBeCopiedAgain,
+          "it removes rows that a detached partition was to leave: %s",
+          sent);
       if (row.after() != null) {
         present.add(row.after());
         gone.remove(row.after());

@@ -128,7 +128,7 @@ final class FamilyOracle implements Judge {
   }
 
   private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
-    edges.check(sent, setup.keepsOnDrop() ? removed : List.of());
+    edges.check(sent, setup.keepsOnDrop() ? removed : List.of(), hasLost);
   }
 
   @Override

@@ -48,7 +48,9 @@ final class LaneStarter {
     }
     // A lane that knows no table cannot know what an earlier history has left in its topic.
     long base = lane.placement.baseAfter(start.seqBase());
-    boolean rebased = !lane.hasTable() && base > output.emitter.save().seq();
+    // Nor can one whose debt was forgiven while it followed a namesake.
+    boolean forgiven = !output.isStarted() && output.rows().dropped();
+    boolean rebased = (!lane.hasTable() || forgiven) && base > output.emitter.save().seq();
     if (rebased) {
       output.giveUp(base, false);
     } else if (start.seqBase() > 0
@@ -139,6 +141,15 @@ final class LaneStarter {
   private static Optional<String> objection(LaneState lane, Mark.Start start, boolean hadRows) {
     LaneOutput output = lane.output;
     Capture next = start.capture();
+    if (output.isStarted()
+        && hadRows
+        && output.rows() != Rows.DROPPED
+        && output.rows() != Rows.OWED
+        && mayLeaveRows(lane, start)
+        && lane.verdict().question().isPresent()) {
+      // A namesake would leave the last table's rows just as a retirement does.
+      return lane.verdict().question();
+    }
     if (output.isInherited()) {
       return lane.verdict().questionAtStart().filter(_ -> !next.settings().format().hasTruncate());
     }

@@ -15,7 +15,7 @@ public enum Verdict {
       "it was truncated and has left its parent, and the log does not show which came first; if the truncate did, run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),
   /** Its table has left its root, and so may still have any rows that the topic lacks. */
   DETACHED(
-      "it left its topic while it was not live, so the rows there may be incomplete or out of date; to have them copied, attach it again and run tidemark resnapshot --delete-rows, or accept them with --keep-rows"),
+      "it left its topic while it was not live, so the rows there may be incomplete or out of date; if it still has its rows, attach it again and run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),
   /** A new epoch has found its table, but it may go before any start says which one that is. */
   UNWATCHED(
       "its table has left it, and after a lost history nothing shows how; if by a restore, a rename or an attach, run tidemark resnapshot --delete-rows, and if by a drop or a detach, --keep-rows"),

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -117,6 +118,22 @@ class KeptDebtTest {
     }
     shard.fold(scan);
     assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  @KnownIssue("kept rows that have gone for a copy are lost if that is cut short before a drop")
+  void aStoredCopyOutlastsAGap() {
+    start(false);
+    Mark.Scanned scan = shard.scan();
+    shard.insert(kept());
+    if (format == Format.DEBEZIUM) {
+      endDeletes();
+    }
+    shard.merger.gap(shard.pos, shard.pos += 50);
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    shard.fold(scan);
+
+    assertThat(shard.lane().digest().rows()).isOne();
   }
 
   private void start(boolean doubted) {

@@ -153,26 +153,45 @@ class UnseenDetachTest {
   }
 
   @Test
-  void aRowThatAwaitedTheCopyReachesTheRootsTopic() {
+  void aDetachWhileARowAwaitsTheCopyStopsIt() {
     shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.mark(shard.startOf(capture(ATTACHED).keepingOnDrop()));
     shard.insert(capture(ATTACHED));
     alter(new Description.Usable(capture(Attachment.NONE).shape()));
     shard.mark(Mark.Retire.ofMove(LEAF, true, false));
 
-    assertThat(shard)
-        .satisfiesAnyOf(
-            _ -> assertThat(shard.records).contains("change 1"),
-            _ -> assertThat(shard.lane().state()).isNotEqualTo(TableState.RETIRED));
+    assertThat(keepsItsRowsAfterTheAnswer(true, "not live")).isTrue();
   }
 
   @Test
-  void aLaterDetachShowsThatTheTruncateTookTheRows() {
+  void aTruncateBetweenAGapAndADetachStopsItUntilTheRowsAreDeleted() {
     afterAGap();
     truncate();
     alter(new Description.Usable(capture(Attachment.NONE).shape()));
 
-    assertThat(keepsItsRows()).isFalse();
+    assertThat(keepsItsRowsAfterTheAnswer(false, "which came first")).isFalse();
+    assertThat(shard.lane().retracting() || shard.records.contains("truncate 2")).isTrue();
+  }
+
+  @Test
+  void aNamesakesStartWaitsForTheAnswer() {
+    afterAGap();
+    truncate();
+    alter(new Description.Dropped());
+    Shape was = capture(null).shape();
+    Shape now =
+        new Shape(was.name(), RELATION + 1, was.layout(), was.columns(), was.key(), List.of());
+    Capture namesake = capture(null).keepingOnDrop().with(now.withAttachment(ATTACHED), List.of());
+    shard.mark(new Mark.Created(namesake, false, false, false, null));
+    shard.mark(shard.startOf(namesake));
+    if (format == Format.DEBEZIUM) {
+      assertThat(shard.lane().error()).contains("which came first");
+      shard.mark(new Mark.Resnapshot(LEAF, false));
+      shard.mark(shard.startOf(namesake));
+      assertThat(shard.lane().frozen().digest().rows()).as("to be repaired away").isOne();
+    } else {
+      assertThat(shard.records).contains("truncate 2");
+    }
   }
 
   @Test

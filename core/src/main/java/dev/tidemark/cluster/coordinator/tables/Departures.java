@@ -20,8 +20,8 @@ import java.util.Set;
  * Knows which leaves have left their families, and keeps their deletes from a catch-all's rows. A
  * merger freezes the catch-alls where the log tells of a departure. Where it does not, as for a
  * leaf that had failed, one may have emitted the keys already. It then leaves and joins again, and
- * that is on record before the deletes begin. One whose rows may be their only copy stays, and
- * relies on the deletes sparing each key that it has taken.
+ * that is on record before the deletes begin. One whose rows may be their only copy stays if only
+ * those deletes threaten it, as they spare each key that it has taken.
  */
 final class Departures {
   private final Placements placements;
@@ -60,7 +60,7 @@ final class Departures {
         if (progress.lanes(leaf).stream().anyMatch(Departures::missedItsDeparture)) {
           unlogged.add(leaf.topic());
         }
-        if (progress.lanes(leaf).stream().anyMatch(Departures::deletesTakenKeys)) {
+        if (progress.lanes(leaf).stream().anyMatch(Departures::mayHitTakenKeys)) {
           blind.add(leaf.topic());
         }
       }
@@ -142,9 +142,12 @@ final class Departures {
     return (isEmitting(lane) && !lane.retracting()) || lane.retry();
   }
 
-  private static boolean deletesTakenKeys(LaneProgress lane) {
+  /** With no word of its departure, even its last changes can be delivered after an heir's. */
+  private static boolean mayHitTakenKeys(LaneProgress lane) {
     Settings settings = lane.settings();
-    return settings != null && settings.plainKeys();
+    return lane.eventsTo() == null
+        || lane.parked() != null
+        || (settings != null && settings.plainKeys());
   }
 
   private static boolean isEmitting(LaneProgress lane) {
