@@ -34,9 +34,9 @@ class DeliveryShortcutsTest {
         "RESTORE", "follow/journal/Sequencer", "Math.min(pos, lineage.forkPos())", "0"),
     PASS_OVER_A_CHUNK_THAT_WAS_SENT(
         "LOSE_STAGING KILL RESNAPSHOT",
-        "merge/shard/JournalReplayer",
-        "findings.abortedPos()",
-        "0");
+        "merge/merger/LaneMerger",
+        "rows.isEmpty() || !copy",
+        "rows.isPresent() && !copy");
 
     private final List<String> edits;
 

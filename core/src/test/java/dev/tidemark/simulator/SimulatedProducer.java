@@ -107,7 +107,7 @@ final class SimulatedProducer implements Takeover.Partitions {
         if (stored.record() == null) {
           scan.marker(offset, 0, !stored.aborted());
         } else {
-          scan.record(offset, 0, stored.record().row().pos());
+          scan.record(offset, 0);
         }
       }
     });

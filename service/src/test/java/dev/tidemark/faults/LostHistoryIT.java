@@ -7,6 +7,8 @@ import dev.tidemark.load.Load;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.MarkTrap;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Recovery;
@@ -97,6 +99,7 @@ class LostHistoryIT {
       }.setIn(rig);
       rig.startLoad(2_000);
       rig.startNodes();
+      copyAfreshWhatHasLostAChunk(rig);
       int recopies = rig.assertExact().recopies();
       assertThat(emptied).isTrue();
 
@@ -117,6 +120,27 @@ class LostHistoryIT {
         assertThat(recopies).isGreaterThanOrEqualTo(before + TABLES.size());
       }
     }
+  }
+
+  /** A merger may still find its chunk in memory, if its own node has read it. */
+  private static void copyAfreshWhatHasLostAChunk(Rig rig) {
+    rig.watch()
+        .await(
+            "every table is live or has failed",
+            () ->
+                lanes(rig, TableState.LIVE).size() + lanes(rig, TableState.FAILED).size()
+                    == TABLES.size());
+    for (LaneProgress lane : lanes(rig, TableState.FAILED)) {
+      assertThat(lane.error()).contains("lost a part of its copy", "resnapshot --fresh");
+      rig.run("resnapshot", "--fresh", lane.placement().table().toString()).succeeded();
+    }
+  }
+
+  private static List<LaneProgress> lanes(Rig rig, TableState state) {
+    return rig.watch().shards().stream()
+        .flatMap(shard -> shard.lanes().stream())
+        .filter(lane -> lane.state() == state)
+        .toList();
   }
 
   @Tag("long")

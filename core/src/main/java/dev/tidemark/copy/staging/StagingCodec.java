@@ -31,10 +31,7 @@ public final class StagingCodec {
 
   private StagingCodec() {}
 
-  /**
-   * The salt gives the same rows another hash each time that they are staged. A chunk that a merger
-   * has passed over as lost could otherwise come back, in a partition that begins again.
-   */
+  /** The salt gives the same rows another hash each time that they are staged. */
   public static byte[] encode(List<Segment> segments, long salt) {
     try (RowBlock blocks = new RowBlock()) {
       return encode(segments, salt, blocks);

@@ -26,7 +26,6 @@ public final class CommitScan {
   private final Offsets.Next end;
   private final Set<Long> openProducers = new HashSet<>();
   private long next;
-  private long lastPos;
   private boolean wentBack;
   private boolean isOvertaken;
 
@@ -45,26 +44,25 @@ public final class CommitScan {
   /** Reading begins here: at {@link #from}, or at the nearest offset that the partition has. */
   public void begin(long offset) {
     wentBack |= offset > Math.max(next, saved.seen()) && !end.hasLeadersOf(saved);
-    moveTo(offset, offset);
+    next = offset;
   }
 
   /** One of Tidemark's records, in a transaction. */
-  public void record(long offset, long producerId, long pos) {
+  public void record(long offset, long producerId) {
     wentBack |= offset < saved.offset();
-    lastPos = Math.max(lastPos, pos);
     openProducers.add(producerId);
-    moveTo(offset, offset + 1);
+    next = offset + 1;
   }
 
   /** Passes over a batch that is in no transaction. */
-  public void skip(long firstOffset, long lastOffset) {
-    moveTo(firstOffset, lastOffset + 1);
+  public void skip(long lastOffset) {
+    next = lastOffset + 1;
   }
 
   public void marker(long offset, long producerId, boolean commits) {
     wentBack |= offset < saved.offset() && !commits;
     isOvertaken |= openProducers.remove(producerId) && commits;
-    moveTo(offset, offset + 1);
+    next = offset + 1;
   }
 
   /** Whether to stop before this offset. */
@@ -80,21 +78,8 @@ public final class CommitScan {
     return isOvertaken;
   }
 
-  /** No record beyond the saved offset has a higher position, nor had one that is gone. */
-  long lastPos() {
-    return next < end.offset() ? Long.MAX_VALUE : lastPos;
-  }
-
   /** The saved offset, with all that has been read as seen. */
   Offsets.Next checked() {
     return saved.seenTo(next).after((next < end.offset() ? saved : end).elections());
-  }
-
-  /** Retention or compaction may have taken aborted records before {@code offset}. */
-  private void moveTo(long offset, long after) {
-    if (offset > Math.max(next, saved.offset())) {
-      lastPos = Long.MAX_VALUE;
-    }
-    next = after;
   }
 }

@@ -79,10 +79,8 @@ public final class Takeover {
       partitions.save(new Offsets(new TreeMap<>(counted), new TreeMap<>(backlogs)));
     }
     Holes holes = holes();
-    long abortedPos =
-        saved == null || !wentBack.isEmpty() || !cut.isEmpty() ? Long.MAX_VALUE : abortedPos();
     handOver();
-    return new Findings(abortedPos, holes, overtaken, partitions.journalEnd());
+    return new Findings(holes, overtaken, partitions.journalEnd());
   }
 
   private void checkParkedStart() {
@@ -152,20 +150,6 @@ public final class Takeover {
       partitions.read(Map.of(one, scan));
     }
     return now.topicId() != 0 && !scan.wentBack() && !scan.isOvertaken();
-  }
-
-  private long abortedPos() {
-    long lastPos = 0;
-    for (Destination one : partitions.destinations()) {
-      Offsets.Next end = ends.get(one);
-      CommitScan scan = scans.get(one);
-      if (scan != null) {
-        lastPos = Math.max(lastPos, scan.lastPos());
-      } else if (end == null || end.offset() > 0 || counted.containsKey(one)) {
-        lastPos = Long.MAX_VALUE;
-      }
-    }
-    return lastPos;
   }
 
   /** A partition of the same topic ends before this, however it is filled. */

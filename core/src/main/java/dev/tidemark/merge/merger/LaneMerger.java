@@ -221,22 +221,17 @@ final class LaneMerger {
     }
   }
 
-  /** Empty if Kafka has lost the chunk or its window, which has then been answered. */
+  /**
+   * Empty if Kafka has lost the chunk or its window, which fails the lane. To read it again could
+   * give a seq two contents, as Kafka may also have lost every sign that it was emitted.
+   */
   private static Optional<List<Segment>> fetch(LaneState lane, LaneCopy copy, Mark.High high) {
     ShardContext shard = lane.shard;
     Staged staged = high.stagedFor(shard.index);
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : shard.staging.fetch(staged);
     shard.hasUnsavedChunk |= !staged.equals(Staged.NOTHING);
-    if (rows.isEmpty() && shard.novelty.includes(lane)) {
-      // It stays uncovered, so it is read again.
-      shard.events.lostChunk(lane);
-      if (lane.placement.lanes() > 1) {
-        // Other lanes may have their parts of it, and one lane plans for all. So a repair follows.
-        lane.output.note(Rows.Fact.WRITTEN);
-        lane.freeze();
-      }
-    } else if (rows.isEmpty() || !copy.windows.fetch(high)) {
+    if (rows.isEmpty() || !copy.windows.fetch(high)) {
       Damage.inflict(lane, "Kafka has lost a part of its copy", shard.pos() - 1);
       return Optional.empty();
     }

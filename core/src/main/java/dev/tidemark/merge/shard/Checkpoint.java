@@ -32,12 +32,10 @@ record Checkpoint(
    *
    * @param stateIsBehind whether a lane may have ceased to emit events since the state was saved,
    *     as a commit inside a transaction cannot save it
-   * @param isFurthest whether it is known that no earlier owner's records, even aborted ones, go
-   *     beyond it
    */
-  record Place(JournalPosition at, long emitted, boolean stateIsBehind, boolean isFurthest) {
+  record Place(JournalPosition at, long emitted, boolean stateIsBehind) {
     Place(JournalPosition at, long emitted) {
-      this(at, emitted, false, false);
+      this(at, emitted, false);
     }
 
     byte[] encode() {

@@ -5,9 +5,8 @@ import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Sequencer;
-import dev.tidemark.merge.delivery.Findings;
+import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.Merger;
-import dev.tidemark.merge.merger.Novelty;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.table.Placement;
@@ -15,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds a shard's journal to its merger. After a takeover it first refills the windows, then
@@ -41,7 +39,7 @@ final class JournalReplayer implements AutoCloseable {
   private final ShardLog log;
   private final JournalPosition checkpoint;
   private final Checkpoint.Place committed;
-  private final Findings findings;
+  private final Holes holes;
   private final Archiving archiving;
   private final Sequencer sequencer;
   private final Sequencer.Listener merge;
@@ -59,10 +57,6 @@ final class JournalReplayer implements AutoCloseable {
   private long headOffset;
 
   private long commitMillis;
-  private boolean isProved;
-
-  /** Null unless a chunk from before the takeover waits for it. */
-  private @Nullable RelayProof proof;
 
   JournalReplayer(
       int shard,
@@ -70,9 +64,9 @@ final class JournalReplayer implements AutoCloseable {
       Merger merger,
       Checkpoint saved,
       Checkpoint.Place committed,
-      Findings findings) {
+      Holes holes) {
     this.shard = shard;
-    this.findings = findings;
+    this.holes = holes;
     this.log = log;
     this.merger = merger;
     this.checkpoint = saved.at();
@@ -95,11 +89,6 @@ final class JournalReplayer implements AutoCloseable {
 
   boolean isInsideTransaction() {
     return phase == Phase.EMIT && !isAtRest();
-  }
-
-  /** Whether it has come at least as far as any earlier owner did. */
-  boolean isFurthest() {
-    return offset >= findings.journalEnd();
   }
 
   /** Whether a transaction comes next that may be long, and a new table is yet to be saved. */
@@ -152,28 +141,13 @@ final class JournalReplayer implements AutoCloseable {
 
   /** Merges waiting batches, and stops early after a slow one so that the caller can commit. */
   void advance(int waitMillis) {
-    if (proof != null) {
-      if (!proof.poll(log, waitMillis)) {
-        return;
-      }
-      proof = null;
-      isProved = true;
-      log.seek(offset);
-    }
     if (waiting.isEmpty()) {
       fetch(waitMillis);
     }
     boolean slow = false;
     while (!waiting.isEmpty() && !slow && !awaitsSave()) {
       Parsed next = waiting.removeFirst();
-      if (needsProof(next)) {
-        proof = new RelayProof(here(), findings.journalEnd());
-        waiting.clear();
-        log.seek(offset);
-        return;
-      }
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
-      merger.setNovelty(novelty(next.offset()));
       sequencer.accept(next.batch(), phase == Phase.REFILL ? this::refill : merge);
       if (next.batch().lineage().epoch() == sequencer.epoch()
           && next.batch().to().equals(sequencer.cursor())) {
@@ -196,30 +170,6 @@ final class JournalReplayer implements AutoCloseable {
   @Override
   public void close() {
     merger.close();
-  }
-
-  private Novelty novelty(long batchOffset) {
-    if (phase != Phase.EMIT) {
-      return Novelty.NONE;
-    }
-    return batchOffset >= findings.journalEnd() ? Novelty.ALL : new Novelty(sentPos(), false);
-  }
-
-  /** As far as the topics show, no earlier owner has stored a record above this position. */
-  private long sentPos() {
-    return committed.isFurthest() ? findings.abortedPos() : Long.MAX_VALUE;
-  }
-
-  /**
-   * A chunk that is lost and may have been sent is neither taken nor passed over, so needs none.
-   */
-  private boolean needsProof(Parsed next) {
-    return phase == Phase.EMIT
-        && !isProved
-        && next.offset() < findings.journalEnd()
-        && chunksOf(next.batch()).stream()
-            .anyMatch(staged ->
-                next.batch().to().pos() > sentPos() || log.staging().fetch(staged).isPresent());
   }
 
   private void fetch(int waitMillis) {
@@ -279,7 +229,7 @@ final class JournalReplayer implements AutoCloseable {
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
       requireSameCourse(here().isSameAs(committed.at()) && merger.emitted() == committed.emitted());
       phase = Phase.EMIT;
-      HoleNotices.give(findings.holes(), started, merger, log);
+      HoleNotices.give(holes, started, merger, log);
       merger.setOutput(log.output(), false);
     }
   }

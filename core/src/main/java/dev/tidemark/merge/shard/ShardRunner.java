@@ -122,7 +122,8 @@ public final class ShardRunner implements AutoCloseable {
         merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);
       }
       replayer =
-          new JournalReplayer(shard, log, merger, from.checkpoint(), from.place(), from.findings());
+          new JournalReplayer(
+              shard, log, merger, from.checkpoint(), from.place(), from.findings().holes());
       reported = JournalPosition.START;
     } catch (RuntimeException e) {
       try (log) {
@@ -251,7 +252,7 @@ public final class ShardRunner implements AutoCloseable {
     hasState = true;
     JournalPosition here = replayer.here();
     log.commitPart(
-        new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave(), false)
+        new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave())
             .encode(),
         stateIsPartial ? replayer.deadEnd().encode() : null);
     committedEmitted = merger.emitted();
@@ -283,7 +284,7 @@ public final class ShardRunner implements AutoCloseable {
     Checkpoint checkpoint = save ? replayer.checkpoint() : null;
     merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
     log.commit(
-        new Checkpoint.Place(here, merger.emitted(), false, replayer.isFurthest()).encode(),
+        new Checkpoint.Place(here, merger.emitted()).encode(),
         checkpoint == null ? null : checkpoint.encode(),
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();

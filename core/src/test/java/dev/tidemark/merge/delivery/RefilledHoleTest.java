@@ -220,7 +220,7 @@ class RefilledHoleTest {
         scan.begin(from);
         for (int at = from; !scan.isDone(at); at++) {
           if (log.get(at) == Stored.RECORD) {
-            scan.record(at, 1, at);
+            scan.record(at, 1);
           } else {
             scan.marker(at, 1, log.get(at) == Stored.COMMIT);
           }

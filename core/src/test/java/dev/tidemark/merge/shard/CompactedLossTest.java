@@ -103,7 +103,7 @@ class CompactedLossTest {
     shard.delete("deleted");
     shard.settle();
     Holes holes = new Holes(Set.of(PLACEMENT.topic()), Set.of(PLACEMENT.table().toString()), false);
-    shard.findings = shard.found(Long.MAX_VALUE, holes);
+    shard.findings = shard.found(holes);
     shard.takeOver();
     table.heartbeat();
     shard.settle();

@@ -255,7 +255,7 @@ class HolesTest {
   }
 
   private void find(Holes holes) {
-    shard.findings = shard.found(Long.MAX_VALUE, holes);
+    shard.findings = shard.found(holes);
     shard.takeOver();
     table.heartbeat();
     shard.settle();

@@ -4,7 +4,6 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -64,34 +63,27 @@ class LostChunkAndRestoredKafkaTest {
   }
 
   @Test
-  void withNoRestoreTheWaitEndsAtTheRelaysNextBatch() {
+  void withNoRestoreOnlyTheTableStops() {
     shard.loseOldestChunk();
 
     takeOverAndGoOn();
 
-    assertThat(table.values()).containsExactly("b");
+    assertThat(table.values()).isEmpty();
+    table.copyAfresh();
+    table.beginRead();
+    offer("b");
+    shard.settle();
+    assertThat(table.values()).containsExactly("truncate", "b");
   }
 
   @Test
   void aChunkThatTheBackupBringsBackDoesNotTakeTheSeqsOfOtherRows() {
-    passOverAChunkAndRestoreIt();
+    loseAChunkAndRestoreIt();
 
     assertThatThrownBy(this::takeOverAndGoOn).isInstanceOf(JournalLostException.class);
 
     assertNoSeqHasTwoContents();
-    assertThat(table.values()).isEmpty();
-  }
-
-  /** Such records do not show that the chunk was taken before the backup. */
-  @Test
-  void norDoesItIfASuccessorHasLeftAbortedRecordsBeyondIt() {
-    passOverAChunkAndRestoreIt();
-    shard.findings = shard.found(shard.cursor.pos(), Holes.NONE);
-
-    assertThatThrownBy(this::takeOverAndGoOn).isInstanceOf(JournalLostException.class);
-
-    assertNoSeqHasTwoContents();
-    assertThat(table.values()).isEmpty();
+    assertThat(shard.sent).extracting(Sent::what).containsExactly("a");
   }
 
   @Test
@@ -101,7 +93,7 @@ class LostChunkAndRestoredKafkaTest {
     assertThat(table.values()).containsExactly("a");
   }
 
-  private void passOverAChunkAndRestoreIt() {
+  private void loseAChunkAndRestoreIt() {
     Runnable restore = shard.backUp();
     shard.loseOldestChunk();
     table.heartbeat();

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Kafka loses staged chunks. The source still has their rows. */
+/** Kafka loses staged chunks. Their table stops, and a fresh copy makes it whole. */
 class LostChunkTest {
   private ScriptedShard shard;
   private ScriptedTable table;
@@ -42,32 +42,51 @@ class LostChunkTest {
   }
 
   @Test
-  void aLostChunkIsReadAgain() {
+  void aLostChunkStopsItsTableUntilAFreshCopy() {
     beginRead();
     table.offer(stage("a"), false);
     shard.loseStaging();
     table.heartbeat();
     shard.settle();
-    readAgain("a");
+    copyAfresh("a");
 
     assertWhole("a");
   }
 
   @Test
-  void soItIsByASuccessorIfNoneOfItWasSent() {
+  void soItDoesAtASuccessor() {
     beginRead();
     table.offer(stage("a"), false);
     shard.loseStaging();
     shard.takeOver();
     shard.settle();
-    readAgain("a");
+    copyAfresh("a");
 
     assertWhole("a");
   }
 
-  /** The window alone gives its bytes, but the first owner has passed it over. */
+  /** As after a power loss, when only the journal had reached the disks. */
   @Test
-  void oneWhoseRowsWereAllDeletedMayHaveBeenSentToo() {
+  void oneThatIsLostWithItsCommittedRecordsGivesTheirSeqsToNoOtherRows() {
+    beginRead();
+    Runnable losePower = shard.flushCommits();
+    table.offer(stage("a"), false);
+    shard.settle();
+    assertThat(table.values()).containsExactly("a");
+    losePower.run();
+    shard.loseStaging();
+    shard.takeOver();
+    openAnotherRead();
+    table.offer(stage("b"), false);
+    shard.settle();
+    noSeqHasTwoContents();
+
+    copyAfresh("b");
+    assertWhole("b");
+  }
+
+  @Test
+  void noLaterChunkFollowsALostOneWhoseRowsWereAllDeleted() {
     beginRead();
     shard.delete("a");
     table.offer(stage("a"), false);
@@ -78,13 +97,12 @@ class LostChunkTest {
     // This owner commits nothing more.
     shard.gapMillis = Integer.MAX_VALUE;
     shard.settle();
-    assertThat(shard.sent).extracting(Sent::what).containsExactly("b");
     shard.gapMillis = 0;
     shard.takeOver();
     shard.insert("c");
     shard.settle();
 
-    assertThat(table.values()).isEmpty();
+    assertThat(shard.sent).isEmpty();
     table.copyAfresh();
     table.goLive();
     assertThat(table.values()).containsExactly("truncate");
@@ -104,12 +122,15 @@ class LostChunkTest {
     shard.insert("b");
     shard.settle();
 
-    assertWhole("a", "b");
+    assertThat(table.values()).containsExactly("a", "b");
+    assertThat(shard.lane().seq()).isEqualTo(2);
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+    assertThat(shard.gaps).isEmpty();
   }
 
   /** The late mark has the new topic's first chunk trimmed, which is then lost as well. */
   @Test
-  void losingAllOfStagingCostsNoTruncate() {
+  void losingAllOfStagingCostsOneFreshCopy() {
     shard.trimsStaging = true;
     beginRead();
     Staged first = stage("a");
@@ -123,13 +144,13 @@ class LostChunkTest {
     openAnotherRead();
     table.offer(trimmed, false);
     shard.settle();
-    readAgain("c");
+    copyAfresh("c");
 
     assertWhole("c");
   }
 
   @Test
-  void aTableWithSeveralLanesIsRepaired() {
+  void aTableWithSeveralLanesStopsToo() {
     Placement two = new Placement(PLACEMENT.table(), PLACEMENT.topic(), false, List.of(0, 1));
     table.start(ScriptedTable.capture(two, Format.JSON, "c"), false);
     table.heartbeat();
@@ -140,14 +161,10 @@ class LostChunkTest {
         new Mark.High(two, table.generation, 1, token, Chunk.of(Range.ALL), parts, false, true));
     shard.loseStaging();
     shard.settle();
-    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
 
-    table.start(ScriptedTable.capture(two, Format.JSON, "c"), true);
-    shard.settle();
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(shard.lane().error()).contains("lost a part of its copy", "resnapshot --fresh");
     assertThat(shard.committed).isEmpty();
-    assertThat(shard.gaps).isEmpty();
   }
 
   @Test
@@ -230,9 +247,9 @@ class LostChunkTest {
     shard.mark(new Mark.Low(PLACEMENT, table.generation, 1, Range.ALL));
   }
 
-  private void readAgain(String row) {
-    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
-    openAnotherRead();
+  private void copyAfresh(String row) {
+    table.copyAfresh();
+    table.beginRead();
     table.offer(stage(row), false);
     shard.settle();
   }
@@ -241,10 +258,8 @@ class LostChunkTest {
     return shard.stage(row, Map.of(row, 1L));
   }
 
-  private void assertWhole(String... rows) {
-    assertThat(table.values()).containsExactly(rows);
-    assertThat(shard.lane().seq()).isEqualTo(rows.length);
+  private void assertWhole(String row) {
+    assertThat(table.values()).containsExactly("truncate", row);
     assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
-    assertThat(shard.gaps).isEmpty();
   }
 }

@@ -56,7 +56,7 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
 
-  /** Null for what the earlier owners have really left. */
+  /** Null if a takeover is to find no hole. */
   Findings findings;
 
   int gapMillis;
@@ -74,7 +74,6 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   private final List<Runnable> afterCommit = new ArrayList<>();
   private LatestProgress progress = new LatestProgress();
   private long nowMillis = 1_800_000_000_000L;
-  private final List<Sent> aborted = new ArrayList<>();
   private boolean hasRun;
   private long start;
   private long offset;
@@ -227,6 +226,18 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
     };
   }
 
+  /** Returns what puts the commits back to now, and leaves the journal whole. */
+  Runnable flushCommits() {
+    int records = committed.size();
+    byte[] savedPlace = place;
+    byte[] savedState = state;
+    return () -> {
+      committed.subList(records, committed.size()).clear();
+      place = savedPlace;
+      state = savedState;
+    };
+  }
+
   long journalEnd() {
     return journal.size();
   }
@@ -252,7 +263,6 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   }
 
   void takeOver() {
-    aborted.addAll(open);
     open.clear();
     nowMillis += 1000;
     owner =
@@ -314,12 +324,11 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
 
   @Override
   public Findings takeOver(List<Placement> started) {
-    long lastPos = aborted.stream().mapToLong(Sent::pos).max().orElse(0);
-    return findings != null ? findings : found(lastPos, Holes.NONE);
+    return findings != null ? findings : found(Holes.NONE);
   }
 
-  Findings found(long abortedPos, Holes holes) {
-    return new Findings(abortedPos, holes, Set.of(), journalEnd());
+  Findings found(Holes holes) {
+    return new Findings(holes, Set.of(), journalEnd());
   }
 
   @Override
@@ -380,9 +389,6 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
     place = newPlace;
     afterCommit.forEach(Runnable::run);
     afterCommit.clear();
-    if (!open.isEmpty()) {
-      aborted.clear();
-    }
     committed.addAll(open);
     open.clear();
   }

@@ -141,7 +141,6 @@ public final class KafkaShardLog implements ShardLog {
         new KafkaOutput(
             pendingBatches, partition(Topic.EARLY), partition(Topic.SCHEMAS), delivery::discard);
     windowStore = new KafkaWindowStore(shard, clients, topics);
-    store.forget(shard);
     staging =
         new Prefetcher(
             staged -> store.load(shard, staged),

@@ -59,10 +59,6 @@ final class Bundles {
     }
   }
 
-  void forget(int shard) {
-    latest.remove(shard);
-  }
-
   /** A broker that has lost its latest records gives their offsets to others. */
   static boolean holds(Slice record, Staged staged) {
     return split(record).stream().anyMatch(chunk -> StagingCodec.hash(chunk) == staged.hash());

@@ -106,15 +106,6 @@ public final class KafkaStaging implements StagingWriter {
     }
   }
 
-  /**
-   * For a new owner. It must not find in memory a chunk that its predecessor has passed over as
-   * lost, or it would make other records under the same seqs.
-   */
-  public void forget(int shard) {
-    recent.forget(shard);
-    bundles.forget(shard);
-  }
-
   private Staged staged(@Nullable Part part, Map<TopicPartition, Staged> records) {
     if (part == null) {
       return Staged.NOTHING;
@@ -167,7 +158,7 @@ public final class KafkaStaging implements StagingWriter {
   }
 
   /**
-   * A lost chunk can cost its table a fresh copy. A deposed leader lacks the latest ones and still
+   * A lost chunk costs its table a fresh copy. A deposed leader lacks the latest ones and still
    * answers reads, but it can take no write, so a write finds the broker that is to be believed.
    */
   private Optional<Slice> fetch(BrokerClient brokerClient, TopicPartition partition, long offset) {

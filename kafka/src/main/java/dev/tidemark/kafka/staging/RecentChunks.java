@@ -56,13 +56,6 @@ final class RecentChunks {
     return found.map(Held::rows);
   }
 
-  synchronized void forget(int shard) {
-    held.keySet().stream()
-        .filter(key -> key.shard() == shard)
-        .toList()
-        .forEach(key -> take(shard, key.staged()));
-  }
-
   /** Returns the time. */
   private long expire() {
     long now = nanoClock.getAsLong();

@@ -2,7 +2,6 @@ package dev.tidemark.kafka.protocol.read;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
@@ -119,13 +118,12 @@ public final class TailReader {
             RecordHeaders headers = new RecordHeaders(record.headers());
             if (record.offset() >= from
                 && OWN_HEADERS.stream().allMatch(name -> headers.lastHeader(name.text()) != null)) {
-              scan.record(
-                  record.offset(), batch.producerId(), Decimal.parse(header(headers, Headers.POS)));
+              scan.record(record.offset(), batch.producerId());
             }
             return true;
           });
     } else {
-      scan.skip(batch.baseOffset(), batch.lastOffset());
+      scan.skip(batch.lastOffset());
     }
   }
 
@@ -134,9 +132,5 @@ public final class TailReader {
     Iterator<Record> records = marker.iterator();
     return records.hasNext()
         && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
-  }
-
-  private static Slice header(RecordHeaders headers, Slice name) {
-    return Slice.of(headers.lastHeader(name.text()).value());
   }
 }
