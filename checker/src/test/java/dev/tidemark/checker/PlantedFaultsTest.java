@@ -183,6 +183,18 @@ class PlantedFaultsTest {
         .anyMatch(found -> found.contains("1 of the 2 changes at pos 20"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "3, do not give the source's order",
+    "4, no number of its own",
+    "0, the number falls"
+  })
+  void catchesAnInsertThatDoesNotFollowItsDelete(int number, String finding) {
+    String story = TWO_LANES.replace("- c last exact", "- c last exact number=" + number);
+    assertThat(Story.findings(new FullEvidence(directory), story))
+        .anyMatch(found -> found.contains(finding));
+  }
+
   @Test
   void holdsEachLaneToItsOwnClaim() {
     String slowLane =

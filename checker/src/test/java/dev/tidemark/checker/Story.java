@@ -278,6 +278,7 @@ final class Story {
     }
     if (laned) {
       record.headers().add("lane", json(Integer.toString(line.lane())));
+      record.headers().add("number", json(line.field("number", 2 * line.number(1) + line.lane())));
     }
     if (line.fields().containsKey("part")) {
       record.headers().add("part", json(line.field("part", 0)));

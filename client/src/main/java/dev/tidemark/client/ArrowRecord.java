@@ -9,11 +9,14 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Reads an Arrow IPC stream of one batch, in the four types that the arrow format uses. Arrow's own
@@ -51,22 +54,26 @@ final class ArrowRecord {
     this.body = body;
   }
 
-  static List<Json> read(byte[] value, String what) {
+  static Iterator<Json> read(byte[] value, String what) {
+    return guarded(
+        what,
+        () -> {
+          ByteBuffer in = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
+          FlatTable schema = message(in).table(HEADER);
+          FlatTable message = message(in);
+          FlatTable batch = message.table(HEADER);
+          ArrowRecord record = new ArrowRecord(batch, take(in, message.longAt(BODY_LENGTH)));
+          List<Column> columns = record.columns(schema.tables(FIELDS), 0);
+
+          return IntStream.range(0, Math.toIntExact(batch.longAt(ROWS)))
+              .mapToObj(row -> guarded(what, () -> new Json(row(columns, row), what)))
+              .iterator();
+        });
+  }
+
+  private static <T> T guarded(String what, Supplier<T> reading) {
     try {
-      ByteBuffer in = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
-      FlatTable schema = message(in).table(HEADER);
-      FlatTable message = message(in);
-      FlatTable batch = message.table(HEADER);
-      ArrowRecord record = new ArrowRecord(batch, take(in, message.longAt(BODY_LENGTH)));
-      List<Column> columns = record.columns(schema.tables(FIELDS), 0);
-      List<Json> rows = new ArrayList<>();
-      for (int row = 0; row < batch.longAt(ROWS); row++) {
-        Json json = new Json(row(columns, row), what);
-        // This also ends a batch that states more rows than it holds.
-        json.require(json.has("seq"));
-        rows.add(json);
-      }
-      return rows;
+      return reading.get();
     } catch (IndexOutOfBoundsException
         | BufferUnderflowException
         | IllegalArgumentException

@@ -1,7 +1,7 @@
 package dev.tidemark.client;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -52,7 +52,9 @@ final class Cursor {
   private Rows rows;
 
   /** The rest of a record that has been delivered in part. */
-  private Deque<Change> opened = new ArrayDeque<>(0);
+  private Iterator<Change> opened = Collections.emptyIterator();
+
+  private long openedLastSeq;
 
   /** The cursors of all the table's lanes. */
   private final Supplier<List<Cursor>> lanes;
@@ -155,12 +157,20 @@ final class Cursor {
   }
 
   private void deliver(LaneRecord laneRecord, long toSeq, boolean doubtful, List<Change> changes) {
-    if (opened.isEmpty() || opened.getLast().seq() != laneRecord.lastSeq()) {
-      opened = new ArrayDeque<>(laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq())));
-      opened.removeIf(change -> change.seq() <= seq);
+    if (!opened.hasNext() || openedLastSeq != laneRecord.lastSeq()) {
+      Schema schema = schemas.of(laneReport.id(), laneRecord.seq());
+      // Every lane of a table may have such a record open at once.
+      opened =
+          toSeq < laneRecord.lastSeq()
+              ? laneRecord.changes(schema)
+              : laneRecord.open(schema).iterator();
+      openedLastSeq = laneRecord.lastSeq();
     }
     do {
-      Change change = opened.remove();
+      Change change = opened.next();
+      while (change.seq() <= seq) {
+        change = opened.next();
+      }
       if (change.seq() > seq + 1) {
         jump(change, doubtful);
       }
@@ -169,7 +179,8 @@ final class Cursor {
       if (!wantsEvents || change.isBusinessEvent()) {
         changes.add(change);
       }
-    } while (!opened.isEmpty() && seq < toSeq);
+    } while (opened.hasNext() && seq < toSeq);
+    opened = opened.hasNext() ? opened : Collections.emptyIterator();
   }
 
   void takeEarly(LaneRecord laneRecord, List<Change> changes) {

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -23,10 +24,10 @@ final class Feed {
   private final Map<LaneId, Cursor> cursors = new HashMap<>();
   private final Deque<LaneRecord> queue = new ArrayDeque<>();
 
-  /** For early only: the same records by lane. */
+  /** The same records by lane. */
   private final Map<LaneId, Deque<LaneRecord>> byLane = new HashMap<>();
 
-  private final Scout scout = new Scout();
+  private final Scout scout;
 
   /** Lanes that may have had a record among those passed over, below each one's offset. */
   private final Map<Cursor, Long> passedOver = new HashMap<>();
@@ -47,9 +48,13 @@ final class Feed {
   SourcePosition target = SourcePosition.START;
   int unnamedEpoch;
 
+  /** Its head, while a round has that among the records that are due. */
+  @Nullable LaneRecord offered;
+
   Feed(TopicPartition partition, boolean early, Selection selection, long offset) {
     this.partition = partition;
     this.early = early;
+    scout = new Scout(early);
     this.selection = selection;
     fetchedTo = offset;
     movedTo = offset;
@@ -93,9 +98,7 @@ final class Feed {
       if (!late && selection.includes(laneRecord.lane().table())) {
         queue.add(laneRecord);
         queuedBytes += laneRecord.bytes();
-        if (early) {
-          byLane.computeIfAbsent(laneRecord.lane(), unused -> new ArrayDeque<>()).add(laneRecord);
-        }
+        byLane.computeIfAbsent(laneRecord.lane(), unused -> new ArrayDeque<>()).add(laneRecord);
       }
     }
     rewoundFrom = fetchedTo < rewoundFrom ? rewoundFrom : 0;
@@ -104,13 +107,13 @@ final class Feed {
   }
 
   /** Begins a search beyond the queue, and returns the offset to fetch from. */
-  long seek(Cursor lane) {
+  long seek(Cursor lane, SourcePosition place) {
     scout.queuedTo(fetchedTo);
-    return scout.seek(lane);
+    return scout.seek(lane, place);
   }
 
   void scout(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long limitBytes) {
-    List<Cursor> owed = cursors.values().stream().filter(cursor -> cursor.owes(true)).toList();
+    List<Cursor> owed = cursors.values().stream().filter(cursor -> cursor.owes(early)).toList();
     scout.add(
         records.stream().flatMap(record -> LaneRecord.of(record, unnamedEpoch).stream()).toList(),
         nextOffset,
@@ -147,6 +150,8 @@ final class Feed {
     rewoundAt = deliveredTo;
     beyondEnd = false;
     queue.clear();
+    byLane.clear();
+    scout.clear();
     queuedBytes = 0;
     fetchedTo = 0;
   }
@@ -180,10 +185,11 @@ final class Feed {
     return cursor.isDue(head, early, isOfEarlierEpoch ? Long.MAX_VALUE : targetPos);
   }
 
-  /** The lane's first early record at hand that has not been delivered. */
+  /** The lane's first record at hand that has not been delivered. */
   @Nullable LaneRecord nextOf(Cursor cursor) {
-    Deque<LaneRecord> own = byLane.getOrDefault(cursor.laneReport.id(), new ArrayDeque<>(0));
-    while (!own.isEmpty() && own.element().lastSeq() <= cursor.delivered(true)) {
+    Deque<LaneRecord> own =
+        byLane.computeIfAbsent(cursor.laneReport.id(), unused -> new ArrayDeque<>());
+    while (!own.isEmpty() && own.element().lastSeq() <= cursor.delivered(early)) {
       own.remove();
     }
     return own.isEmpty() ? scout.nextOf(cursor) : own.peek();
@@ -193,7 +199,7 @@ final class Feed {
   boolean hasAllAt(SourcePosition place, Cursor lane) {
     return isFetched()
         || !queue.getLast().place().equals(place)
-        || (!beyondEnd && scout.searchedTo(lane) >= end);
+        || (!beyondEnd && scout.hasPassed(lane, place, end));
   }
 
   /** Delivers one of the records at hand, or its part up to {@code toSeq}. */
@@ -242,6 +248,10 @@ final class Feed {
       }
     }
     return next;
+  }
+
+  Collection<Cursor> lanes() {
+    return cursors.values();
   }
 
   long owedLanes() {

@@ -109,6 +109,7 @@ final class Feeds {
     for (Feed feed : feeds.values()) {
       feed.target = target.place();
       feed.unnamedEpoch = target.unnamedEpoch();
+      feed.offered = null;
       feed.settle();
       feed.head();
     }
@@ -147,14 +148,15 @@ final class Feeds {
    */
   void search(Feed feed) {
     feed.rewind(deliveredTo);
+    scouting = feed.equals(scouting) ? null : scouting;
     topics.read(Map.of(feed.partition, 0L));
   }
 
-  /** Has the next fetches look for the lane's next early record. */
-  void scout(Feed early, Cursor lane) {
+  /** Has the next fetches look for the lane's next record at this place. */
+  void scout(Feed feed, Cursor lane, SourcePosition place) {
     if (scouting == null) {
-      scouting = early;
-      topics.read(Map.of(early.partition, early.seek(lane)));
+      scouting = feed;
+      topics.read(Map.of(feed.partition, feed.seek(lane, place)));
     }
   }
 
@@ -195,7 +197,8 @@ final class Feeds {
       TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
     Feed feed = of(partition);
     if (feed.equals(scouting)) {
-      feed.scout(records, nextOffset, BUFFER_BYTES / 2);
+      long shared = feeds.values().stream().filter(one -> one.lanes().size() > 1).count();
+      feed.scout(records, nextOffset, BUFFER_BYTES / Math.max(2, shared));
       return;
     }
     long before = feed.queuedBytes();

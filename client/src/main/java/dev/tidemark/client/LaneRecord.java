@@ -3,6 +3,8 @@ package dev.tidemark.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +15,8 @@ import org.apache.kafka.common.header.Header;
  * One Kafka record of a lane. Its headers place it, so its value is decoded only on delivery.
  *
  * @param afterSeq for an early record, the lane's last record in its own topic before this one
+ * @param numbers each row's place among its table's records at this position; one if all have the
+ *     same, and none if the record does not say
  */
 @SuppressWarnings("ArrayRecordComponent")
 record LaneRecord(
@@ -22,9 +26,12 @@ record LaneRecord(
     long lastSeq,
     SourcePosition place,
     long afterSeq,
+    long[] numbers,
     byte[] value) {
   /** As {@code afterSeq}, for a record that does not say. */
   static final long UNORDERED = Long.MAX_VALUE;
+
+  static final long[] UNNUMBERED = {};
 
   private static final int OVERHEAD_BYTES = 128;
 
@@ -54,6 +61,7 @@ record LaneRecord(
                   epoch.isEmpty() ? unnamedEpoch : Integer.parseInt(epoch),
                   Long.parseLong(header(record, "pos"))),
               afterSeq.isEmpty() ? UNORDERED : Long.parseLong(afterSeq),
+              numbers(record),
               Objects.requireNonNullElse(record.value(), new byte[0])));
     } catch (NumberFormatException e) {
       return Optional.empty();
@@ -65,29 +73,70 @@ record LaneRecord(
   }
 
   long bytes() {
-    return (long) OVERHEAD_BYTES + value.length;
+    return OVERHEAD_BYTES + (long) Long.BYTES * numbers.length + value.length;
+  }
+
+  boolean isNumbered() {
+    return numbers.length > 0;
+  }
+
+  /** The number of its first row above this seq. */
+  long numberAfter(long deliveredSeq) {
+    return numbers.length == 0 ? 0 : numbers[rowAfter(deliveredSeq)];
+  }
+
+  /**
+   * The seq of its last row with at most this number, or else of the first above {@code
+   * deliveredSeq}.
+   */
+  long seqThrough(long number, long deliveredSeq) {
+    int end = rowAfter(deliveredSeq) + 1;
+    while (end < numbers.length && numbers[end] <= number) {
+      end++;
+    }
+    return end >= numbers.length ? lastSeq : seq + end - 1;
+  }
+
+  private int rowAfter(long deliveredSeq) {
+    return (int) Math.max(0, Math.min(deliveredSeq + 1 - seq, numbers.length - 1));
   }
 
   List<Change> open(Schema schema) {
+    List<Change> changes = new ArrayList<>();
+    changes(schema).forEachRemaining(changes::add);
+    return changes;
+  }
+
+  /** Decodes each row only when it is asked for. As changes, they take many times the memory. */
+  Iterator<Change> changes(Schema schema) {
     String what = "record " + seq + " of " + lane.table();
-    List<Json> rows =
+    Iterator<Json> rows =
         value.length > 0 && value[0] == '{'
-            ? List.of(Json.parse(value, what))
+            ? List.of(Json.parse(value, what)).iterator()
             : ArrowRecord.read(value, what);
-    List<Change> changes = new ArrayList<>(rows.size());
-    long next = seq;
-    for (Json row : rows) {
-      Change change = change(schema, row);
-      boolean jumps =
-          !changes.isEmpty() && change.op() == Change.Op.TRUNCATE && change.seq() > next;
-      row.require((change.seq() == next || jumps) && row.number("pos") == pos());
-      changes.add(change);
-      next = change.seq() + 1;
-    }
-    if (next != lastSeq + 1) {
+    if (!rows.hasNext()) {
       throw Json.damaged(what);
     }
-    return changes;
+
+    return new Iterator<>() {
+      private long next = seq;
+
+      @Override
+      public boolean hasNext() {
+        return rows.hasNext();
+      }
+
+      @Override
+      public Change next() {
+        Json row = rows.next();
+        Change change = change(schema, row);
+        boolean jumps = next > seq && change.op() == Change.Op.TRUNCATE && change.seq() > next;
+        row.require((change.seq() == next || jumps) && row.number("pos") == pos());
+        row.require(rows.hasNext() ? change.seq() < lastSeq : change.seq() == lastSeq);
+        next = change.seq() + 1;
+        return change;
+      }
+    };
   }
 
   private Change change(Schema schema, Json row) {
@@ -103,6 +152,24 @@ record LaneRecord(
         row.has("txid") ? row.number("txid") : 0,
         row.has("ts") ? row.number("ts") : 0,
         row.has("origin") ? row.label("origin", Change.Origin.class) : Change.Origin.SOURCE);
+  }
+
+  private static long[] numbers(ConsumerRecord<byte[], byte[]> record) {
+    String first = header(record, "number");
+    if (first.isEmpty()) {
+      return UNNUMBERED;
+    }
+    String steps = header(record, "number_steps");
+    if (steps.isEmpty()) {
+      return new long[] {Long.parseLong(first)};
+    }
+
+    long[] numbers =
+        Arrays.stream((first + "," + steps).split(",", -1)).mapToLong(Long::parseLong).toArray();
+    for (int row = 1; row < numbers.length; row++) {
+      numbers[row] += numbers[row - 1];
+    }
+    return numbers;
   }
 
   private static String header(ConsumerRecord<byte[], byte[]> record, String name) {

@@ -8,10 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Delivers the records up to one target in the order of their positions, and then the cut. */
 final class Round {
@@ -27,7 +28,10 @@ final class Round {
   private final Selection selection;
   private final Feeds feeds;
   private final List<Feed> owing;
-  private final PriorityQueue<Head> due = new PriorityQueue<>(ORDER);
+  private final TreeSet<Head> due = new TreeSet<>(ORDER);
+
+  /** For each table with several lanes, under the id of its first. */
+  private final Map<LaneId, List<Braid.Strand>> strands = new HashMap<>();
 
   /** Feeds whose next record is not fetched yet. It could be the earliest, so all wait for it. */
   private final List<Feed> starved;
@@ -36,7 +40,7 @@ final class Round {
   private boolean endsConfirmed;
 
   private final Set<Feed> searched = new HashSet<>();
-  private boolean awaitsEarly;
+  private boolean awaitsFetch;
   private boolean over;
 
   private record Head(Feed feed, LaneRecord laneRecord) {
@@ -55,34 +59,107 @@ final class Round {
     this.feeds = feeds;
     this.owing = owing;
     starved = new ArrayList<>(owing);
+
+    for (Feed feed : owing) {
+      for (Cursor lane : feed.lanes()) {
+        if (lane.laneReport.shards().size() > 1) {
+          strands
+              .computeIfAbsent(firstLane(lane.laneReport.id()), unused -> new ArrayList<>())
+              .add(new Braid.Strand(feed, lane));
+        }
+      }
+    }
   }
 
   /** Adds about a batch of changes. Returns the cut if they are the last, and none may be lost. */
   Optional<Cut> advance(List<Change> changes) {
     feeds.emptyFormerLanes(changes);
     starved.removeIf(this::place);
-    awaitsEarly = false;
-    long bytes = 0;
-    while (isReady() && bytes < BATCH_BYTES) {
-      int from = changes.size();
-      Head head = due.remove();
+    awaitsFetch = false;
+
+    for (long bytes = 0; isReady() && bytes < BATCH_BYTES; ) {
+      Head head = due.first();
       feeds.delivering(head.laneRecord.place());
-      Optional<Head> before = awaitedBy(head);
-      if (before.isPresent()) {
-        due.remove(before.get());
-        interleave(before.get(), head.feed, changes);
-        placeOrStarve(before.get().feed);
-      } else {
-        head.feed.take(head.laneRecord, Long.MAX_VALUE, changes);
-      }
-      placeOrStarve(head.feed);
-      // An arrow record may open to a thousand times its size.
-      long opened = changes.subList(from, changes.size()).stream().mapToLong(Change::bytes).sum();
-      bytes += Math.max(opened, head.laneRecord.bytes());
+      List<Braid.Strand> table = tableOf(head.laneRecord);
+      bytes += table == null ? take(head, changes) : braid(table, head.laneRecord.place(), changes);
     }
+
     return starved.isEmpty() && due.isEmpty()
         ? lookAhead().flatMap(next -> end(next, changes))
         : Optional.empty();
+  }
+
+  /** Returns about how much memory it has delivered. */
+  private long take(Head head, List<Change> changes) {
+    int from = changes.size();
+    withdraw(head.feed);
+    Optional<Head> before = awaitedBy(head);
+    if (before.isEmpty()) {
+      head.feed.take(head.laneRecord, Long.MAX_VALUE, changes);
+    } else {
+      LaneRecord other = before.get().laneRecord;
+      List<Braid.Strand> table = tableOf(other);
+      if (table != null) {
+        placeOrStarve(head.feed);
+        return braid(table, other.place(), changes);
+      }
+      withdraw(before.get().feed);
+      interleave(before.get(), head.feed, changes);
+      placeOrStarve(before.get().feed);
+    }
+    placeOrStarve(head.feed);
+    return weigh(changes, from, head.laneRecord.bytes());
+  }
+
+  /** The same for about a batch of a table's records at this place. */
+  private long braid(List<Braid.Strand> table, SourcePosition place, List<Change> changes) {
+    List<Braid.Strand> here = new ArrayList<>();
+    for (Braid.Strand strand : table) {
+      LaneRecord head = strand.feed().offered;
+      if (head != null && head.place().equals(place)) {
+        here.add(strand);
+      }
+    }
+
+    Braid braid = new Braid(feeds, target.place().pos(), this::beginsSearch, place, here);
+    long bytes = 0;
+    while (braid.hasNext() && bytes < BATCH_BYTES) {
+      int from = changes.size();
+      bytes += weigh(changes, from, braid.next(changes));
+    }
+
+    for (Braid.Strand strand : here) {
+      if (withdraw(strand.feed())) {
+        placeOrStarve(strand.feed());
+      }
+    }
+    awaitsFetch = braid.waits();
+    return bytes;
+  }
+
+  /** Null unless the record must be merged with those of other lanes. */
+  private @Nullable List<Braid.Strand> tableOf(LaneRecord laneRecord) {
+    return laneRecord.isNumbered() ? strands.get(firstLane(laneRecord.lane())) : null;
+  }
+
+  private static LaneId firstLane(LaneId lane) {
+    return new LaneId(lane.table(), lane.placement(), 0);
+  }
+
+  /** An arrow record may open to a thousand times its size. */
+  private static long weigh(List<Change> changes, int from, long recordBytes) {
+    long opened = 0;
+    for (int index = from; index < changes.size(); index++) {
+      opened += changes.get(index).bytes();
+    }
+    return Math.max(opened, recordBytes);
+  }
+
+  /** Returns whether its head was among those that are due. */
+  private boolean withdraw(Feed feed) {
+    LaneRecord head = feed.offered;
+    feed.offered = null;
+    return head != null && due.remove(new Head(feed, head));
   }
 
   boolean isOver() {
@@ -125,8 +202,8 @@ final class Round {
     SourcePosition place = table.laneRecord.place();
     LaneRecord next = early.nextOf(lane);
     if (next == null && lane.owes(true) && !early.hasAllAt(place, lane)) {
-      feeds.scout(early, lane);
-      awaitsEarly = true;
+      feeds.scout(early, lane, place);
+      awaitsFetch = true;
     } else if (next == null || !next.place().equals(place)) {
       table.feed.take(table.laneRecord, Long.MAX_VALUE, changes);
     } else if (next.afterSeq() > lane.delivered(false)) {
@@ -157,7 +234,7 @@ final class Round {
 
   /** Whether it can go on without a fetch. */
   boolean isReady() {
-    return starved.isEmpty() && !due.isEmpty() && !awaitsEarly;
+    return starved.isEmpty() && !due.isEmpty() && !awaitsFetch;
   }
 
   /** Whether it waits for a partition that seems to end short of the records that were reported. */
@@ -197,6 +274,7 @@ final class Round {
     if (feeds.of(head.lane()).lacksRecordsBefore(head) && beginsSearch(feed)) {
       return false;
     }
+    feed.offered = head;
     due.add(new Head(feed, head));
     return true;
   }

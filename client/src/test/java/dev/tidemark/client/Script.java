@@ -25,6 +25,9 @@ final class Script {
   long shardGapPos;
   boolean shared;
 
+  /** That of the next records; zero if they have none. */
+  long number;
+
   /** Where the schemas topic ended when the present merger took the shard. */
   long takeoverOffset;
 
@@ -90,7 +93,8 @@ final class Script {
     void insertHeldBack(long value) {
       release();
       long id = ++seq;
-      held = () -> topics.append(partition, inserted(id, value), headers(id));
+      Map<String, Object> headers = headers(id);
+      held = () -> topics.append(partition, inserted(id, value), headers);
     }
 
     void release() {
@@ -115,20 +119,25 @@ final class Script {
     }
 
     Map<String, Object> headers(long id) {
-      return new HashMap<>(
-          Map.of(
-              "table",
-              name,
-              "placement",
-              placement,
-              "lane",
-              lane,
-              "seq",
-              id,
-              "pos",
-              pos,
-              "epoch",
-              epoch));
+      Map<String, Object> headers =
+          new HashMap<>(
+              Map.of(
+                  "table",
+                  name,
+                  "placement",
+                  placement,
+                  "lane",
+                  lane,
+                  "seq",
+                  id,
+                  "pos",
+                  pos,
+                  "epoch",
+                  epoch));
+      if (number > 0 && lanes > 1) {
+        headers.put("number", number);
+      }
+      return headers;
     }
 
     /** As the pipeline forgets a dropped table. */

@@ -132,7 +132,14 @@ class StoredFormatsTest {
 
   private static List<Change> open(byte[] value, long seq, long lastSeq) {
     return new LaneRecord(
-            LANE, 0, seq, lastSeq, new SourcePosition(0, 9), LaneRecord.UNORDERED, value)
+            LANE,
+            0,
+            seq,
+            lastSeq,
+            new SourcePosition(0, 9),
+            LaneRecord.UNORDERED,
+            LaneRecord.UNNUMBERED,
+            value)
         .open(SCHEMA);
   }
 

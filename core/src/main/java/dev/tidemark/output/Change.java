@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin null for a business event
  * @param afterSeq only for an early change: the last record of the lane's own topic before it
  * @param otherHalf only for half of a debezium table's update: the image that is in another lane
+ * @param number its place among the table's records at this position; zero in a table of one lane
  */
 public record Change(
     long seq,
@@ -26,7 +27,8 @@ public record Change(
     long commitMicros,
     @Nullable Origin origin,
     @Nullable Long afterSeq,
-    @Nullable Slice otherHalf) {
+    @Nullable Slice otherHalf,
+    long number) {
 
   public Change(
       long seq,
@@ -36,7 +38,7 @@ public record Change(
       long txid,
       long commitMicros,
       @Nullable Origin origin) {
-    this(seq, pos, before, after, txid, commitMicros, origin, null, null);
+    this(seq, pos, before, after, txid, commitMicros, origin, null, null, 0);
   }
 
   /** Why a record that is no business event exists. */
@@ -66,15 +68,21 @@ public record Change(
 
   public Change withImages(@Nullable Slice newBefore, @Nullable Slice newAfter) {
     return new Change(
-        seq, pos, newBefore, newAfter, txid, commitMicros, origin, afterSeq, otherHalf);
+        seq, pos, newBefore, newAfter, txid, commitMicros, origin, afterSeq, otherHalf, number);
   }
 
   public Change following(long tableSeq) {
-    return new Change(seq, pos, before, after, txid, commitMicros, origin, tableSeq, otherHalf);
+    return new Change(
+        seq, pos, before, after, txid, commitMicros, origin, tableSeq, otherHalf, number);
   }
 
   public Change withOtherHalf(@Nullable Slice image) {
-    return new Change(seq, pos, before, after, txid, commitMicros, origin, afterSeq, image);
+    return new Change(seq, pos, before, after, txid, commitMicros, origin, afterSeq, image, number);
+  }
+
+  public Change numbered(long place) {
+    return new Change(
+        seq, pos, before, after, txid, commitMicros, origin, afterSeq, otherHalf, place);
   }
 
   /** Walks changes as rows of output. {@code ending} is the last one's. */

@@ -6,8 +6,15 @@ import java.util.function.BiConsumer;
 /**
  * Rows of a chunk: reads for positive counts and, in a repair, deletes for negative ones. They take
  * one seq per entry, or per copy in a format without counts.
+ *
+ * @param number as in {@link Change}, and the same for all rows
  */
-public record CopiedRows(long firstSeq, long pos, long commitMicros, Segment rows, boolean repair) {
+public record CopiedRows(
+    long firstSeq, long pos, long commitMicros, Segment rows, boolean repair, long number) {
+  public CopiedRows(long firstSeq, long pos, long commitMicros, Segment rows, boolean repair) {
+    this(firstSeq, pos, commitMicros, rows, repair, 0);
+  }
+
   /** Numbers the entries one by one. {@code ending} is the last one's. */
   public void forEach(RecordFlags ending, BiConsumer<OutputRow, RecordFlags> sink) {
     Change.Origin origin = repair ? Change.Origin.REPAIR : null;

@@ -27,6 +27,9 @@ public interface OldStore extends OutputKeys {
 
   int shards();
 
+  /** The highest position in the journal's latest epoch. No record beyond it has been sent. */
+  long journaledPos();
+
   /** Ends what the shard's last owner left open. Empty if the shard has never had a commit. */
   Optional<Shard> open(int shard);
 

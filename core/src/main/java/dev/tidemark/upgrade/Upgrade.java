@@ -44,6 +44,9 @@ public final class Upgrade {
     old = new OldData(config, catalog, shards, schemas, store);
     NoPendingLoss.require(old, records, store.receipts());
     Steps.all().forEach(step -> step.apply(old));
+
+    long journaledPos = store.journaledPos();
+    shards.forEach(shard -> shard.merger().put("numberedAbove", journaledPos));
   }
 
   /** Whether the catalog has records of an earlier release that no snapshot has replaced. */

@@ -28,7 +28,13 @@ final class Oracle implements Judge {
   record LaneId(TableName table, int lane) {}
 
   /** A row of output. */
-  record Sent(LaneId id, Placement placement, boolean early, OutputRow row, RecordFlags ending) {
+  record Sent(
+      LaneId id,
+      Placement placement,
+      boolean early,
+      OutputRow row,
+      RecordFlags ending,
+      long number) {
     int lanes() {
       return placement.lanes();
     }
@@ -120,6 +126,7 @@ final class Oracle implements Judge {
   private final Map<LaneId, Long> undoneEarlySeqs = new HashMap<>();
 
   private final EventOracle events;
+  private final OrderOracle order;
   private final ArrivalOracle arrivals;
   final KeptRowsOracle kept;
 
@@ -145,6 +152,7 @@ final class Oracle implements Judge {
     this.database = database;
     this.canTruncate = canTruncate;
     events = new EventOracle(world, database);
+    order = new OrderOracle(world, database);
     arrivals = new ArrivalOracle(world, database, events);
     excuses = new Excuses(database, canTruncate);
     kept = new KeptRowsOracle(world, database, excuses);
@@ -171,6 +179,8 @@ final class Oracle implements Judge {
     if (first != null) {
       world.count("resend");
       require(first.equals(sent), "a resend differs: %s, then %s", first, sent);
+    } else {
+      order.sent(sent);
     }
   }
 

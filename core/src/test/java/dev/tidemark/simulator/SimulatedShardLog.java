@@ -21,6 +21,7 @@ import dev.tidemark.output.Op;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.TopicReader.Stored;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -190,12 +191,12 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
 
   @Override
   public void change(Lane lane, Change change, RecordFlags ending) {
-    send(lane, false, emission(change), ending);
+    send(lane, false, emission(change), ending, change.number());
   }
 
   @Override
   public void early(Lane lane, Change change) {
-    send(lane, true, emission(change), RecordFlags.MORE);
+    send(lane, true, emission(change), RecordFlags.MORE, change.number());
   }
 
   @Override
@@ -229,7 +230,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
                   0,
                   copied.commitMicros(),
                   origin);
-      send(lane, false, row, index == entries.size() - 1 ? end : RecordFlags.MORE);
+      send(lane, false, row, index == entries.size() - 1 ? end : RecordFlags.MORE, copied.number());
     }
   }
 
@@ -243,7 +244,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
     afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
   }
 
-  private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending) {
+  private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending, long number) {
     Capture capture = lane.capture();
     broker.oracle.laneFunctions().named(capture);
     if (!early && row.op() == Op.TRUNCATE && !capture.takesTruncate()) {
@@ -251,7 +252,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
     }
 
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
-    Oracle.Sent sent = new Oracle.Sent(id, capture.placement(), early, row, ending);
+    Oracle.Sent sent = new Oracle.Sent(id, capture.placement(), early, row, ending, number);
     if (capture.shape().key().isEmpty()) {
       broker.oracle.keyless.add(capture.name());
     }

@@ -335,7 +335,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   public TableTail tail(List<Placement> placements) {
-    return new TableTail(reads, topics, placements);
+    return new TableTail(reads, topics, progress.caughtUp(), placements);
   }
 
   public Purge purge() {

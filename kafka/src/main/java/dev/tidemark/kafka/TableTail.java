@@ -3,103 +3,103 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.TailedPartition.Item;
+import dev.tidemark.kafka.TailedPartition.Place;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.arrow.ArrowCodec;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Some tables' committed records as lines of JSON, partition after partition. For one thread. */
+/**
+ * Some tables' committed records as lines of JSON, in the order of the source's log. For one
+ * thread.
+ */
 public final class TableTail {
-  private final CommittedReads reads;
-  private final Topics topics;
-  private final Set<String> tables = new HashSet<>();
-  private final Map<TopicPartition, Long> nextOffsets = new LinkedHashMap<>();
+  private static final long BUFFER_BYTES = 64 << 20;
 
-  TableTail(CommittedReads reads, Topics topics, List<Placement> placements) {
-    this.reads = reads.skippingDeleted();
+  private final Topics topics;
+  private final ProgressView progress;
+  private final Map<TopicPartition, TailedPartition> partitions = new LinkedHashMap<>();
+
+  /** Those of the tables that have several lanes. */
+  private final Set<Integer> shards = new HashSet<>();
+
+  TableTail(
+      CommittedReads reads, Topics topics, ProgressView progress, List<Placement> placements) {
     this.topics = topics;
+    this.progress = progress;
+
     // One partition of a table may have no topic yet, or none any more.
     Predicate<Placement> hasTopic = placements.size() > 1 ? topics.hasTopic() : _ -> true;
     for (Placement placement : placements.stream().filter(hasTopic).toList()) {
-      tables.add(placement.table().toString());
       for (int lane = 0; lane < placement.lanes(); lane++) {
-        nextOffsets.put(new TopicPartition(placement.topic(), placement.partition(lane)), 0L);
+        partitions
+            .computeIfAbsent(
+                new TopicPartition(placement.topic(), placement.partition(lane)),
+                partition -> new TailedPartition(reads.skippingDeleted(), partition))
+            .add(placement, lane);
+      }
+      if (placement.lanes() > 1) {
+        shards.addAll(placement.shards());
       }
     }
   }
 
-  /** Gives each partition's last records as of now, and leaves only later ones to be read. */
-  public void readLast(int records, Consumer<String> lines) {
-    nextOffsets.replaceAll((partition, _) -> readLast(partition, records, lines));
+  /** Leaves only each partition's last records as of now, and later ones, to be read. */
+  public void keepLast(int records) {
+    partitions.forEach((partition, tailed) -> tailed.keepLast(records, topics.extent(partition)));
   }
 
-  /** Gives what has been committed since the last call. */
+  /** Adds what has been committed since to what is to be read. */
+  public void extend() {
+    partitions.forEach((partition, tailed) -> tailed.endAt(topics.extent(partition)));
+  }
+
+  /** Gives all that is to be read. */
   public void read(Consumer<String> lines) {
-    nextOffsets.replaceAll((partition, from) ->
-        read(partition, from, Long.MAX_VALUE, record -> print(record.value(), lines)));
+    merge(Place.END, lines);
   }
 
-  private long readLast(TopicPartition partition, int records, Consumer<String> lines) {
-    Topics.Extent extent = topics.extent(partition);
-    Deque<Long> offsets = new ArrayDeque<>();
-    // Offsets also go to commit markers and to other tables, so how far back to look is unknown.
-    long from = extent.end();
-    long next = extent.end();
-    for (long span = 2L * records; offsets.size() < records && from > extent.start(); span *= 4) {
-      from = Math.max(extent.start(), extent.end() - span);
-      offsets.clear();
-      next =
-          read(
-              partition,
-              from,
-              extent.end(),
-              record -> {
-                offsets.add(record.offset());
-                if (offsets.size() > records) {
-                  offsets.remove();
-                }
-              });
+  /** Extends it, and gives the records that no slower lane can put another before. */
+  public void follow(Consumer<String> lines) {
+    Place reached =
+        shards.stream()
+            .map(shard ->
+                progress
+                    .shard(shard)
+                    .map(report -> new Place(report.epoch(), report.pos(), Long.MAX_VALUE))
+                    .orElse(new Place(0, 0, 0)))
+            .min(Comparator.naturalOrder())
+            .orElse(Place.END);
+    extend();
+    merge(reached, lines);
+  }
+
+  private void merge(Place through, Consumer<String> lines) {
+    List<TailedPartition.Queue> queues =
+        partitions.values().stream().flatMap(tailed -> tailed.queues().stream()).toList();
+    long shareBytes = BUFFER_BYTES / Math.max(1, queues.size());
+    PriorityQueue<Item> heads = new PriorityQueue<>(Comparator.comparing(Item::place));
+    queues.forEach(queue -> queue.peek(shareBytes).ifPresent(heads::add));
+
+    while (!heads.isEmpty() && heads.element().place().compareTo(through) <= 0) {
+      Item head = heads.remove();
+      print(head.value(), lines);
+      head.queue().remove();
+      head.queue().peek(shareBytes).ifPresent(heads::add);
     }
-    return offsets.isEmpty()
-        ? next
-        : read(partition, offsets.element(), next, record -> print(record.value(), lines));
-  }
-
-  /** Gives the tables' own records, and returns the offset from which to go on. */
-  private long read(
-      TopicPartition partition,
-      long from,
-      long below,
-      Consumer<ConsumerRecord<byte[], byte[]>> own) {
-    AtomicLong next = new AtomicLong(from);
-    reads.committed(
-        partition,
-        from,
-        record -> {
-          if (record.offset() >= below) {
-            return false;
-          }
-          next.set(record.offset() + 1);
-          if (tables.contains(Headers.text(record, Headers.TABLE))) {
-            own.accept(record);
-          }
-          return true;
-        });
-    return next.get();
   }
 
   /** A tombstone is JSON's null. An arrow record gives a line for each of its rows. */

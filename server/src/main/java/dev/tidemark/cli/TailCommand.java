@@ -51,16 +51,18 @@ final class TailCommand implements Callable<Integer> {
               .pipeline()
               .tail(TableChoice.among(loaded, reader.placementsEver(), List.of(table)));
       if (last == null) {
-        tail.read(this::print);
+        tail.extend();
       } else {
-        tail.readLast(last, this::print);
+        tail.keepLast(last);
       }
-      flush();
+
       while (follow) {
-        Thread.sleep(100);
-        tail.read(this::print);
+        tail.follow(this::print);
         flush();
+        Thread.sleep(100);
       }
+      tail.read(this::print);
+      flush();
       return 0;
     }
   }

@@ -33,13 +33,12 @@ class TableTailIT extends OnOneBroker {
       List<String> last = new ArrayList<>();
       List<String> later = new ArrayList<>();
 
-      tail.readLast(
-          2,
-          line -> {
-            last.add(line);
-            write.accept(5 + last.size());
-          });
-      tail.read(later::add);
+      tail.keepLast(2);
+      tail.read(line -> {
+        last.add(line);
+        write.accept(5 + last.size());
+      });
+      tail.follow(later::add);
 
       assertThat(last).containsExactly("{4}", "{5}");
       assertThat(later).containsExactly("{6}", "{7}");

@@ -130,7 +130,12 @@ public final class Deliveries {
     if (topicOf(delivery) == Evidence.Topic.TABLE) {
       observer.accept(delivery, decoded);
     }
-    return decoded;
+    return new Decoded(
+        decoded.format(),
+        delivery.number(decoded.records()),
+        decoded.values(),
+        decoded.keyFits(),
+        decoded.half());
   }
 
   private Evidence.Topic topicOf(Delivery delivery) {

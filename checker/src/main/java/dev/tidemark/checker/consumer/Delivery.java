@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.checker.evidence.Evidence;
 import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.RowIdentity;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 
@@ -34,6 +36,24 @@ public record Delivery(
     long lastSeq =
         decoded.format().equals("arrow") ? Long.parseLong(header(record, "last_seq")) : seq;
     return first.seq() == seq && last.seq() == lastSeq && first.pos() == pos && last.pos() == pos;
+  }
+
+  /** The rows of its value, each with the number that the headers give it. */
+  List<Received> number(List<Received> rows) {
+    if (rows.isEmpty() || record.headers().lastHeader("number") == null) {
+      return rows;
+    }
+
+    boolean stepped = record.headers().lastHeader("number_steps") != null;
+    String[] steps = stepped ? header(record, "number_steps").split(",", -1) : new String[0];
+    Malformed.unless(!stepped || steps.length == rows.size() - 1, "its steps do not fit its rows");
+    List<Received> numbered = new ArrayList<>(rows.size());
+    long number = Long.parseLong(header(record, "number"));
+    for (int row = 0; row < rows.size(); row++) {
+      number += stepped && row > 0 ? Long.parseLong(steps[row - 1]) : 0;
+      numbered.add(rows.get(row).numbered(number));
+    }
+    return numbered;
   }
 
   /** Of all that a resend must keep: the partition, the key, the value and the headers. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param commit as {@link RowIdentity#commit} for a business event, and zero for any other record
  * @param digest what each of its {@code count} changes adds to the lane's digest
  * @param read whether its {@code op} is {@code read}
+ * @param number its place among its table's records at this position, or zero if it gives none
  */
 public record Received(
     long seq,
@@ -19,7 +20,26 @@ public record Received(
     Digest digest,
     boolean read,
     boolean last,
-    boolean exact) {
+    boolean exact,
+    long number) {
+  /** As its value has it. The number is in the headers. */
+  public Received(
+      long seq,
+      long pos,
+      long count,
+      long before,
+      long after,
+      long commit,
+      Digest digest,
+      boolean read,
+      boolean last,
+      boolean exact) {
+    this(seq, pos, count, before, after, commit, digest, read, last, exact, 0);
+  }
+
+  public Received numbered(long place) {
+    return new Received(seq, pos, count, before, after, commit, digest, read, last, exact, place);
+  }
 
   public boolean truncates() {
     return before == RowIdentity.NONE && after == RowIdentity.NONE;
@@ -33,14 +53,16 @@ public record Received(
   /** The update that a delete and this insert make up, if they share a seq. */
   public Received joinedTo(Received deletion) {
     Digest both = digest.plus(deletion.digest, 1);
-    return deletion.seq == seq && deletion.commit == commit
-        ? new Received(seq, pos, count, deletion.before, after, commit, both, read, last, exact)
+    return deletion.seq == seq && deletion.commit == commit && deletion.number == number
+        ? new Received(
+            seq, pos, count, deletion.before, after, commit, both, read, last, exact, number)
         : this;
   }
 
   public void writeTo(Spool.Tape tape) {
     tape.add(count << 3 | (read ? 4 : 0) | (last ? 2 : 0) | (exact ? 1 : 0));
     tape.add(seq).add(pos).add(before).add(after).add(commit).add(digest.high()).add(digest.low());
+    tape.add(number);
   }
 
   public static @Nullable Received next(Spool.Reader in) {
@@ -58,6 +80,7 @@ public record Received(
         new Digest(in.next(), in.next()),
         (packed & 4) != 0,
         (packed & 2) != 0,
-        (packed & 1) != 0);
+        (packed & 1) != 0,
+        in.next());
   }
 }

@@ -13,18 +13,26 @@ final class BusinessEvents {
   private final boolean byHalves;
   private final Longs happened = new Longs();
   private final Longs told = new Longs();
+  private final TableOrder order;
   private long owedAndTold;
 
   /** With {@code byHalves}, an update matches a delete and an insert, as it must across lanes. */
-  BusinessEvents(boolean byHalves) {
+  BusinessEvents(boolean byHalves, TableOrder order) {
+    this.order = order;
     this.byHalves = byHalves;
   }
 
   void happened(SourceChange change) {
+    if (byHalves) {
+      order.happened(change);
+    }
     add(happened, change.before(), change.after(), change.commit());
   }
 
   void told(Received record) {
+    if (byHalves) {
+      order.told(record);
+    }
     for (long copy = 0; copy < record.count(); copy++) {
       add(told, record.before(), record.after(), record.commit());
     }
@@ -48,10 +56,10 @@ final class BusinessEvents {
     told.sort();
     int matched = 0;
     for (int source = 0, output = 0; source < happened.size() && output < told.size(); ) {
-      int order = Long.compare(happened.get(source), told.get(output));
-      matched += order == 0 ? 1 : 0;
-      source += order <= 0 ? 1 : 0;
-      output += order >= 0 ? 1 : 0;
+      int sign = Long.compare(happened.get(source), told.get(output));
+      matched += sign == 0 ? 1 : 0;
+      source += sign <= 0 ? 1 : 0;
+      output += sign >= 0 ? 1 : 0;
     }
     owedAndTold += owed ? matched : 0;
     if (matched < told.size()) {
@@ -62,6 +70,8 @@ final class BusinessEvents {
       broken.accept(
           "%d of the %d changes at pos %d are in neither the table's topic nor early"
               .formatted(happened.size() - matched, happened.size(), pos));
+    } else {
+      order.check(pos, broken);
     }
     return matched < happened.size();
   }
@@ -73,5 +83,6 @@ final class BusinessEvents {
   void clear() {
     happened.clear();
     told.clear();
+    order.clear();
   }
 }

@@ -51,6 +51,7 @@ final class LaneRules {
     if (previous == null) {
       return;
     }
+    checkNumber(previous, next, broken);
     if (next.pos() < previous.pos()) {
       if (!next.truncates()) {
         broken.accept(fall(previous, next));
@@ -81,12 +82,21 @@ final class LaneRules {
       if (next.seq() < seqAfter(base, previous) || !anyEndsAt(tableSkipped, next.seq() - 1)) {
         checkSeq(base, previous, next, broken);
       }
+      if (previous != null) {
+        checkNumber(previous, next, broken);
+      }
       if (previous != null && next.pos() < previous.pos() && !mayFall) {
         broken.accept(fall(previous, next));
       }
       previous = next;
     }
     return skipped;
+  }
+
+  private static void checkNumber(Received previous, Received next, Consumer<String> broken) {
+    if (next.number() < previous.number() && (next.pos() == previous.pos() || next.number() == 0)) {
+      broken.accept("the number falls at seq " + next.seq());
+    }
   }
 
   private static void checkSeq(

@@ -61,7 +61,7 @@ final class Replay {
     rows =
         new RowRules(
             lanes.size(), rowLanes, causes.disturbedFrom(table.name()), emptiesByDeletes, broken);
-    events = new BusinessEvents(lanes.size() > 1);
+    events = new BusinessEvents(lanes.size() > 1, new TableOrder(causes.complete()));
     startPos =
         causes.complete()
             ? lanes.stream().mapToLong(LaneCursor::startPos).max().orElseThrow()

@@ -7,8 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One item of a batch. {@code number} counts a transaction's entries from 1, over all shards. */
 public sealed interface Entry {
+  long number();
+
   /** Opens a transaction. A batch that begins inside one repeats this first. */
   record Begin(long pos, long txid, long commitMicros) implements Entry {
+    @Override
+    public long number() {
+      return 0;
+    }
+
     /** Tells transactions apart. Only the low half of the id is in every source's log. */
     public long stamp() {
       return commitMicros * 0x9E3779B97F4A7C15L + (int) txid;
@@ -30,5 +37,10 @@ public sealed interface Entry {
   record Marked(long number, Mark mark) implements Entry {}
 
   /** Closes the transaction. */
-  record Commit() implements Entry {}
+  record Commit() implements Entry {
+    @Override
+    public long number() {
+      return Long.MAX_VALUE;
+    }
+  }
 }

@@ -95,7 +95,7 @@ public final class Sequencer {
         pos = begin.pos();
         last = pos > cursor.pos() ? LastTransaction.of(begin) : last;
       }
-      if (pos > cursor.pos() || (pos == cursor.pos() && number(entry) > cursor.entries())) {
+      if (pos > cursor.pos() || (pos == cursor.pos() && entry.number() > cursor.entries())) {
         listener.accept(entry);
       }
     }
@@ -183,16 +183,5 @@ public final class Sequencer {
     cursor = Cursor.after(batch.from().pos());
     last = null;
     return true;
-  }
-
-  private static long number(Entry entry) {
-    return switch (entry) {
-      case Entry.Row row -> row.number();
-      case Entry.Begin _ -> 0;
-      case Entry.Commit _ -> Long.MAX_VALUE;
-      case Entry.Marked marked -> marked.number();
-      case Entry.Truncate truncate -> truncate.number();
-      case Entry.Altered altered -> altered.number();
-    };
   }
 }

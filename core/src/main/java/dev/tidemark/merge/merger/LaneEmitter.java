@@ -31,7 +31,7 @@ final class LaneEmitter {
 
     HeldChange(Lane lane, Change change) {
       this.lane = shard.stamp(lane);
-      this.change = change;
+      this.change = numbered(lane, change);
     }
 
     @Override
@@ -87,14 +87,15 @@ final class LaneEmitter {
   void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
     shard.emitted++;
     Change change = inTransaction(++earlySeq, before, after, null);
-    shard.output.early(shard.stamp(lane), change.following(seq));
+    shard.output.early(shard.stamp(lane), numbered(lane, change.following(seq)));
   }
 
   void rows(Lane lane, Segment rows, boolean repair) {
     digest = digest.plus(rows.digest());
     boolean counts = lane.capture().settings().format().hasCounts();
     long first = take(counts ? rows.entries() : rows.copies());
-    CopiedRows copied = new CopiedRows(first, shard.pos(), micros(), rows, repair);
+    CopiedRows copied =
+        new CopiedRows(first, shard.pos(), micros(), rows, repair, shard.number(lane, false));
     Lane present = shard.stamp(lane);
     hold(ending -> shard.output.rows(present, copied, ending));
   }
@@ -166,6 +167,11 @@ final class LaneEmitter {
       held.accept(ending);
       held = null;
     }
+  }
+
+  private Change numbered(Lane lane, Change change) {
+    long number = shard.number(lane, change.before() == null && change.after() != null);
+    return number == 0 ? change : change.numbered(number);
   }
 
   private void hold(Consumer<RecordFlags> record) {

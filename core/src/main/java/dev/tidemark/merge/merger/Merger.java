@@ -107,6 +107,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   @Override
   public void accept(Entry entry) {
     merging = entry;
+    shard.entry = entry.number();
     switch (entry) {
       case Entry.Begin begin -> {
         shard.transaction = begin;
@@ -179,7 +180,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         shard.paused,
         List.copyOf(shard.pausedTables),
         gap.save(),
-        saved);
+        saved,
+        shard.numberedAbove);
   }
 
   public ShardProgress report(long pos, boolean full) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * again or from a {@link WindowArchive}.
  *
  * @param gap the latest stretch of the log that tables with no lane have missed
+ * @param numberedAbove records up to this position have no number, as they may have been sent
+ *     without
  */
 public record MergerState(
     int epoch,
@@ -25,7 +27,8 @@ public record MergerState(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<TableName> pausedTables,
     LaneProgress.@Nullable Gap gap,
-    List<SavedLane> lanes) {
+    List<SavedLane> lanes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long numberedAbove) {
 
   public static final MergerState EMPTY = blank(0, false, List.of(), 0);
 
@@ -40,7 +43,8 @@ public record MergerState(
         paused,
         List.of(),
         gap,
-        debts.stream().map(debt -> debt.lane(seqBase)).toList());
+        debts.stream().map(debt -> debt.lane(seqBase)).toList(),
+        0);
   }
 
   /** Whether a mark has made or moved any of its lanes. */

@@ -27,6 +27,11 @@ final class ShardContext {
   /** The one being merged, or else the last one. */
   Entry.Begin transaction;
 
+  /** The number of the entry that is being merged, which is the same in every shard. */
+  long entry;
+
+  final long numberedAbove;
+
   int epoch;
   boolean paused;
   final Set<TableName> pausedTables = new TreeSet<>();
@@ -63,6 +68,7 @@ final class ShardContext {
     transaction = state.transaction();
     emitted = state.emitted();
     epoch = state.epoch();
+    numberedAbove = state.numberedAbove();
     paused = state.paused();
     pausedTables.addAll(state.pausedTables());
   }
@@ -70,6 +76,16 @@ final class ShardContext {
   /** The lane as the headers of a record that is emitted now describe it. */
   Lane stamp(Lane lane) {
     return lane.inEpoch(epoch);
+  }
+
+  /**
+   * The place of a record that is emitted now among its table's records at this position. Each
+   * entry has two, so that the insert of an update that changes lane follows its delete.
+   */
+  long number(Lane lane, boolean inserts) {
+    return lane.capture().placement().lanes() == 1 || pos() <= numberedAbove
+        ? 0
+        : 2 * entry + (inserts ? 1 : 0);
   }
 
   long pos() {

@@ -16,6 +16,7 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ public final class OutputSplitter {
   private long endSeq;
   private long pos;
   private long micros;
+  private long number;
   private boolean repair;
   private RecordFlags ending = RecordFlags.MORE;
 
@@ -142,6 +144,7 @@ public final class OutputSplitter {
     endSeq = copied.firstSeq() + seqs(rows);
     pos = copied.pos();
     micros = copied.commitMicros();
+    number = copied.number();
     repair = copied.repair();
     ending = last;
     rows.forEach(
@@ -167,9 +170,25 @@ public final class OutputSplitter {
     if (!run.isEmpty()) {
       List<Change> changes = List.copyOf(run);
       pieces.add(
-          runBytes + rowWeightBytes * changes.size(), sink -> codec.changes(changes, last, sink));
+          runBytes + rowWeightBytes * changes.size(),
+          sink -> {
+            number(changes, sink);
+            codec.changes(changes, last, sink);
+          });
       run.clear();
       runBytes = 0;
+    }
+  }
+
+  /** Other lanes' changes can lie between the rows of one arrow record. */
+  private static void number(List<Change> changes, RecordSink sink) {
+    sink.number(changes.getFirst().number());
+    if (changes.getLast().number() != changes.getFirst().number()) {
+      StringJoiner steps = new StringJoiner(",");
+      for (int index = 1; index < changes.size(); index++) {
+        steps.add(Long.toString(changes.get(index).number() - changes.get(index - 1).number()));
+      }
+      sink.header(RecordSink.NUMBER_STEPS, Slice.utf8(steps.toString()));
     }
   }
 
@@ -222,14 +241,19 @@ public final class OutputSplitter {
     long firstSeq = nextSeq;
     nextSeq += seqs(rows);
     add(
-        new CopiedRows(firstSeq, pos, micros, rows, repair),
+        new CopiedRows(firstSeq, pos, micros, rows, repair, number),
         nextSeq == endSeq ? ending : RecordFlags.MORE);
   }
 
   private void add(CopiedRows copied, RecordFlags last) {
     Segment rows = copied.rows();
     long bytes = rows.rows().length() + rowWeightBytes * rows.entries();
-    pieces.add(bytes, sink -> codec.rows(copied, last, sink));
+    pieces.add(
+        bytes,
+        sink -> {
+          sink.number(copied.number());
+          codec.rows(copied, last, sink);
+        });
   }
 
   private long seqs(Segment rows) {

@@ -106,10 +106,10 @@ final class KafkaOutput implements Output {
         early,
         writer.splitter().weightOf(change),
         true,
-        batch ->
-            writer
-                .earlyCodec()
-                .changes(List.of(change), RecordFlags.MORE, batch.about(writer.headers())));
+        batch -> {
+          batch.about(writer.headers()).number(change.number());
+          writer.earlyCodec().changes(List.of(change), RecordFlags.MORE, batch);
+        });
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.kafka.upgrade;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
@@ -108,6 +109,22 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
               .formatted(shard, RefusedException.RUN_OLD_NODES));
     }
     return found.map(checkpoint -> new KafkaOldShard(shard, checkpoint, clients, topics, reads));
+  }
+
+  /** The last batch may be a late repeat, so all are read. */
+  @Override
+  public long journaledPos() {
+    TreeMap<Integer, Long> byEpoch = new TreeMap<>();
+    for (int shard = 0; shard < shards(); shard++) {
+      reads.all(
+          topics.names().partition(Topic.JOURNAL, shard),
+          record ->
+              Optional.ofNullable(record.value())
+                  .flatMap(value -> BatchParser.parseIfIntact(Slice.of(value)))
+                  .ifPresent(batch ->
+                      byEpoch.merge(batch.lineage().epoch(), batch.to().pos(), Math::max)));
+    }
+    return byEpoch.isEmpty() ? 0 : byEpoch.lastEntry().getValue();
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class BatchBuilder implements RecordSink {
   private final ByteWriter posHeader = new ByteWriter(32);
 
   private long lastPos;
+  private final ByteWriter numberHeader = new ByteWriter(32);
   private int headerCount;
   private Headers.Fixed fixed = Headers.NONE;
   private int records;
@@ -55,7 +56,16 @@ public final class BatchBuilder implements RecordSink {
   /** Sets the headers that name the table, for the records that are finished from now on. */
   public BatchBuilder about(Headers.Fixed table) {
     fixed = table;
+    number(0);
     return this;
+  }
+
+  @Override
+  public void number(long number) {
+    numberHeader.setLength(0);
+    if (number != 0) {
+      Headers.write(numberHeader, Headers.NUMBER, number);
+    }
   }
 
   @Override
@@ -93,6 +103,10 @@ public final class BatchBuilder implements RecordSink {
     }
     headers.write(posHeader.slice());
     headerCount++;
+    if (numberHeader.length() > 0) {
+      headers.write(numberHeader.slice());
+      headerCount++;
+    }
     add(key.length() == 0 ? null : key.slice(), value.length() == 0 ? null : value.slice());
     key.setLength(0);
     value.setLength(0);

@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** The Kafka headers of output records. Numbers are in decimal. */
 public final class Headers {
   public static final Slice TABLE = Slice.utf8("table");
-  static final Slice LANE = Slice.utf8("lane");
+  public static final Slice LANE = Slice.utf8("lane");
   private static final Slice PLACEMENT = Slice.utf8("placement");
   private static final Slice FRESH_SEQ = Slice.utf8("fresh_seq");
-  private static final Slice EPOCH = Slice.utf8("epoch");
+  public static final Slice EPOCH = Slice.utf8("epoch");
   public static final Slice SEQ = Slice.utf8("seq");
   public static final Slice POS = Slice.utf8("pos");
+  public static final Slice NUMBER = Slice.utf8("number");
   static final Fixed NONE = new Fixed(Slice.utf8(""), 0);
 
   /** Headers that many records share, already laid out. */
