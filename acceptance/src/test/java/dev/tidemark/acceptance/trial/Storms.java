@@ -46,6 +46,12 @@ final class Storms {
   private static final List<Fault> AFTERSHOCKS =
       List.of(Fault.KILL_MERGER, Fault.FREEZE_MERGER, Fault.KILL_RELAY, Fault.FREEZE_COORDINATOR);
 
+  /**
+   * A table has this name in the middle of a swap. Its retired lane stays in the reports, so lost
+   * log gives it a gap too, which reaches back to its last table.
+   */
+  private static final String PASSING_NAME = "public.swapping";
+
   private final Cluster cluster;
   private final Injector injector;
   private final Database database;
@@ -53,6 +59,7 @@ final class Storms {
   private final History history;
   private final Random random;
   private final List<Table> refused = new ArrayList<>();
+  private long firstSwapPos = Long.MAX_VALUE;
 
   Storms(Cluster cluster, Injector injector, Database database, Writers writers) {
     this.cluster = cluster;
@@ -141,9 +148,13 @@ final class Storms {
       case CRASH_SOURCE -> injector.inject(Fault.CRASH_SOURCE, status);
       case DISCARD_LOG -> {
         excuseFrom(Operator.reachedPos(status), Causes.Kind.LOST_LOG, Table.values());
+        if (firstSwapPos != Long.MAX_VALUE) {
+          history.causes.excuse(Causes.Kind.LOST_LOG, PASSING_NAME, firstSwapPos, Long.MAX_VALUE);
+        }
         injector.discardLog();
       }
       case SWAP_NAMES -> {
+        firstSwapPos = Math.min(firstSwapPos, database.position());
         excuseFrom(database.position(), Causes.Kind.UNPUBLISHED, Table.HEAP, Table.EMPTIED);
         writers.swap(Table.HEAP, Table.EMPTIED, history);
         // A replica identity goes with its table, and so must be given back under the other name.
