@@ -9,6 +9,7 @@ A running `read_committed` consumer got 12,251 seqs again with other contents, a
 
 **Fix.** Every lost chunk fails its table until `resnapshot --fresh`, as the fault model says of acknowledged data. The rule of what is new, the search for the last aborted position,
 the flag in each commit, and a successor's [wait for the relay](lost-chunk-after-a-restored-kafka.md) have all gone.
+A reviewer saw that our first fix left `debezium` sinks wrong, as their deletes came from a topic that may lack what they hold. So the loss counts as one of output.
 
 **Turned down.**
 - Believing the topics only if no leader has been elected since. A partition that has had no commit has no count to compare with, and a second takeover forgets what the first saw.

@@ -7,15 +7,13 @@ import dev.tidemark.output.RecordFlags;
 final class Damage {
   private Damage() {}
 
-  /** As {@link #abandon}, for a loss that is not in the journal, so that no replay leads here. */
-  static void inflict(LaneState lane, String cause, long soundPos) {
+  /**
+   * As {@link #abandon}, where consumers may have read records that Kafka no longer has. The loss
+   * is not in the journal, so no replay leads here.
+   */
+  static void loseOutput(LaneState lane, String cause, long soundPos) {
     abandon(lane, cause, soundPos);
     lane.shard.replayable = false;
-  }
-
-  /** As {@link #inflict}, for records that had been committed. */
-  static void loseOutput(LaneState lane, String cause, long soundPos) {
-    inflict(lane, cause, soundPos);
     lane.output.note(new Count.Lost(cause, lane.shard.pos(), true));
   }
 

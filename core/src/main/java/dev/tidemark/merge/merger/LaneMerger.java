@@ -232,7 +232,7 @@ final class LaneMerger {
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : shard.staging.fetch(staged);
     shard.hasUnsavedChunk |= !staged.equals(Staged.NOTHING);
     if (rows.isEmpty() || !copy.windows.fetch(high)) {
-      Damage.inflict(lane, "Kafka has lost a part of its copy", shard.pos() - 1);
+      Damage.loseOutput(lane, "Kafka has lost a part of its copy", shard.pos() - 1);
       return Optional.empty();
     }
     return rows;

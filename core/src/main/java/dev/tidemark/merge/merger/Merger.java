@@ -57,10 +57,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.events.mute(isReplaying);
   }
 
-  public void setNovelty(Novelty novelty) {
-    shard.novelty = novelty;
-  }
-
   /** An earlier owner has committed the events up to this position. */
   public void committedThrough(long pos) {
     shard.committedPos = pos;

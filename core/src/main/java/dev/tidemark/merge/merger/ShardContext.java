@@ -48,8 +48,6 @@ final class ShardContext {
   /** Whether a staged chunk has been asked for since the state was saved. */
   boolean hasUnsavedChunk;
 
-  Novelty novelty = Novelty.NONE;
-
   /** Counts the seqs handed out, so that a replay can be checked against the first run. */
   long emitted;
 
