@@ -1,4 +1,4 @@
-# A new column's enum can lack a label in `schemas` (open)
+# A new column's enum lacked a label in `schemas`
 
 **Found by** an outside tester of the core, as the rest of [another bug](new-enum-label-lost-events.md).
 
@@ -11,7 +11,13 @@
 - The label is still missed if that trigger fires before `ADD VALUE` commits, as when the migration is prepared or makes its constraints immediate.
 - A migration that adds such a column and then truncates Tidemark's own tables, which works now, failed with "pending trigger events".
 
-**Not tried.** A fix is not impossible. Both triggers could hold a lock on the type until their commits, but a prepared transaction would then have the other's commit refused.
-Or a merger that finds a new label in a fingerprint could ask for a new definition. That covers every order, a second late. But a fingerprint has only hashes of labels, also of those inside composites, which a definition does not list.
+**Fix.** A fingerprint lists the labels of each captured column's enum, under any domains. A lane takes them if they include all that it has, and writes a new schema record.
+Whichever of the two commits comes last changes the fingerprint, so this covers every order. There is no gap, no read of the table and no new generation.
 
-**Test.** `OverlappingDdlIT.aNewColumnIsAnnouncedWithTheLabelsThatItsEnumHasAtTheCommit`, marked as a known issue.
+**Turned down.** Both triggers could hold a lock on the type until their commits, but a prepared transaction would then have the other's commit refused.
+A count of labels in the fingerprint, and a new start where it differs, would read the whole table for one label.
+
+**Cost.** The record comes within a second for each 500 tables, or once nodes run again, so rows with the label can precede it. A mark has each enum's labels once for each table. Checkpoints do not keep them.
+
+**Tests.** `RoutineDdlIT.aColumnGetsTheLabelThatItsEnumGotWhileTheMigrationWasOpen`, `ConsumerFactsTest.aFingerprintAddsALabelAndAnOlderOneTakesNoneOut`,
+and `OverlappingDdlIT.aFingerprintGivesANewColumnTheLabelsThatItsEnumHasAtTheCommit`. The last replaces the marked test, which wanted the label in the announcement itself.

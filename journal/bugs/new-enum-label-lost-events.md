@@ -15,6 +15,6 @@ If a reader still finds further labels, the table is started again with them, an
 
 **Cost.** A flag in one mark.
 
-**Still open.** If the open migration adds the column, the lane has no labels to keep, and `schemas` lacks the new one. No event is lost. `OverlappingDdlIT` has a marked test.
+If the open migration adds the column, the lane has no labels to keep, and [a fingerprint brings them](new-column-lacks-a-label.md).
 
 **Tests.** `OverlappingDdlIT.aReaderJoinsAScanThatIsOlderThanANewLabel` and `aReaderTellsANewLabelFromOtherChanges`; `ConsumerFactsTest.anOlderDefinitionTakesNoLabelOutOfTheSchema` and `aLabelThatOnlyAReaderKnowsCostsNoEvent`.

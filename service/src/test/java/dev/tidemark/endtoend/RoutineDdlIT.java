@@ -3,10 +3,14 @@ package dev.tidemark.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,39 @@ class RoutineDdlIT {
       assertThat(ops(rig)).isEqualTo(Map.of("r", 20_000, "c", 1, "u", 20_001));
       rig.run("verify").succeeded();
       rig.assertExact();
+    }
+  }
+
+  @Test
+  void aColumnGetsTheLabelThatItsEnumGotWhileTheMigrationWasOpen() throws SQLException {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute(
+          "CREATE TYPE state AS ENUM ('new')",
+          "CREATE TABLE t (id int PRIMARY KEY)",
+          "ALTER TABLE t REPLICA IDENTITY FULL",
+          "INSERT INTO t VALUES (1)");
+      rig.startNodes();
+      rig.run("status", "--wait-live", "150").succeeded();
+      long generation = generation(rig);
+
+      try (Connection migration = server.connect();
+          Statement statement = migration.createStatement()) {
+        statement.execute("BEGIN; ALTER TABLE t ADD s state");
+        server.execute("ALTER TYPE state ADD VALUE 'old'");
+        statement.execute("COMMIT");
+      }
+      server.execute("INSERT INTO t VALUES (2, 'old')");
+
+      Programs.await(
+          "schemas has the label",
+          () ->
+              new TopicAccess(rig)
+                  .read(Rig.NAME + ".schemas")
+                  .toString()
+                  .contains("\"labels\":[\"new\",\"old\"]"));
+      rig.run("verify").succeeded();
+      assertThat(generation(rig)).isEqualTo(generation);
     }
   }
 

@@ -130,12 +130,15 @@ final class SourceChanges {
   /** A change that the log announced has ended the generation already. This finds any other. */
   static void inspected(LaneState lane, Fingerprint now) {
     Fingerprint before = lane.fingerprint();
-    lane.setFingerprint(now);
+    lane.setFingerprint(now.withoutEnums());
     boolean current = lane.mirrorsItsTable();
     if (current && before != null && !now.continues(before)) {
       invalidate(lane);
     } else if (current && now.fields().size() > lane.table().capture().shape().columns().size()) {
       lane.freeze();
+    } else if (!now.enums().isEmpty()) {
+      // Where a new column and a new label overlap, neither's announcement has the other.
+      redefine(lane, now.addLabelsTo(lane.table().capture().shape()), current);
     }
   }
 
@@ -227,7 +230,7 @@ final class SourceChanges {
   private static void reshape(LaneState lane, long entry, Shape logged, boolean imagesChanged) {
     Capture old = lane.table().capture();
     LaneOutput output = lane.output;
-    Shape shape = imagesChanged ? logged : logged.withLabelsOf(old.shape());
+    Shape shape = imagesChanged ? logged : logged.withLabelsOf(old.shape().columns());
     // A detached table has other keys, but none of them in this topic.
     Shape attached = old.endsAt(shape) ? shape.withAttachment(old.shape().attachment()) : shape;
     boolean sameRows =
@@ -253,14 +256,17 @@ final class SourceChanges {
     if (lane.placement.isTiedLeaf() && old.endsAt(shape)) {
       lane.setVerdict(lane.verdict().afterDetach());
     }
+    redefine(lane, shape, sameRows && !leaves);
+  }
+
+  private static void redefine(LaneState lane, Shape shape, boolean fitsEmittedRows) {
+    Capture old = lane.table().capture();
+    LaneOutput output = lane.output;
     if (!shape.equals(old.shape())) {
       Capture next = old.with(shape, lane.copy() == null ? List.of() : old.chunkColumns());
       lane.setTable(next);
       // The table's topic keeps the old shape for as long as it may have rows of it.
-      if (sameRows
-          && !leaves
-          && output.isStarted()
-          && output.capture().shape().equals(old.shape())) {
+      if (fitsEmittedRows && output.isStarted() && output.capture().shape().equals(old.shape())) {
         output.setCapture(output.capture().with(shape, next.chunkColumns()));
       }
       if (!shape.columns().equals(old.shape().columns())

@@ -21,6 +21,7 @@ import java.util.Set;
  * @param labels those of every enum that the columns use
  * @param logging changes whenever the table's changes may have stayed out of the log; zero if that
  *     does not matter.
+ * @param enums the labels that its {@link Shape} should list. They take no part in a comparison.
  */
 public record Fingerprint(
     long relation,
@@ -29,11 +30,27 @@ public record Fingerprint(
     List<Field> fields,
     List<Long> facts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Label> labels,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long logging) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long logging,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Enumeration> enums) {
   public Fingerprint {
     fields = new PackedFields(fields);
     labels = Objects.requireNonNullElse(labels, List.of());
+    enums = Objects.requireNonNullElse(enums, List.of());
   }
+
+  public Fingerprint(
+      long relation,
+      long file,
+      long overflowFile,
+      List<Field> fields,
+      List<Long> facts,
+      List<Label> labels,
+      long logging) {
+    this(relation, file, overflowFile, fields, facts, labels, logging, List.of());
+  }
+
+  /** An enum's labels in their order, and the names of the columns of that type. */
+  public record Enumeration(List<String> columns, List<String> labels) {}
 
   /**
    * One label of an enum.
@@ -63,6 +80,21 @@ public record Fingerprint(
       return identity == older.identity
           || (unlimited != 0 && (unlimited == older.unlimited || older.identity == 0));
     }
+  }
+
+  /** All that a later comparison needs. */
+  public Fingerprint withoutEnums() {
+    return new Fingerprint(relation, file, overflowFile, fields, facts, labels, logging);
+  }
+
+  /** The shape with the further labels that this has found. */
+  public Shape addLabelsTo(Shape shape) {
+    Map<String, List<String>> byColumn = new HashMap<>();
+    enums.forEach(type -> type.columns.forEach(name -> byColumn.put(name, type.labels)));
+    return shape.withLabelsOf(
+        shape.columns().stream()
+            .map(column -> column.withLabels(byColumn.getOrDefault(column.name(), List.of())))
+            .toList());
   }
 
   /** For comparing across a stretch in which changes are known to have stayed out of the log. */

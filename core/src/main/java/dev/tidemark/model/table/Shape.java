@@ -103,11 +103,11 @@ public record Shape(
    * With the columns' further labels that {@code known} has. An enum never loses one, but a
    * definition can be older than a label that was committed before it.
    */
-  public Shape withLabelsOf(Shape known) {
+  public Shape withLabelsOf(List<Column> known) {
     List<Column> merged = new ArrayList<>(columns);
-    for (int index = 0; index < Math.min(merged.size(), known.columns.size()); index++) {
+    for (int index = 0; index < Math.min(merged.size(), known.size()); index++) {
       Column own = merged.get(index);
-      Column other = known.columns.get(index);
+      Column other = known.get(index);
       if (own.continues(other) && other.hasLabelsOf(own)) {
         merged.set(index, own.withLabels(other.labels()));
       }

@@ -16,6 +16,7 @@ import dev.tidemark.model.progress.RollCall;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
@@ -319,6 +320,23 @@ class ConsumerFactsTest extends MutedOutput {
 
     assertThat(described.capture().shape().columns().getLast().labels())
         .containsExactly("in", "out");
+  }
+
+  @Test
+  void aFingerprintAddsALabelAndAnOlderOneTakesNoneOut() {
+    commit(altered(withEnum("in")));
+
+    for (List<String> labels : List.of(List.of("out", "in"), List.of("in"))) {
+      var enums = List.of(new Fingerprint.Enumeration(List.of("kind"), labels));
+      var found = new Fingerprint(RELATION, 1, 0, List.of(), List.of(), List.of(), 0, enums);
+      mark(new Mark.Heartbeat(new Token(pos, List.of()), 0, List.of(found), null));
+    }
+
+    assertThat(described.capture().shape().columns().getLast().labels())
+        .containsExactly("out", "in");
+    assertThat(merger.report(pos, true).lanes().getFirst())
+        .returns(TableState.COPYING, LaneProgress::state)
+        .returns(null, LaneProgress::eventsTo);
   }
 
   @Test

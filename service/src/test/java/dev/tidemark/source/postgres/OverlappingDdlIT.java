@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -300,18 +301,24 @@ class OverlappingDdlIT {
         .containsExactly("n", "m", "c");
   }
 
-  @Test
-  @KnownIssue(
-      "ALTER TABLE is described when it runs, and a new column's enum can grow before its commit")
-  void aNewColumnIsAnnouncedWithTheLabelsThatItsEnumHasAtTheCommit() {
-    Client migration = database.client().execute("BEGIN", "ALTER TABLE t ADD s state");
-    database.execute("ALTER TYPE state ADD VALUE 'old'");
+  @ParameterizedTest
+  @ValueSource(strings = {"state", "outermost"})
+  void aFingerprintGivesANewColumnTheLabelsThatItsEnumHasAtTheCommit(String type) {
+    database.execute("CREATE DOMAIN middle AS state", "CREATE DOMAIN outermost AS middle");
+    Client migration =
+        database
+            .client()
+            .execute("BEGIN", "ALTER TABLE t ADD p pair, ADD a state[], ADD s " + type);
+    database.execute("ALTER TYPE state ADD VALUE 'old' BEFORE 'new'");
 
     migration.execute("COMMIT");
 
-    assertThat(database.alterations(shape).getLast().now().usableShape().orElseThrow().columns())
+    Shape announced = database.alterations(shape).getLast().now().usableShape().orElseThrow();
+    Fingerprint found = database.session().fingerprints(List.of(shape.relation())).getFirst();
+    assertThat(found.addLabelsTo(announced).columns())
+        .isEqualTo(database.describe("t").usableShape().orElseThrow().columns())
         .last()
-        .returns(List.of("new", "old"), Column::labels);
+        .returns(List.of("old", "new"), Column::labels);
   }
 
   @Test

@@ -10,9 +10,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -49,7 +52,9 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             AND prpubid::bigint = ANY (ARRAY(
               SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}'))))),
           0) AS logging,
-        a.generated
+        a.generated, a.bases, ARRAY(
+          SELECT ARRAY[enumtypid::text, enumlabel::text] FROM pg_enum
+          WHERE enumtypid = ANY (a.bases) ORDER BY enumtypid, enumsortorder) AS texts
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         SELECT coalesce(array_agg(attname::text) FILTER (WHERE logged), '{}') AS names,
           coalesce(array_agg(attnum::int) FILTER (WHERE logged), '{}') AS numbers,
@@ -57,6 +62,7 @@ public record Fingerprints(Database database, Names names, SourceOptions options
           coalesce(array_agg(version) FILTER (WHERE logged), '{}') AS versions,
           coalesce(array_agg(atthasmissing) FILTER (WHERE logged), '{}') AS filled,
           coalesce(array_agg(unlimited) FILTER (WHERE logged), '{}') AS unlimited,
+          coalesce(array_agg(base) FILTER (WHERE logged), '{}') AS bases,
           array_agg(attnum) FILTER (WHERE NOT logged) AS unlogged,
           array_agg(atttypid) FILTER (WHERE atttypid >= 16384) AS types,
           count(*) FILTER (WHERE attgenerated = 'v') AS virtual, %s AS generated
@@ -69,6 +75,13 @@ public record Fingerprints(Database database, Names names, SourceOptions options
               WHEN atttypid IN ('text'::regtype, 'varchar'::regtype) THEN ' text'
               WHEN atttypid = 'numeric'::regtype AND atttypmod >= 0
               THEN ' scale ' || ((atttypmod - 4) & 65535) END, 0), 0) AS unlimited,
+            CASE WHEN atttypid >= 16384 THEN (
+              WITH RECURSIVE chain (type, under) AS (
+                SELECT 0::oid, atttypid
+                UNION ALL
+                SELECT under, (SELECT typbasetype FROM pg_type WHERE oid = under)
+                FROM chain WHERE under <> 0)
+              SELECT type FROM chain WHERE under = 0) END AS base,
             attgenerated = '' OR current_setting('server_version_num')::int >= 180000 AS logged
           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
           ORDER BY attnum) g) a, LATERAL (
@@ -109,11 +122,18 @@ public record Fingerprints(Database database, Names names, SourceOptions options
     Boolean[] filled = (Boolean[]) row.getArray(9).getArray();
     Long[] unlimited = (Long[]) row.getArray(11).getArray();
     List<Fingerprint.Field> fields = new ArrayList<>();
+    Long[] bases = (Long[]) row.getArray("bases").getArray();
+    Map<String, List<String>> byBase = new LinkedHashMap<>();
     for (int index = 0; index < columns.length; index++) {
       if (!excluded.contains(columns[index])) {
         fields.add(
             new Fingerprint.Field(
                 identities[index], versions[index], filled[index], unlimited[index]));
+        if (bases[index] != null) {
+          byBase
+              .computeIfAbsent(bases[index].toString(), _ -> new ArrayList<>())
+              .add(columns[index]);
+        }
       }
     }
     List<Long> facts = List.of((Long[]) row.getArray(10).getArray());
@@ -123,6 +143,31 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             .map(label -> new Fingerprint.Label(label[0], label[1], label[2]))
             .toList();
     return new Fingerprint(
-        relation, row.getLong(4), row.getLong(5), fields, facts, labels, row.getLong("logging"));
+        relation,
+        row.getLong(4),
+        row.getLong(5),
+        fields,
+        facts,
+        labels,
+        row.getLong("logging"),
+        enums(row, byBase));
+  }
+
+  /** {@code columns} are the captured ones, by the id of the type under their domains. */
+  private static List<Fingerprint.Enumeration> enums(
+      ResultSet row, Map<String, List<String>> columns) throws SQLException {
+    Map<String, List<String>> labels =
+        Arrays.stream((Object[]) row.getArray("texts").getArray())
+            .map(String[].class::cast)
+            .collect(
+                Collectors.groupingBy(
+                    pair -> pair[0], Collectors.mapping(pair -> pair[1], Collectors.toList())));
+    List<Fingerprint.Enumeration> enums = new ArrayList<>();
+    columns.forEach((type, names) -> {
+      if (labels.containsKey(type)) {
+        enums.add(new Fingerprint.Enumeration(names, labels.get(type)));
+      }
+    });
+    return enums;
   }
 }

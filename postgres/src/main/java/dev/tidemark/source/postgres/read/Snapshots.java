@@ -71,7 +71,8 @@ public record Snapshots(
       Set<String> denied = Set.copyOf(shape.omitted());
       Shape now = definition.shape(denied);
       if (!readsAlike(now, shape)) {
-        throw new ShapeChangedException(shape.name(), readsAlike(now, shape.withLabelsOf(now)));
+        throw new ShapeChangedException(
+            shape.name(), readsAlike(now, shape.withLabelsOf(now.columns())));
       }
       if (found.rowSecurity()) {
         throw refusal(shape, true);
