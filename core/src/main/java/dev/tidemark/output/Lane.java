@@ -3,6 +3,7 @@ package dev.tidemark.output;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param freshSeq where a format without truncates last began again, with earlier records left
  *     standing; zero if it never did
  * @param lastReport only in the schema record with which a forgotten lane ends
+ * @param relations only with a last report: those that had the name while the lane lasted
  * @param epoch of the records' positions; zero for the first, which records do not name
  * @param earlySeq only in a schema record: the first early record that it describes
  * @param earlyShape only in a schema record: that of early records, if it is not the capture's
@@ -20,11 +22,12 @@ public record Lane(
     int index,
     long freshSeq,
     @Nullable ShardProgress lastReport,
+    List<Long> relations,
     int epoch,
     long earlySeq,
     @Nullable Shape earlyShape) {
   public Lane(Capture capture, int index, long freshSeq, @Nullable ShardProgress lastReport) {
-    this(capture, index, freshSeq, lastReport, 0, 0, null);
+    this(capture, index, freshSeq, lastReport, List.of(), 0, 0, null);
   }
 
   public Lane(Capture capture, int index, long freshSeq) {
@@ -38,10 +41,14 @@ public record Lane(
   public Lane inEpoch(int present) {
     return present <= 1
         ? this
-        : new Lane(capture, index, freshSeq, lastReport, present, earlySeq, earlyShape);
+        : new Lane(capture, index, freshSeq, lastReport, relations, present, earlySeq, earlyShape);
+  }
+
+  public Lane withRelations(List<Long> gone) {
+    return new Lane(capture, index, freshSeq, lastReport, gone, epoch, earlySeq, earlyShape);
   }
 
   public Lane describingEarly(long fromSeq, @Nullable Shape shape) {
-    return new Lane(capture, index, freshSeq, lastReport, epoch, fromSeq, shape);
+    return new Lane(capture, index, freshSeq, lastReport, relations, epoch, fromSeq, shape);
   }
 }

@@ -12,9 +12,11 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -24,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SchemaJson {
   private static final int VERSION = 1;
   private static final String LAST_REPORT = "last_report";
+  private static final String RELATIONS = "relations";
 
   private SchemaJson() {}
 
@@ -57,6 +60,9 @@ public final class SchemaJson {
     if (lane.lastReport() != null) {
       json.set(LAST_REPORT, JsonMapper.shared().readTree(ProgressJson.encode(lane.lastReport())));
     }
+    if (!lane.relations().isEmpty()) {
+      lane.relations().forEach(json.putArray(RELATIONS)::add);
+    }
     sink.key().write(Slice.utf8(capture.name().toString()));
     sink.value().write(Slice.of(JsonMapper.shared().writeValueAsBytes(json)));
     sink.finish(seq, pos);
@@ -68,6 +74,23 @@ public final class SchemaJson {
         .readTree(value.toArray())
         .optional(LAST_REPORT)
         .map(report -> ProgressJson.decode(JsonMapper.shared().writeValueAsBytes(report)));
+  }
+
+  /** Of the lanes that ended with this record. A report names only a lane's last relation. */
+  public static Stream<Tombstone> tombstones(Slice value) {
+    return lastReport(value).stream()
+        .flatMap(report -> report.lanes().stream())
+        .map(lane -> {
+          Stream<Long> listed =
+              JsonMapper.shared()
+                  .readTree(value.toArray())
+                  .path(RELATIONS)
+                  .valueStream()
+                  .map(JsonNode::asLong);
+          List<Long> relations =
+              Stream.concat(listed, Stream.of(lane.relation())).distinct().toList();
+          return lane.raise(Tombstone.of(lane.placement(), relations));
+        });
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.tidemark.source.SourceException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,7 @@ class RereadCreationTest {
   /** While the relay's clock stands still it ends no round, and so confirms nothing. */
   private long relayMillis;
 
+  private SimulatedJournalWriter journal;
   private int readings;
   private Runnable beforeReading = () -> {};
 
@@ -60,11 +62,33 @@ class RereadCreationTest {
     create();
     forget();
 
-    database.crash();
-    relayOneRound();
+    crash();
 
     assertThat(readings).isGreaterThan(1);
     assertThat(broker.placements()).isEmpty();
+  }
+
+  @Test
+  void norWhileAnotherShardsJournalIsBehindIt() {
+    stall(shard -> hasTable(1 - shard));
+    create();
+    forget();
+
+    crash();
+
+    assertThat(readings).isGreaterThan(1);
+    assertThat(broker.placements()).isEmpty();
+  }
+
+  @Test
+  void aTombstoneProvesNothingWhileItsOwnShardsJournalIsBehind() {
+    stall(this::hasTable);
+    create();
+    forget();
+
+    crash();
+
+    assertThat(broker.placements()).hasSize(1);
   }
 
   @Test
@@ -102,6 +126,20 @@ class RereadCreationTest {
         .containsExactly(TABLE.relation());
   }
 
+  private boolean hasTable(int shard) {
+    return broker.tables.all().values().stream()
+        .anyMatch(table -> table.placement().shards().contains(shard));
+  }
+
+  private void stall(IntPredicate shards) {
+    journal.stalled = shards;
+  }
+
+  private void crash() {
+    database.crash();
+    relayOneRound();
+  }
+
   private void create() {
     commit(log -> {
       readings++;
@@ -135,10 +173,11 @@ class RereadCreationTest {
   }
 
   private Relay open(Host host) {
+    journal = new SimulatedJournalWriter(broker, host);
     return new Relay(
         new SimulatedSource(database, host),
         host.name,
-        new SimulatedJournalWriter(broker, host),
+        journal,
         new SimulatedPipeline(broker, host),
         placer(host),
         spills,

@@ -7,6 +7,7 @@ import dev.tidemark.follow.journal.JournalWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -18,6 +19,9 @@ final class SimulatedJournalWriter implements JournalWriter {
   private final TreeSet<Long> inFlight = new TreeSet<>();
   private long appends;
   private long failsAt = Long.MAX_VALUE;
+
+  /** The shards whose appends neither land nor fail. */
+  IntPredicate stalled = _ -> false;
 
   SimulatedJournalWriter(Broker broker, Host host) {
     this.broker = broker;
@@ -49,6 +53,9 @@ final class SimulatedJournalWriter implements JournalWriter {
     World world = broker.world;
     long number = appends++;
     inFlight.add(number);
+    if (stalled.test(shard)) {
+      return;
+    }
     landsAt[shard] = Math.max(landsAt[shard], world.now() + world.latency());
     world.after(
         landsAt[shard] - world.now(),

@@ -83,6 +83,30 @@ class CatalogArchiveIT extends OnOneBroker {
   @Test
   void anArchivedTableKeepsItsTopicFromATableOfAnotherName() throws Exception {
     Catalog catalog = pipeline.catalog();
+    Placement first = archived();
+
+    Placement rival =
+        new Placement(new TableName("other", "day1"), first.topic(), false, List.of(0));
+
+    assertThat(catalog.add(List.of(new Route(901, rival))).getFirst().placement().topic())
+        .startsWith(first.topic() + "-");
+    assertThat(catalog.add(List.of(new Route(902, first))).getFirst().placement()).isEqualTo(first);
+  }
+
+  @Test
+  void aNameThatComesBackAndGoesAgainIsBuriedWithBothRelations() throws Exception {
+    Catalog catalog = pipeline.catalog();
+    Placement first = archived();
+
+    catalog.add(List.of(new Route(902, first)));
+    catalog.bury(List.of(Tombstone.of(first, List.of(902L))));
+
+    assertThat(catalog.tombstones().get(first.table()).relations())
+        .containsExactly(Samples.capture(first, Format.JSON).shape().relation(), 902L);
+  }
+
+  private Placement archived() throws Exception {
+    Catalog catalog = pipeline.catalog();
     List<Route> days = IntStream.rangeClosed(1, 200).mapToObj(day -> route("day", day)).toList();
     Placement first = days.getFirst().placement();
     catalog.add(days);
@@ -93,13 +117,7 @@ class CatalogArchiveIT extends OnOneBroker {
     send("schemas", ("{\"last_report\":" + new String(report, UTF_8) + "}").getBytes(UTF_8));
     catalog.archive(Set.copyOf(catalog.tombstones().values()));
     assertThat(catalog.tombstones()).doesNotContainKey(first.table());
-
-    Placement rival =
-        new Placement(new TableName("other", "day1"), first.topic(), false, List.of(0));
-
-    assertThat(catalog.add(List.of(new Route(901, rival))).getFirst().placement().topic())
-        .startsWith(first.topic() + "-");
-    assertThat(catalog.add(List.of(new Route(902, first))).getFirst().placement()).isEqualTo(first);
+    return first;
   }
 
   private void send(String topic, byte[] value) throws Exception {

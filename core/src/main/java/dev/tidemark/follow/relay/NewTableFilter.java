@@ -5,6 +5,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * Decides which new tables may reach the journal before the coordinator has heard of them, and what
@@ -28,8 +29,12 @@ public interface NewTableFilter {
     return Map.of();
   }
 
-  /** These tables, less those whose relations have lost their routes to a tombstone. */
-  default List<Arrival> withoutForgotten(List<Arrival> tables) {
+  /**
+   * These tables, less those whose relations have lost their routes to a tombstone.
+   *
+   * @param journaled whether a shard's journal has these arrivals already
+   */
+  default List<Arrival> withoutForgotten(List<Arrival> tables, IntPredicate journaled) {
     return tables;
   }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +35,11 @@ final class NewTables implements LogListener {
   /** With whether the table was a stranger to that name then. A drop ends its route. */
   private final Map<Naming, Boolean> unannounced = new LinkedHashMap<>();
 
-  private final long journaledPos;
-  private boolean repeats;
+  private final long[] journaledPos;
+  private long pos;
 
-  /** Every shard's journal has come as far as {@code journaledPos} in this very log. */
-  NewTables(Router next, NewTableFilter admission, Runnable fence, long journaledPos) {
+  /** Each shard's journal has come as far as its {@code journaledPos} in this very log. */
+  NewTables(Router next, NewTableFilter admission, Runnable fence, long[] journaledPos) {
     this.fence = fence;
     this.journaledPos = journaledPos;
     this.next = next;
@@ -56,7 +57,7 @@ final class NewTables implements LogListener {
 
   @Override
   public void begin(long pos, long txid, long commitMicros) {
-    repeats = pos < journaledPos;
+    this.pos = pos;
     next.begin(pos, txid, commitMicros);
   }
 
@@ -106,6 +107,7 @@ final class NewTables implements LogListener {
   }
 
   private void notice() {
+    boolean repeats = Arrays.stream(journaledPos).allMatch(head -> pos < head);
     Map<Naming, Mark> marks =
         admission.notice(
             unannounced.keySet().stream()
@@ -123,8 +125,13 @@ final class NewTables implements LogListener {
     // Mergers drop a repeat, so a forgotten table would have a route and no lane, which is a gap.
     // In new log a tombstone proves nothing, as a restored source gives out its ids again.
     List<Arrival> tables = List.copyOf(waiting);
+    boolean repeats = Arrays.stream(journaledPos).anyMatch(head -> pos < head);
     Map<Arrival, Mark> marks =
-        admission.admit(repeats ? admission.withoutForgotten(tables) : tables, fence);
+        admission.admit(
+            repeats
+                ? admission.withoutForgotten(tables, shard -> pos < journaledPos[shard])
+                : tables,
+            fence);
     for (Arrival table : tables) {
       Mark mark = marks.get(table);
       if (mark == null) {

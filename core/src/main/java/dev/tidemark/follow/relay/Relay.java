@@ -103,7 +103,7 @@ public final class Relay implements AutoCloseable {
               new Router(batcher, tail.gates()::passes, journal.shards(), routes, maxChangeBytes),
               admission,
               tail::requireLatest,
-              lineages.stream().mapToLong(Relay::sharedPos).min().orElseThrow());
+              lineages.stream().mapToLong(Relay::sharedPos).toArray());
     } catch (RuntimeException e) {
       if (opened != null) {
         opened.close();

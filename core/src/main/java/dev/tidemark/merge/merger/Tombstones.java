@@ -36,7 +36,7 @@ final class Tombstones {
       return;
     }
     if (lane.output.isStarted()) {
-      end(lane, lane.output.lane());
+      end(lane, tombstone, lane.output.lane());
     } else if (lane.hasTable() || hasOwnGap(lane, tombstone)) {
       if (lane.output.rows() != Rows.NONE && !hasRows) {
         // A consumer may go by the latest last report alone, and must still find the kept rows.
@@ -47,6 +47,7 @@ final class Tombstones {
       Settings any = Settings.of(Format.JSON);
       end(
           lane,
+          tombstone,
           lane.hasTable()
               ? lane.table().early()
               : new Lane(new Capture(none, lane.placement, any, List.of()), lane.index));
@@ -64,14 +65,16 @@ final class Tombstones {
         && emitted.earlySeq() == tombstone.earlySeqs().get(lane.index);
   }
 
-  private static void end(LaneState lane, Lane described) {
+  private static void end(LaneState lane, Tombstone tombstone, Lane described) {
     ShardContext shard = lane.shard;
     long micros = shard.transaction.commitMicros();
     ShardProgress last =
         ShardProgress.ending(
             shard.index, shard.epoch, shard.pos(), micros, LaneReporter.report(lane));
     lane.output.emitter.schema(
-        new Lane(described.capture(), lane.index, described.freshSeq(), last), null);
+        new Lane(described.capture(), lane.index, described.freshSeq(), last)
+            .withRelations(tombstone.relations()),
+        null);
   }
 
   /**

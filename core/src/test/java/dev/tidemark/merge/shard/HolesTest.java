@@ -202,6 +202,16 @@ class HolesTest {
   }
 
   @Test
+  void aLastReportListsEveryRelationThatWasBuriedWithIt() {
+    shard.mark(Fixtures.created(table.capture, false, null));
+    shard.drop();
+
+    failAndForget(Tombstone.of(PLACEMENT, List.of(7L, 1L)));
+
+    assertThat(SchemaJson.tombstones(lastSchema())).flatMap(Tombstone::relations).contains(7L, 1L);
+  }
+
+  @Test
   void aDebeziumTableThatWasKeptLosesNoRow() {
     Settings kept = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
     table.capture =

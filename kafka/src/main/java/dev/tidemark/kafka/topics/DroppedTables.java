@@ -2,7 +2,6 @@ package dev.tidemark.kafka.topics;
 
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.kafka.common.Topic;
-import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -32,16 +31,11 @@ final class DroppedTables {
           Topic.SCHEMAS,
           shard,
           value ->
-              SchemaJson.lastReport(value).stream()
-                  .flatMap(report -> report.lanes().stream().map(DroppedTables::of))
+              SchemaJson.tombstones(value)
                   .filter(dead -> wanted.test(dead.placement()))
                   .forEach(dead -> found.merge(dead.placement().table(), dead, Tombstone::and)));
     }
     return found;
-  }
-
-  private static Tombstone of(LaneProgress lane) {
-    return lane.raise(Tombstone.of(lane.placement(), List.of(lane.relation())));
   }
 
   /**
@@ -73,7 +67,6 @@ final class DroppedTables {
             .values()
             .stream()
             .filter(dead -> !state.isPlaced(dead.placement().table()))
-            .map(dead -> dead.withRelations(List.of()))
             .toList();
     Map<String, String> written = new TreeMap<>();
     found.stream()

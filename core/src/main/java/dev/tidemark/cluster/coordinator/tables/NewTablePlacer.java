@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +146,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   }
 
   @Override
-  public List<Arrival> withoutForgotten(List<Arrival> tables) {
+  public List<Arrival> withoutForgotten(List<Arrival> tables, IntPredicate journaled) {
     Set<Long> routed = catalog.routes().stream().map(Route::relation).collect(Collectors.toSet());
     List<Shape> unrouted =
         tables.stream()
@@ -158,13 +159,17 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
             ? recent
             : catalog.allTombstones();
     return tables.stream()
-        .filter(table -> !(unrouted.contains(table.shape()) && isAmong(table.shape(), buried)))
+        .filter(table ->
+            !(unrouted.contains(table.shape()) && isAmong(table.shape(), buried, journaled)))
         .toList();
   }
 
-  private static boolean isAmong(Shape table, Map<TableName, Tombstone> buried) {
+  private static boolean isAmong(
+      Shape table, Map<TableName, Tombstone> buried, IntPredicate journaled) {
     Tombstone namesake = buried.get(table.name());
-    return namesake != null && namesake.relations().contains(table.relation());
+    return namesake != null
+        && namesake.relations().contains(table.relation())
+        && namesake.placement().shards().stream().allMatch(journaled::test);
   }
 
   private Route route(Arrival table, Families families, boolean followed) {
