@@ -41,8 +41,22 @@ None of this was measured.
 - After a new epoch each kept table passes through Kafka twice, one table of a shard at a time. Each `debezium` leaf but the last is also repaired once, and is `pending` until then.
 - A leaf that asks holds up the new leaves and the catch-all of its family, as the answer may be to delete.
 
+## A swap ends whatever comes
+
+At first a gap, a `resnapshot` or a rewrite froze a swap, and a drop then left fewer rows than the topic had had. Reading the planner showed that a `pause` threw the stored copy away too.
+
+- `LaneState.move` now cuts the copy off instead. A `CutOff` records what has become of the rows and what the lane does next, and both take effect at the last chunk. A drop and a detach use the same record.
+  A `TRUNCATE`, a rename, `--emptied` and damage still end the copy, as its rows are then void or cannot be emitted. We rejected a cut-off at each caller: there are some twenty, and one that is missed loses rows.
+- A gap can hide other chunks from each lane. So lanes report `finishing` and plan their folds in turn, the first shard keeps its runs for them, and the coordinator sends no mark meanwhile.
+- Rows never go for a part of a read. A table that was taken for tiny and needs several chunks is scanned, and so is one with huge rows, by one reader.
+- A kept catch-all that must leave and join stops and asks (`Verdict.EXPOSED`). A swap would have had to span two placements.
+- A namesake hid the `error` of a table that was dropped while not live. It now carries that until it is live, and a warning is logged. A `last_report` would outlast that, but it ends the lane's writer, which may hold rows.
+
+Seed 7219 of 697232e8 was another bug of the adopted debt: one lane's failed repair made the other's debt `Unreadable`, which forgot its base.
+
 ## What remains
 
-- A swap is not atomic. A gap, a second lost history, a `resnapshot` or DDL that rewrites the table ends it. A drop before the next copy then leaves fewer rows than the topic had, with the `error` of a table that was not live. A detach stops and asks. Family seed 9628 of 5a2f0b85 shows it with a second lost history, and the oracle does not excuse it. It stays a known issue.
-- A catch-all that leaves and joins still deletes before it has read.
+- A lost history in mid-swap takes the window and the addresses of the stored copy, so nothing is left to finish from. The same holds if Kafka loses the runs. The table is not live from then until its next copy ends, and the source has the only whole copy.
+  A drop in that time is the limit "dropped while it is not live", and is announced as such (`KeptDebtTest.soIsOneAfterASecondLostHistoryHasTakenTheStoredCopy`). A detach stops and asks, as in family seed 9628 of 5a2f0b85. The oracle allows that only after two lost histories, and only if it is announced.
+- `resnapshot --fresh` empties a kept table before it is read, as the operator has asked.
 - A table that is attached and detached between two lists never reaches its root's topic. If it is then dropped, its rows stay in its own.

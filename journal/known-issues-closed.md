@@ -39,7 +39,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | 15† | A drop just after the parent got `"keep"` | gone | `RetirementsTest.anotherTablesDeleteDoesNotConcernIt`, `FamiliesIT.aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep`, `RetirementsTest.evenIfTheTableIsDetachedBeforeItsDrop` |
 | 16 | A drop just after the parent got `"delete"` | gone | `RetirementsTest.itTakesItsParentsDelete` |
 | 17 | A kept table is dropped while not live | limit | `KeptRowsTest.earlyChangesReachTheTopicOfADroppedTable`, still marked |
-| 18 | A kept table is dropped in its new copy | open | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. So it is after a new epoch (`KeptDebtTest`, `KeptPartitionsIT`), and if [a second fault ends the copy](kept-rows.md#what-remains). |
+| 18 | A kept table is dropped in its new copy | gone | `KeptRowsTest.theyOutlastADropDuringThatCopy`, `KeptRowsTest.aCopyThatHasEmptiedItsTableEndsThoughThatIsDropped`, `EmptyingIT.keptRowsStayUntilTheirReplacementIsRead`. A drop before the scan ends as 17. So it is after a new epoch (`KeptDebtTest`, `KeptPartitionsIT`). A stored copy [outlasts any doubt](kept-rows.md#a-swap-ends-whatever-comes), and a `DEFAULT` partition asks before it deletes. If the stored copy is itself lost, a drop [ends as 17](kept-rows.md#what-remains). |
 | 19 | A kept table's `TRUNCATE` lies in a gap | limit | `UnseenTruncateTest.itIsEmptiedAllTheSame`, still marked |
 | 20 | A kept table that 0.4.0 forgot | gone | `OldStateTest.keptRowsAreCountedInTheirTombstoneAndInANamesakeThatHasYetToStart`, `UpgradeIT.outputGoesOnAsThatReleaseWouldHave` |
 | 21 | Two roots exchange names | gone | `FamiliesIT.twoRootsExchangeTheirTopicsWithTheirNames` |

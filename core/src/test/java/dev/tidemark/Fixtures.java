@@ -137,6 +137,7 @@ public final class Fixtures {
         false,
         null,
         null,
+        false,
         false);
   }
 

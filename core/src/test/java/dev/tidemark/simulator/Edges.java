@@ -82,10 +82,18 @@ final class Edges {
     }
   }
 
-  /** A leaf may lack only rows that its topic did not have at its detach, and must say so. */
-  void settled(Predicate<TableName> hasLastReport) {
+  /**
+   * A leaf may lack only rows that its topic did not have at its detach, and must say so. A second
+   * lost history can take the stored copy that the first called for, which must be said too.
+   */
+  void settled(Predicate<TableName> hasLastReport, boolean hasLostTwice) {
     taken.forEach((table, rows) ->
-        require(rows.isEmpty(), "%d rows are gone that %s was to leave", rows.size(), table));
+        require(
+            rows.isEmpty()
+                || (hasLostTwice && (reported.contains(table) || hasLastReport.test(table))),
+            "%d rows are gone that %s was to leave",
+            rows.size(),
+            table));
     kept.forEach((table, rows) ->
         require(
             reported.contains(table)

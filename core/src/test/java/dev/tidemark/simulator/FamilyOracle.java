@@ -41,6 +41,7 @@ final class FamilyOracle implements Judge {
 
   private final Map<Oracle.LaneId, List<Oracle.Sent>> records = new HashMap<>();
   private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
+  private final Set<Integer> epochs = new HashSet<>();
   private final Map<Run, Long> seqs = new HashMap<>();
   private final Map<Slot, Held> sink = new HashMap<>();
   private final Map<Slot, Integer> partitions = new HashMap<>();
@@ -134,6 +135,7 @@ final class FamilyOracle implements Judge {
   @Override
   public void reported(ShardProgress report, long boot) {
     world.trace(report);
+    epochs.add(report.epoch());
     for (LaneProgress lane : report.lanes()) {
       TableName name = lane.placement().table();
       boolean mayAsk =
@@ -143,12 +145,16 @@ final class FamilyOracle implements Judge {
                   && setup.keepsOnDrop()
                   && (mayBeLate
                       || database.expiredMicros >= 0
+                      || (hasLost && lane.error().contains("left unannounced"))
                       || (lane.error().contains("not live")
                           && (edges.detached.contains(name) || hasLost)));
       require(
           lane.state() != TableState.FAILED || lane.retry() || mayAsk, "failed: %s", lane.error());
       if (lane.gap() != null) {
         gaps.computeIfAbsent(lane.placement().table(), _ -> new HashSet<>()).add(lane.gap());
+      }
+      if (lane.finishing()) {
+        world.count("copy cut off");
       }
       if (mayAsk) {
         world.count("leaf asks whether its rows stay");
@@ -178,7 +184,9 @@ final class FamilyOracle implements Judge {
   void settled() {
     // A new epoch itself ends a table that is gone, with an error that no shard reports.
     if (setup.keepsOnDrop()) {
-      edges.settled(name -> hasLost && database.find(name).isEmpty());
+      edges.settled(
+          name -> hasLost && database.find(name).isEmpty(),
+          epochs.stream().filter(epoch -> epoch > 1).count() > 1);
     }
     Map<String, Set<Slice>> expected = new TreeMap<>();
     for (Relation table : database.relations) {

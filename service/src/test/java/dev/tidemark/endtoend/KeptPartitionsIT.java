@@ -2,12 +2,16 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +66,39 @@ class KeptPartitionsIT {
     }
 
     sinks.assertHas("kept", "1a", "2b", "3c");
+  }
+
+  @Test
+  void aStoredCopyOutlastsARewriteAndADrop() {
+    start();
+    server.execute(
+        """
+        ALTER TABLE kept ADD extra int;
+        CREATE TABLE kept_d PARTITION OF kept DEFAULT;
+        INSERT INTO kept SELECT id, 'd' FROM generate_series(5, 5000) id
+        """);
+    sinks.awaitLive();
+    long seq = lanes("kept_d").mapToLong(LaneProgress::seq).sum();
+    server.execute("ALTER TABLE kept RENAME extra TO other");
+    rig.watch()
+        .await(
+            "its rows go",
+            () -> lanes("kept_d").anyMatch(lane -> lane.retracting() || lane.seq() > seq));
+    server.execute("ALTER TABLE kept ALTER note TYPE varchar(8); DROP TABLE kept_d");
+    rig.watch()
+        .await(
+            "it retires",
+            () -> lanes("kept_d").allMatch(lane -> lane.state() == TableState.RETIRED));
+
+    Stream<String> kept = IntStream.rangeClosed(5, 5000).mapToObj(id -> id + "d");
+    sinks.assertHas(
+        "kept", Stream.concat(Stream.of("1a", "2b", "3c", "4c"), kept).toArray(String[]::new));
+  }
+
+  private Stream<LaneProgress> lanes(String table) {
+    return rig.watch().shards().stream()
+        .flatMap(shard -> shard.lanes().stream())
+        .filter(lane -> lane.placement().table().toString().equals("public." + table));
   }
 
   private void start() {

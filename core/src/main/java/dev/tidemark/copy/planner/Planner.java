@@ -9,7 +9,9 @@ import dev.tidemark.copy.task.Task.Urgency;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.shard.Planning;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -107,7 +109,12 @@ public final class Planner implements Planning {
       pace.setShare(LagShare.share(progress, shard, dispatcher.shards()));
       pace.setAlone(LagShare.isAlone(progress, shard, dispatcher.shards()));
     }
-    Optional<TablePlan> scanner = scanner();
+    Optional<TablePlan> next = scanner();
+    boolean lent =
+        (mayHoldRuns || next.isPresent())
+            && next.filter(TablePlan::scanning).isEmpty()
+            && lendsRuns();
+    Optional<TablePlan> scanner = next.filter(_ -> !lent);
     if (scanner.isPresent()) {
       // An earlier planner's scan may be heard of late, and must not keep the readers.
       tables.values().stream()
@@ -118,7 +125,7 @@ public final class Planner implements Planning {
     if (dispatcher.readerCount() > 0 && nowMillis >= restEndMillis) {
       issue(scanner);
     }
-    if (scanner.isPresent()) {
+    if (scanner.isPresent() || lent) {
       mayHoldRuns = true;
     } else if (mayHoldRuns && caughtUp) {
       // If this fails, the shard's next scan or next planner clears them.
@@ -126,6 +133,24 @@ public final class Planner implements Planning {
       mayHoldRuns = false;
     }
     dispatcher.end();
+  }
+
+  /** Whether another shard's lane may yet have to finish from this one's runs. */
+  private boolean lendsRuns() {
+    return progress.shard(shard).stream()
+        .flatMap(report -> report.lanes().stream())
+        .filter(own -> own.lane() == 0 && own.placement().lanes() > 1)
+        .anyMatch(own ->
+            progress.lanes(own.placement()).stream()
+                .filter(other -> other.lane() != 0)
+                .anyMatch(other -> other.finishing() || mayBeCutOffUnreported(own, other)));
+  }
+
+  private boolean mayBeCutOffUnreported(LaneProgress own, LaneProgress other) {
+    return other.keepsOnDrop()
+        && other.state() == TableState.REPAIRING
+        && (progress.pos(own.placement()) < own.generation()
+            || (own.replacing() && !tables.containsKey(own.placement().table())));
   }
 
   private void see(List<CopyView> copies, long pos) {

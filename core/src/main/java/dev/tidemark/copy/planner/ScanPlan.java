@@ -67,7 +67,7 @@ final class ScanPlan {
     return true;
   }
 
-  void scan(CopyView table, @Nullable Repair repair) {
+  void scan(CopyView table, @Nullable Repair repair, int readers) {
     if (issuedTasks.standing(Kind.SCAN).anyMatch(issued -> issued.status().pos() > 0)) {
       return;
     }
@@ -80,11 +80,10 @@ final class ScanPlan {
     }
     table.showScan(scan == null ? 0 : 100 * done.size() / scan.layout().pieces());
     if (scan != null) {
-      direct(table, repair, scan.layout(), scan.opened(), holders);
+      direct(table, repair, scan.layout(), scan.opened(), holders, readers);
     } else if (tasks().stream().allMatch(IssuedTask::raced) && !issuedTasks.backingOff()) {
       ScanLayout layout =
-          ScanLayout.of(
-              table.estimatedBytes() / chunkBytes, dispatcher.readerCount(), repair != null);
+          ScanLayout.of(table.estimatedBytes() / chunkBytes, readers, repair != null);
       issue(table, new Work.Scan(layout, repair, null, List.of(), List.of(0), List.of(), true));
     }
   }
@@ -131,7 +130,8 @@ final class ScanPlan {
       @Nullable Repair repair,
       ScanLayout layout,
       Opened opened,
-      List<IssuedTask> holders) {
+      List<IssuedTask> holders,
+      int readers) {
     // The sort is stable, so the anchor stays the same until it stalls or dies.
     holders.sort(Comparator.comparing(IssuedTask::raced).thenComparing(issued -> !anchors(issued)));
     List<String> shared =
@@ -156,7 +156,7 @@ final class ScanPlan {
     // A second piece hides the round trip, but near the end it would leave other readers idle.
     for (int depth = 1; depth <= 2; depth++) {
       for (Map.Entry<IssuedTask, List<Integer>> entry : todo.entrySet()) {
-        int kept = depth == 1 ? 0 : dispatcher.readerCount();
+        int kept = depth == 1 ? 0 : readers;
         if (!relieved.test(entry.getKey())
             && entry.getValue().size() < depth
             && free.size() > kept) {
@@ -176,7 +176,7 @@ final class ScanPlan {
       }
     }
     long working = holders.stream().filter(issued -> !issued.raced()).count();
-    long room = joinable ? dispatcher.readerCount() - holders.size() : 0;
+    long room = joinable ? readers - holders.size() : 0;
     long wanted = Math.min(room, Math.max(free.size(), 1 - working));
     for (long count = joining.size(); count < wanted && !issuedTasks.backingOff(); count++) {
       issue(table, new Work.Scan(layout, repair, opened, shared, List.of(), List.of(), false));

@@ -124,7 +124,7 @@ final class TablePlan {
       issuedTasks.dropIf(issued -> !issued.is(Kind.GIVE_UP));
     }
     issuedTasks.dropIf(issued -> issued.raced() && overtaken(issued));
-    closeOrphans(windows);
+    closeOrphans(awaitsAnotherLane() ? Set.of() : windows);
     unmerged = issuedTasks.inFlight(pos);
     unstored = issuedTasks.inFlight(mergedPos);
   }
@@ -180,8 +180,7 @@ final class TablePlan {
         && table.readable()
         && !table.retracting()
         && !table.uncovered().isEmpty()
-        && !ranges.hasHugeRows(table)
-        && (table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes
+        && ((table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes && !ranges.hasHugeRows(table))
             || !table.scans().isEmpty()
             || mustStoreItsRead())
         && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
@@ -194,7 +193,21 @@ final class TablePlan {
         table.replacing()
             || (placement.lanes() > 1
                 && progress.lanes(placement).stream().anyMatch(LaneProgress::replacing));
-    return replacing && !(tiny() && table.capture().settings().format().hasTruncate());
+    return replacing
+        && !(tiny()
+            && ranges.issued() <= BATCH_ATTEMPTS
+            && table.capture().settings().format().hasTruncate());
+  }
+
+  /** A gap can hide other chunks from each lane, so those that must finish plan in turn. */
+  private boolean awaitsAnotherLane() {
+    Placement placement = table.capture().placement();
+    int own = placement.shards().indexOf(dispatcher.shard());
+    return placement.lanes() > 1
+        && !table.retracting()
+        && progress.lanes(placement).stream()
+            .filter(LaneProgress::finishing)
+            .anyMatch(lane -> table.finishing() ? lane.lane() < own : lane.lane() != own);
   }
 
   /** A chunk would be lost on a lane that is still deleting the rows that it replaces. */
@@ -251,9 +264,8 @@ final class TablePlan {
     boolean byScan = needsScan();
     if (byScan && !table.scans().isEmpty()) {
       scans.reset();
-      return allowed > 0
-          ? scans.fold(table, table.scans().getFirst(), table.uncovered(), allowed)
-          : 0;
+      int folds = ranges.hasHugeRows(table) ? Math.min(allowed, idle() ? 1 : 0) : allowed;
+      return folds > 0 ? scans.fold(table, table.scans().getFirst(), table.uncovered(), folds) : 0;
     }
     if (byScan ? !mayScan : allowed <= 0) {
       return 0;
@@ -264,7 +276,8 @@ final class TablePlan {
     }
     if (byScan) {
       issuedTasks.dropIf(issued -> issued.is(Kind.FOLD));
-      scans.scan(table, repair.orElse(null));
+      scans.scan(
+          table, repair.orElse(null), ranges.hasHugeRows(table) ? 1 : dispatcher.readerCount());
       return 0;
     }
     scans.reset();

@@ -37,6 +37,11 @@ public interface CopyView {
     return false;
   }
 
+  /** As {@link dev.tidemark.model.progress.LaneProgress#finishing}. */
+  default boolean finishing() {
+    return false;
+  }
+
   long estimatedBytes();
 
   long estimatedRows();

@@ -25,6 +25,9 @@ final class Damage {
         && lane.output.emitter.save().digest().equals(Digest.EMPTY)) {
       oweRowsAgain(lane.output, lane.output.freshSeq());
     }
+    if (lane.mustFinish()) {
+      lane.endCopy();
+    }
     lane.interrupt(soundPos);
     if (!(lane.output.count() instanceof Count.Lost)) {
       String reason = cause + "; run tidemark resnapshot --fresh";

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's copy or repair in one generation: what is covered, and which chunks count. */
@@ -48,9 +49,6 @@ final class LaneCopy implements CopyView, AutoCloseable {
       LaneProgress.Frozen frozen,
       long estimatedBytes,
       long estimatedRows) {}
-
-  /** The entry of its table's detach, from which a stored copy takes no more changes. */
-  record CutOff(long pos, long entry) {}
 
   /**
    * @param truncatedBy the transaction whose truncate began the generation, or zero
@@ -98,6 +96,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private final long truncatedBy;
   private Mode mode;
   private @Nullable CutOff cutOff;
+  private long takenPos;
+  private long takenEntry;
   private long barrier;
   private boolean pastBarrier;
   private int scanPercent;
@@ -163,8 +163,23 @@ final class LaneCopy implements CopyView, AutoCloseable {
     mode = Mode.FRESH;
   }
 
-  void cutOff(CutOff at) {
-    cutOff = at;
+  void took(long entry) {
+    takenPos = shard.pos();
+    takenEntry = entry;
+  }
+
+  /** It takes no more changes, and notes this for its end. */
+  void defer(UnaryOperator<CutOff> news) {
+    if (cutOff == null) {
+      long entry = takenPos == shard.pos() ? takenEntry + 1 : 0;
+      cutOff =
+          new CutOff(shard.pos(), entry, capture, Rows.STANDING, new Work.Pending(false), null);
+    }
+    cutOff = news.apply(cutOff);
+  }
+
+  Optional<CutOff> cutOff() {
+    return Optional.ofNullable(cutOff);
   }
 
   boolean isCutOff() {
@@ -287,7 +302,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   @Override
   public boolean readable() {
-    return pastBarrier && !lane.isPaused();
+    return pastBarrier && (!lane.isPaused() || lane.mustFinish());
   }
 
   @Override
@@ -303,6 +318,11 @@ final class LaneCopy implements CopyView, AutoCloseable {
   @Override
   public boolean replacing() {
     return mode == Mode.REPLACE;
+  }
+
+  @Override
+  public boolean finishing() {
+    return lane.cutOff().isPresent();
   }
 
   @Override

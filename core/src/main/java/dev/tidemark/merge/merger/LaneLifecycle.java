@@ -1,5 +1,7 @@
 package dev.tidemark.merge.merger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
@@ -55,6 +57,10 @@ final class LaneLifecycle {
       case Mark.Refuse refuse -> {
         if (heeds(lane, refuse.basis())) {
           lane.note(new Events.Claim(refuse.relation(), false));
+          if (refuse.relation() == 0 && lane.cutOff().isPresent()) {
+            // The coordinator leaves such a lane alone, so a reader cannot go on with its copy.
+            lane.endCopy();
+          }
           lane.move(new Work.Failed(refuse.reason(), refuse.retry(), refuse.relation()));
         }
       }
@@ -96,7 +102,7 @@ final class LaneLifecycle {
 
   /** Whether a mark of the coordinator that was based on this generation still holds. */
   static boolean heeds(LaneState lane, long basis) {
-    return lane.generation() <= basis && !lane.work().awaitsOperator();
+    return lane.generation() <= basis && !lane.nextWork().awaitsOperator();
   }
 
   /** A gap can hide from one lane the chunk that another has emitted. */
@@ -160,7 +166,10 @@ final class LaneLifecycle {
   private static void stale(LaneState lane, Mark.Stale stale) {
     boolean current =
         lane.generation() == stale.generation() || copyOf(lane, stale.generation()).isPresent();
-    if (current && lane.hasTable() && stale.shape().equals(lane.table().capture().shape())) {
+    if (current
+        && lane.cutOff().isEmpty()
+        && lane.hasTable()
+        && stale.shape().equals(lane.table().capture().shape())) {
       if (!stale.lacksOnlyLabels() && lane.events().following()) {
         // The log did not announce the change, so it may be older than this generation.
         lane.note(new Events.Break(stale.generation() - 1));
@@ -174,10 +183,13 @@ final class LaneLifecycle {
     boolean compactedAway =
         copy.capture().isCompacted()
             && copy.uncovered().stream().anyMatch(left -> !left.equals(Chunk.of(left.range())));
-    if (!compactedAway) {
+    // Another lane's repair says nothing of a debt, whose base must stand.
+    boolean owed = !copy.repair() && lane.output.count() instanceof Count.GivenUp;
+    if (!compactedAway && !owed) {
       lane.output.note(new Count.Unreadable());
     }
-    lane.output.obstacle().ifPresentOrElse(lane::stop, lane::freeze);
+    lane.endCopy();
+    lane.output.obstacle().ifPresent(lane::stop);
   }
 
   /** Whatever rows the lane holds stay until the start, and the new table's changes are early. */
@@ -199,7 +211,7 @@ final class LaneLifecycle {
       lane.unfollow();
       lane.freeze();
     } else if (!lane.follows(relation)) {
-      if (!lane.work().awaitsOperator() && !(lane.work() instanceof Work.Pending)) {
+      if (!lane.nextWork().awaitsOperator() && !(lane.work() instanceof Work.Pending)) {
         lane.move(Work.Step.REOPEN);
       }
       lane.follow(created.capture(), new Events.Birth(relation, created.late(), created.renamed()));
@@ -214,7 +226,7 @@ final class LaneLifecycle {
   private static void blocked(LaneState lane, Mark.Blocked blocked) {
     takeName(lane, blocked.afterALoss(), blocked.namesake());
     lane.note(new Events.Block(blocked.relation()));
-    if (!lane.work().awaitsOperator()) {
+    if (!lane.nextWork().awaitsOperator()) {
       lane.move(new Work.Failed(blocked.reason(), true, blocked.relation()));
     }
   }
@@ -271,7 +283,12 @@ final class LaneLifecycle {
       Damage.abandon(lane, "its parked records were given up", fresh.parkedPos());
       lane.shard.output.discard(lane.placement, lane.index);
     }
-    if (output.count() instanceof Count.Lost
+    if (fresh.emptied() && lane.mustFinish()) {
+      lane.endCopy();
+    }
+    if (lane.mustFinish()) {
+      requireNonNull(lane.copy()).defer(cut -> cut.thenAfresh(fresh.seqBase()));
+    } else if (output.count() instanceof Count.Lost
         || (output.isStarted() && !(lane.work() instanceof Work.Retired))) {
       output.giveUp(fresh.seqBase(), fresh.emptied());
     }

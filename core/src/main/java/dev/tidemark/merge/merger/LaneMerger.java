@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.BlobValueException;
+import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
@@ -49,9 +50,10 @@ final class LaneMerger {
   static void restore(LaneState lane, Entry.Row row) {
     LaneCopy copy = lane.copy();
     if (copy != null
-        && lane.isOf(row.relation())
+        && copy.capture().shape().relation() == row.relation()
         && lane.shard.pos() >= copy.generation()
         && copy.takes(row.number())) {
+      copy.took(row.number());
       Half before = half(lane, copy, row.before());
       Half after = half(lane, copy, row.after());
       if (before != null && !before.covered()) {
@@ -66,7 +68,13 @@ final class LaneMerger {
   static void high(LaneState lane, Mark.High high) {
     LaneCopy copy = LaneLifecycle.copyOf(lane, high.generation()).orElse(null);
     if (copy != null && copy.counts(high) && isReadyFor(lane, copy, high)) {
-      emit(lane, copy, high);
+      try {
+        emit(lane, copy, high);
+      } catch (TableException | BlobValueException e) {
+        // No later try would get past this chunk.
+        lane.endCopy();
+        throw e;
+      }
     }
     if (high.closes()) {
       lane.copies().forEach(each -> each.windows.close(high.read()));
@@ -100,6 +108,10 @@ final class LaneMerger {
       before = half(lane, null, row.before());
       after = half(lane, null, row.after());
     }
+    LaneCopy copy = openCopy(lane);
+    if (copy != null) {
+      copy.took(row.number());
+    }
     LaneEmitter emitter = lane.output.emitter;
     boolean early = keepIfUncovered(lane, before, -1);
     early |= keepIfUncovered(lane, after, 1);
@@ -131,7 +143,7 @@ final class LaneMerger {
     if (image == null) {
       return null;
     }
-    RowHasher hasher = lane.table().hasher();
+    RowHasher hasher = copy == null ? lane.table().hasher() : copy.hasher;
     long hash = hasher.hash(image);
     if (hasher.lane(image, hash, lane.placement.lanes()) != lane.index) {
       return null;
@@ -160,7 +172,11 @@ final class LaneMerger {
     if (copy.retracting()) {
       return high.repair();
     }
-    return !copy.replacing() || (lane.retraction() == null && LaneStarter.replace(lane));
+    // A table that was taken for tiny may prove too large for one chunk, and is then scanned.
+    boolean unstored =
+        copy.scans().isEmpty() && !high.chunk().equals(Chunk.of(high.chunk().range()));
+    return !copy.replacing()
+        || (!unstored && lane.retraction() == null && LaneStarter.replace(lane));
   }
 
   private static void emit(LaneState lane, LaneCopy copy, Mark.High high) {
@@ -186,7 +202,7 @@ final class LaneMerger {
     output.note(Rows.Fact.WRITTEN);
     if (!copy.retracting()) {
       lane.note(Events.Simple.BARRIER);
-      if (lane.isFinishing()) {
+      if (lane.outlivesItsTable()) {
         // The drop or detach may have come before the first of these rows.
         output.note(Rows.Fact.DROP);
       }
@@ -246,13 +262,11 @@ final class LaneMerger {
       } else {
         LaneStarter.replaced(lane);
       }
-    } else if (!lane.isFinishing()) {
+    } else if (!copy.isCutOff()) {
       lane.complete();
     } else {
-      // It was dropped or detached meanwhile, and the window had every change up to there.
-      lane.output.note(Rows.Fact.CONFIRMED);
-      lane.output.note(Rows.Fact.DROP_WHILE_LIVE);
-      lane.freeze();
+      copy.cutOff().ifPresent(lane.output::reached);
+      lane.endCopy();
     }
   }
 }

@@ -178,6 +178,11 @@ final class LaneOutput {
     rows = rows.after(fact);
   }
 
+  /** It now equals its table as that was at the cut-off. */
+  void reached(CutOff cut) {
+    rows = cut.rows();
+  }
+
   void note(Count.Fact fact) {
     count = count.after(fact);
   }

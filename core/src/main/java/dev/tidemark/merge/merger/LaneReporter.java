@@ -10,6 +10,8 @@ final class LaneReporter {
   private static final String INCOMPLETE =
       " while it was not live, so the rows that its topic keeps may be incomplete or out of date; look in early for changes that awaited a copy";
 
+  static final String LOST_ROWS = "a table of this name went" + INCOMPLETE;
+
   private LaneReporter() {}
 
   /** The lane counts as reported from here on. */
@@ -54,7 +56,8 @@ final class LaneReporter {
         lane.owesDeletes() || (lane.output.isInherited() && !(lane.work() instanceof Work.Retired)),
         null,
         droppedFrom(lane),
-        lane.output.isDoubted());
+        lane.output.isDoubted(),
+        lane.cutOff().isPresent());
   }
 
   private static @Nullable Attachment droppedFrom(LaneState lane) {
@@ -74,7 +77,7 @@ final class LaneReporter {
       case Work.Retired(boolean incomplete) when incomplete ->
           (lane.events().left(Events.Departure.MOVED) ? "it left its topic" : "it was dropped")
               + INCOMPLETE;
-      default -> null;
+      default -> lane.hasLostRows() ? LOST_ROWS : null;
     };
   }
 }

@@ -14,12 +14,16 @@ final class LaneRetirer {
         || (!retire.empties() && retired)) {
       return;
     }
-    if (!retire.empties() && lane.isFinishing()) {
-      if (retire.moves()) {
-        // Its new lanes take the events from here on.
-        lane.note(Events.Simple.MOVE);
+    if (lane.mustFinish()) {
+      if (!retire.empties()) {
+        lane.freeze();
+        if (retire.moves()) {
+          // Its new lanes take the events from here on.
+          lane.note(Events.Simple.MOVE);
+        }
+        return;
       }
-      return;
+      lane.endCopy();
     }
 
     if (!retired) {
@@ -52,14 +56,18 @@ final class LaneRetirer {
   private static void settle(LaneState lane, Mark.Retire retire) {
     LaneOutput output = lane.output;
     LaneLifecycle.agreeOnRows(lane, retire.written());
-    boolean disowned = retire.empties() || lane.verdict() == Verdict.DELETE;
+    boolean disowned =
+        retire.empties()
+            || (retire.rejoins() && output.rows() == Rows.NONE)
+            || lane.verdict() == Verdict.DELETE;
     if (disowned && output.isStarted()) {
       output.note(Rows.Fact.DISOWNED);
     }
     boolean kept = !disowned && retire.listedAfter() != null;
-    boolean leavesRows = kept || (!disowned && retire.moves() && lane.placement.isTiedLeaf());
+    boolean leavesRows =
+        kept || (!disowned && retire.moves() && (lane.placement.isTiedLeaf() || retire.rejoins()));
     if (leavesRows) {
-      output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
+      output.note(lane.isLive() && !retire.rejoins() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }
     boolean whole =
         output.rows() == Rows.DROPPED
@@ -98,6 +106,9 @@ final class LaneRetirer {
         lane.output.rows() == Rows.NONE && lane.output.isStarted() && !isOfItsTable(lane);
     if (retire.detached() && lane.placement.isTiedLeaf() && !emptied) {
       lane.setVerdict(lane.verdict().afterDetach());
+    }
+    if (retire.rejoins() && lane.verdict() == Verdict.OPEN) {
+      lane.setVerdict(Verdict.EXPOSED);
     }
     lane.verdict().question().ifPresent(lane::stop);
     return lane.verdict().question().isPresent();

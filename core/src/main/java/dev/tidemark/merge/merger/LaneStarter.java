@@ -32,6 +32,10 @@ final class LaneStarter {
         || !hasWatched(lane, start.relation(), start.describedAfter())) {
       return;
     }
+    if (lane.mustFinish()) {
+      lane.freeze();
+      return;
+    }
     LaneOutput output = lane.output;
     // A debt's report has no settings, so the mark may lack a "keep" that only the lane knew of.
     Capture next =
@@ -125,7 +129,7 @@ final class LaneStarter {
   static void replaced(LaneState lane) {
     Capture next = requireNonNull(lane.copy()).capture();
     lane.output.setCapture(next);
-    lane.output.describe(next);
+    lane.output.describe(lane.table().capture());
     requireNonNull(lane.copy()).goOnFresh();
   }
 

@@ -64,6 +64,7 @@ final class LaneState {
   private long alteredBy;
   private long attachedTo;
   private boolean overwritten;
+  private boolean lostRows;
   private Verdict verdict;
   private List<TableName> passedParents;
 
@@ -83,10 +84,14 @@ final class LaneState {
     overwritten = saved.overwritten();
     verdict = requireNonNullElse(saved.verdict(), Verdict.OPEN);
     passedParents = saved.passedParents();
+    lostRows = saved.lostRows();
 
     Optional.ofNullable(saved.table() == null ? saved.output().capture() : saved.table())
         .ifPresent(this::setTable);
-    copy = saved.copy() == null ? null : new LaneCopy(this, table().capture(), saved.copy());
+    if (saved.copy() != null) {
+      CutOff cut = saved.copy().cutOff();
+      copy = new LaneCopy(this, cut == null ? table().capture() : cut.capture(), saved.copy());
+    }
     retraction = saved.retraction() == null ? null : newRetraction(saved.retraction());
   }
 
@@ -108,7 +113,8 @@ final class LaneState {
         attachedTo,
         overwritten,
         verdict == Verdict.OPEN ? null : verdict,
-        passedParents);
+        passedParents,
+        lostRows);
   }
 
   Work work() {
@@ -128,11 +134,25 @@ final class LaneState {
     return generation;
   }
 
-  /** Ends the generation and any copy. What was emitted stays as it is. */
+  /** What it does once any copy that is cut off has ended. */
+  Work nextWork() {
+    return cutOff().map(CutOff::work).orElse(work);
+  }
+
+  /**
+   * Ends the generation and any copy, or waits for one that {@link #mustFinish}. What was emitted
+   * stays as it is.
+   */
   void move(Work.Move move) {
+    if (mustFinish() && !work.after(move).active()) {
+      requireNonNull(copy).defer(cut -> cut.after(move));
+      return;
+    }
+    work = nextWork();
     if (move != Work.Step.FREEZE || work.active() || work instanceof Work.Pending) {
       work = work.after(move);
       verdict = work instanceof Work.Retired ? Verdict.SETTLED : verdict;
+      lostRows &= !(work instanceof Work.Retired || isLive());
       generation = shard.pos();
       dropCopies();
     }
@@ -140,6 +160,16 @@ final class LaneState {
 
   void freeze() {
     move(Work.Step.FREEZE);
+  }
+
+  /** Freezes it even if its copy {@link #mustFinish}, as that has ended, cannot, or need not. */
+  void endCopy() {
+    Optional<CutOff> cut = cutOff();
+    work = nextWork();
+    dropCopies();
+    generation = shard.pos();
+    freeze();
+    cut.map(CutOff::freshBase).ifPresent(base -> output.giveUp(base, false));
   }
 
   /** Fails until an operator has acted. */
@@ -151,43 +181,63 @@ final class LaneState {
   void complete() {
     output.note(Rows.Fact.CONFIRMED);
     work = work.after(Work.Step.COMPLETE);
+    lostRows = false;
     dropCopies();
   }
 
-  /** Its rows need be no part of the source any more while its copy goes on. */
-  void outliveTable() {
-    work = work.after(Work.Step.REPAIR);
-  }
-
   /**
-   * Freezes it at its detach, unless a kept table's copy is stored. The old rows may have gone for
-   * that one, so it ends first, with the table as it is here.
+   * Freezes it at its table's drop or detach, unless the rows are kept and their copy is stored.
+   * That one ends first, with the table as it is here.
    */
-  void detach(long entry) {
-    if (copy == null
-        || copy.scans().isEmpty()
-        || !copy.capture().settings().keepOnDrop()
-        || (output.rows() == Rows.OWED && !copy.replacing())) {
+  void outliveTable() {
+    if (copy == null || !hasStoredCopy() || (output.rows() == Rows.OWED && !copy.replacing())) {
       freeze();
-    } else if (!copy.isCutOff()) {
-      copy.cutOff(new LaneCopy.CutOff(shard.pos(), entry));
-      outliveTable();
-      // A start that was decided before must not hold.
-      generation = shard.pos();
-      if (retraction != null) {
-        beginRetraction();
-      }
+    } else {
+      Rows.Fact fact = copy.isCutOff() ? Rows.Fact.DROP : Rows.Fact.DROP_WHILE_LIVE;
+      copy.defer(cut -> cut.after(fact));
+      work = work.after(Work.Step.REPAIR);
     }
   }
 
-  /** Whether its copy goes on as of its table's detach, so that the table no longer matters. */
-  boolean outlivesDetach() {
-    return copy != null && copy.isCutOff();
+  /** Whether its stored copy may be all that is left of kept rows, so that no doubt may end it. */
+  boolean mustFinish() {
+    return hasStoredCopy() && (isSwapping() || cutOff().isPresent());
   }
 
-  /** Whether its table is dropped or detached, and its copy goes on from what was read before. */
-  boolean isFinishing() {
-    return outlivesDetach() || (copy != null && !events.following());
+  boolean mustFinish(long relation) {
+    return copy != null && copy.capture().shape().relation() == relation && mustFinish();
+  }
+
+  private boolean hasStoredCopy() {
+    return copy != null && copy.capture().settings().keepOnDrop() && !copy.scans().isEmpty();
+  }
+
+  Optional<CutOff> cutOff() {
+    return copy == null ? Optional.empty() : copy.cutOff();
+  }
+
+  /** Whether its copy goes on after a drop or a detach, so that the table no longer matters. */
+  boolean outlivesItsTable() {
+    return cutOff().filter(cut -> cut.rows().dropped()).isPresent();
+  }
+
+  /**
+   * Whether a kept table has gone while it was not live. A retirement says so, but a namesake can
+   * come first, which then reports it until it is live.
+   */
+  boolean hasLostRows() {
+    return lostRows;
+  }
+
+  /** The table that it has last followed has gone. */
+  void noteDeparture() {
+    Capture last = table().capture();
+    long relation = last.shape().relation();
+    Rows rows =
+        mustFinish(relation)
+            ? cutOff().map(CutOff::rows).orElse(Rows.STANDING)
+            : output.isOf(relation) ? output.rows() : Rows.NONE;
+    lostRows |= last.settings().keepOnDrop() && rows != Rows.DROPPED && rows != Rows.OWED;
   }
 
   Verdict verdict() {
@@ -266,7 +316,17 @@ final class LaneState {
       note(Events.Simple.RENAME);
     }
     note(how);
-    dropCopies();
+    if (table != null && !isOf(capture.shape().relation())) {
+      if (verdict != Verdict.SETTLED && verdict != Verdict.DELETE) {
+        noteDeparture();
+      }
+      if (lostRows) {
+        shard.events.lostRows(this);
+      }
+    }
+    if (cutOff().isEmpty()) {
+      dropCopies();
+    }
     Attachment attachment = capture.shape().attachment();
     if (!isOf(capture.shape().relation()) || (attachment != null && attachment.root() != 0)) {
       passedParents = List.of();
@@ -336,7 +396,7 @@ final class LaneState {
 
   /** Whether it is live or is being copied. */
   boolean mirrorsItsTable() {
-    return isLive() || copy != null;
+    return isLive() || (copy != null && !copy.isCutOff());
   }
 
   /** Begins a generation. */

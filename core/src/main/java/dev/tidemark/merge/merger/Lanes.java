@@ -2,7 +2,6 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,12 +47,17 @@ final class Lanes {
     return requireNonNull(byId.get(placement.id()));
   }
 
-  /** A table's first lane plans its copy. After a gap, only a lane itself knows its rows' shape. */
+  /**
+   * A table's first lane plans its copy. After a gap, only a lane itself knows its rows' shape, and
+   * what it lacks of a stored copy.
+   */
   List<CopyView> planned() {
     List<CopyView> copies = new ArrayList<>();
     for (LaneState lane : all()) {
       LaneCopy copy =
-          lane.retraction() != null || lane.index != 0 ? lane.retraction() : lane.copy();
+          lane.retraction() != null || (lane.index != 0 && lane.cutOff().isEmpty())
+              ? lane.retraction()
+              : lane.copy();
       if (copy != null && !awaitsASwap(lane)) {
         copies.add(copy);
       }
@@ -123,7 +127,7 @@ final class Lanes {
   List<LaneState> heirsOf(LaneState leaf) {
     boolean deletes = leaf.retraction() != null || !leaf.output.keepsOnDrop();
     return siblingsOf(leaf)
-        .filter(lane -> !(lane.events() instanceof Events.Vacant) && !lane.outlivesDetach())
+        .filter(lane -> !(lane.events() instanceof Events.Vacant) && !lane.outlivesItsTable())
         // The deletes wait for such a one instead, and then spare the keys that it has taken.
         .filter(lane -> !lane.isSwapping())
         .filter(lane -> !lane.hasTable() || lane.table().capture().inheritsKeys())
@@ -140,19 +144,17 @@ final class Lanes {
     if (!indexed) {
       byRelation.clear();
       for (LaneState lane : all()) {
-        if (lane.hasTable()) {
-          index(lane, lane.table().capture());
-        }
-        if (lane.output.isStarted() && !lane.isOf(lane.output.capture().shape().relation())) {
-          index(lane, lane.output.capture());
-        }
+        Stream.of(
+                lane.hasTable() ? lane.table().capture() : null,
+                lane.output.isStarted() ? lane.output.capture() : null,
+                lane.cutOff().map(CutOff::capture).orElse(null))
+            .flatMap(Stream::ofNullable)
+            .map(capture -> capture.shape().relation())
+            .distinct()
+            .forEach(own -> byRelation.computeIfAbsent(own, _ -> new ArrayList<>(1)).add(lane));
       }
       indexed = true;
     }
     return byRelation.getOrDefault(relation, List.of());
-  }
-
-  private void index(LaneState lane, Capture capture) {
-    byRelation.computeIfAbsent(capture.shape().relation(), _ -> new ArrayList<>(1)).add(lane);
   }
 }

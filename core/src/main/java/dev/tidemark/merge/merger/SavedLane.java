@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     confirmation calls for a fresh copy
  * @param verdict null if it is open, as it nearly always is
  * @param passedParents as {@link LaneState#passedParents}
+ * @param lostRows as {@link LaneState#hasLostRows}
  */
 record SavedLane(
     Placement placement,
@@ -39,7 +40,8 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overwritten,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Verdict verdict,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<TableName> passedParents) {
+        List<TableName> passedParents,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostRows) {
 
   static SavedLane blank(Placement placement) {
     return blank(placement, LaneOutput.Saved.NEW, Verdict.OPEN);
@@ -51,6 +53,6 @@ record SavedLane(
 
     return new SavedLane(
         placement, work, 0, events, null, null, output, null, null, null, null, 0, 0, false,
-        verdict, List.of());
+        verdict, List.of(), false);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.merge.merger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
@@ -23,12 +25,18 @@ final class SourceChanges {
         copy == null
             ? lane.isLive()
             : copy.mode() == LaneCopy.Mode.FRESH && output.rows() != Rows.NONE;
-    if (output.isOf(relation) && !(lane.placement.isTiedLeaf() && lane.mayHaveLeft(relation))) {
-      disown(lane);
-    } else if (output.isOf(relation)
-        && output.rows().mayHaveTable()
-        && output.rows() != Rows.OWED
-        && lane.verdict() == Verdict.OPEN) {
+    boolean mayBeDetached = lane.placement.isTiedLeaf() && lane.mayHaveLeft(relation);
+    boolean swaps = lane.mustFinish(relation) && !lane.outlivesItsTable();
+    if (!mayBeDetached) {
+      if (swaps && (lane.cutOff().isPresent() || lane.retraction() != null)) {
+        lane.endCopy();
+      }
+      disown(lane, relation);
+    } else if (lane.verdict() == Verdict.OPEN
+        && (swaps
+            || (output.isOf(relation)
+                && output.rows().mayHaveTable()
+                && output.rows() != Rows.OWED))) {
       lane.setVerdict(Verdict.TRUNCATED);
     }
     if (!lane.follows(relation)) {
@@ -58,6 +66,7 @@ final class SourceChanges {
     return altered.now().isOf(lane.placement.table())
         || lane.isOf(altered.relation())
         || lane.output.isOf(altered.relation())
+        || lane.mustFinish(altered.relation())
         || (watch != null && watch.relation() == altered.relation());
   }
 
@@ -77,14 +86,10 @@ final class SourceChanges {
     if (hasName || lane.isOf(relation) || lane.output.isOf(relation)) {
       lane.noteAltered();
     }
-    if (lane.output.isOf(relation)
-        && (dropped
-            || (!lane.placement.parents().isEmpty()
-                && altered
-                    .now()
-                    .usableShape()
-                    .filter(lane.output.capture()::endsAt)
-                    .isPresent()))) {
+    if (lane.cutOff().filter(cut -> ends(lane, cut.capture(), altered)).isPresent()) {
+      lane.outliveTable();
+    }
+    if (lane.output.isStarted() && ends(lane, lane.output.capture(), altered)) {
       lane.output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }
     if (dropped && (lane.isOf(relation) || lane.output.isOf(relation))) {
@@ -97,9 +102,14 @@ final class SourceChanges {
       }
 
     } else if (!mayBeDetached(lane, altered)) {
-      if (lane.output.isOf(relation)) {
-        disown(lane);
+      if (lane.mustFinish(relation) && !lane.outlivesItsTable()) {
+        if (ends(lane, requireNonNull(lane.copy()).capture(), altered)) {
+          lane.outliveTable();
+        } else {
+          lane.endCopy();
+        }
       }
+      disown(lane, relation);
       if (lane.isOf(relation)
           && !dropped
           && altered.now().usableShape().filter(lane.table().capture()::endsAt).isEmpty()) {
@@ -118,13 +128,21 @@ final class SourceChanges {
     }
     if (dropped
         && lane.isOf(relation)
-        && lane.work().awaitsOperator()
+        && lane.nextWork().awaitsOperator()
         && lane.verdict().question().isEmpty()
         && lane.output.rows() != Rows.OWED
         && !(lane.output.count() instanceof Count.Lost)) {
       // What the operator was to decide has gone with the table.
       lane.move(Work.Step.REOPEN);
     }
+  }
+
+  /** Whether this DDL drops the captured table, or takes it out of its root. */
+  private static boolean ends(LaneState lane, Capture capture, Entry.Altered altered) {
+    return capture.shape().relation() == altered.relation()
+        && (altered.now() instanceof Description.Dropped
+            || (!lane.placement.parents().isEmpty()
+                && altered.now().usableShape().filter(capture::endsAt).isPresent()));
   }
 
   /** A change that the log announced has ended the generation already. This finds any other. */
@@ -161,19 +179,16 @@ final class SourceChanges {
       case Description.Usable(Shape shape) when hasName ->
           reshape(
               lane,
-              altered.number(),
               shape.withPriorColumns(null),
               altered.imagesChanged() || shape.wasWiderThan(known));
       case Description.Refused(_, String reason) when hasName -> {
-        if (!lane.work().awaitsOperator()) {
+        if (!lane.nextWork().awaitsOperator()) {
           lane.move(new Work.Failed(reason, true, 0));
         }
         lane.unfollow();
       }
       case Description.Usable _, Description.Refused _ -> {
-        if (!lane.outlivesDetach()) {
-          invalidate(lane);
-        }
+        invalidate(lane);
         if (hasName) {
           lane.unfollow();
         } else {
@@ -181,11 +196,8 @@ final class SourceChanges {
         }
       }
       case Description.Dropped _ -> {
-        if (outlivesItsTable(lane)) {
-          lane.outliveTable();
-        } else {
-          lane.freeze();
-        }
+        lane.outliveTable();
+        lane.noteDeparture();
         lane.note(Events.Simple.DROP);
       }
     }
@@ -197,7 +209,7 @@ final class SourceChanges {
     return !(lane.work() instanceof Work.Failed)
         && output.isStarted()
         && !lane.mayHaveLeft(relation)
-        && !lane.outlivesDetach()
+        && lane.cutOff().isEmpty()
         && !output.capture().endsAt(lane.table().capture().shape())
         && (output.isOf(relation) || output.rows() == Rows.NONE || output.rows() == Rows.OWED);
   }
@@ -210,24 +222,16 @@ final class SourceChanges {
   }
 
   /** What a table does after it has left the topic says nothing of the rows that it left there. */
-  private static void disown(LaneState lane) {
-    if (!(lane.work() instanceof Work.Retired)
+  private static void disown(LaneState lane, long relation) {
+    if (lane.output.isOf(relation)
+        && !(lane.work() instanceof Work.Retired)
         && !lane.output.rows().dropped()
-        && !lane.outlivesDetach()) {
+        && !lane.outlivesItsTable()) {
       lane.output.note(Rows.Fact.DISOWNED);
     }
   }
 
-  /** Whether its rows are to stay, and its copy has read the table already. */
-  private static boolean outlivesItsTable(LaneState lane) {
-    LaneCopy copy = lane.copy();
-    return copy != null
-        && lane.table().capture().settings().keepOnDrop()
-        && (lane.output.rows() != Rows.OWED || copy.replacing())
-        && (!copy.scans().isEmpty() || lane.isSwapping());
-  }
-
-  private static void reshape(LaneState lane, long entry, Shape logged, boolean imagesChanged) {
+  private static void reshape(LaneState lane, Shape logged, boolean imagesChanged) {
     Capture old = lane.table().capture();
     LaneOutput output = lane.output;
     Shape shape = imagesChanged ? logged : logged.withLabelsOf(old.shape().columns());
@@ -245,7 +249,7 @@ final class SourceChanges {
     if (!sameRows) {
       invalidate(lane);
     } else if (leaves && output.capture().endsAt(shape)) {
-      lane.detach(entry);
+      lane.outliveTable();
     } else if (leaves || !lane.mirrorsItsTable() || (lane.copy() != null && reorders(old, shape))) {
       lane.freeze();
     }
@@ -263,7 +267,10 @@ final class SourceChanges {
     Capture old = lane.table().capture();
     LaneOutput output = lane.output;
     if (!shape.equals(old.shape())) {
-      Capture next = old.with(shape, lane.copy() == null ? List.of() : old.chunkColumns());
+      Capture next =
+          old.with(
+              shape,
+              lane.copy() == null || !lane.mirrorsItsTable() ? List.of() : old.chunkColumns());
       lane.setTable(next);
       // The table's topic keeps the old shape for as long as it may have rows of it.
       if (fitsEmittedRows && output.isStarted() && output.capture().shape().equals(old.shape())) {
@@ -291,8 +298,12 @@ final class SourceChanges {
   /** Any rows that were emitted of the table are no longer its rows. */
   private static void invalidate(LaneState lane) {
     LaneOutput output = lane.output;
-    boolean own = output.isOf(lane.table().capture().shape().relation());
-    if (own && output.capture().settings().stopOnSchemaChange() && !lane.work().approved()) {
+    long relation = lane.table().capture().shape().relation();
+    if (lane.mustFinish(relation)) {
+      requireNonNull(lane.copy()).defer(cut -> cut.after(Rows.Fact.REWRITTEN));
+    }
+    boolean own = output.isOf(relation) && !lane.outlivesItsTable();
+    if (own && output.capture().settings().stopOnSchemaChange() && !lane.nextWork().approved()) {
       lane.stop(output.obstacle().orElse(LaneStarter.SHAPE_CHANGED));
       return;
     }

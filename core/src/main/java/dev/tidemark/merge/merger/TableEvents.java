@@ -88,6 +88,10 @@ final class TableEvents {
     add(true, name(lane) + " has a chunk read again, as Kafka has lost it from staging");
   }
 
+  void lostRows(LaneState lane) {
+    add(true, name(lane) + ": " + LaneReporter.LOST_ROWS);
+  }
+
   void lostEarly(LaneState lane) {
     add(true, name(lane) + " gets a gap, as the topic of early changes has lost records");
   }

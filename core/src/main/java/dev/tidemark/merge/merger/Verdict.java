@@ -25,6 +25,9 @@ public enum Verdict {
   /** Earlier tables of its name may have left rows, and a restore may have brought one back. */
   REPLACED(
       "its topic may keep rows of an earlier table of its name, and after a lost history nothing shows whether that is back; if it is, run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),
+  /** It is a catch-all that must leave and join again, and its deletes would precede any read. */
+  EXPOSED(
+      "another partition has left unannounced, so the topic may lack rows of this one; to have its rows deleted and then copied again, run tidemark resnapshot --delete-rows and keep the table until it is live, or leave them, with any that are out of date, by --keep-rows"),
   /** Nothing is left to ask, so they stay unless the log has taken them. */
   SETTLED(null),
   /** An operator has said that they go. */

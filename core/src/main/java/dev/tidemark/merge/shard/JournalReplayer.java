@@ -240,7 +240,7 @@ final class JournalReplayer implements AutoCloseable {
     }
   }
 
-  /** A gap or a restart ends every window, so none that is open can need what lies before one. */
+  /** A restart ends every window, so none that is open can need what lies before one. */
   private void refill(Entry entry) {
     // Positions of an earlier epoch would pass for recent ones.
     if (sequencer.epoch() == checkpoint.epoch()) {

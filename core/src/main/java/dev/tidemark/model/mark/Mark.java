@@ -211,6 +211,7 @@ public sealed interface Mark {
    * @param empties whether its rows go with it; if not, they stand
    * @param listedAfter a token from before the list that lacked the table; null if it was listed
    * @param detached whether rows are to stay of a table that has left its root and still exists
+   * @param rejoins whether it joins the same topic again, so that an operator decides on its rows
    */
   record Retire(
       Placement placement,
@@ -218,7 +219,8 @@ public sealed interface Mark {
       boolean written,
       @JsonProperty("dropped") boolean empties,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean detached)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean detached,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rejoins)
       implements ForTable {
     public Retire(
         Placement placement,
@@ -226,7 +228,7 @@ public sealed interface Mark {
         boolean written,
         boolean empties,
         @Nullable Token listedAfter) {
-      this(placement, basis, written, empties, listedAfter, false);
+      this(placement, basis, written, empties, listedAfter, false, false);
     }
 
     public Retire(Placement placement, long basis, boolean written, boolean empties) {
@@ -235,7 +237,12 @@ public sealed interface Mark {
 
     /** For a placement that its table has left. That never comes back, so nothing overtakes it. */
     public static Retire ofMove(Placement old, boolean written, boolean empties) {
-      return new Retire(old, Long.MAX_VALUE, written, empties, null, !empties);
+      return new Retire(old, Long.MAX_VALUE, written, empties, null, !empties, false);
+    }
+
+    /** As {@link #ofMove}, for a kept catch-all that another leaf's records may have hit. */
+    public static Retire ofExposed(Placement old, boolean written) {
+      return new Retire(old, Long.MAX_VALUE, written, false, null, false, true);
     }
 
     /** As {@link #ofMove}, for rows that stay although no list has shown a detach. */

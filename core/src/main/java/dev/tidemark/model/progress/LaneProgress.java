@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param droppedFrom how its table was attached when the log showed its drop. With no root, it
  *     names parents that came and went before any start. Null if there were none.
  * @param doubted whether a sink may hold keys of records that Kafka has lost
+ * @param finishing whether it emits a stored copy that takes no more changes, and then stands still
  */
 public record LaneProgress(
     Placement placement,
@@ -71,7 +72,8 @@ public record LaneProgress(
     boolean disowned,
     @Nullable Parked parked,
     @Nullable Attachment droppedFrom,
-    boolean doubted) {
+    boolean doubted,
+    boolean finishing) {
 
   /** In this state and with this error, and with no word of what came after {@code pos}. */
   public LaneProgress cutOff(long pos, TableState last, String why, boolean doubt) {
@@ -110,7 +112,8 @@ public record LaneProgress(
         true,
         null,
         null,
-        true);
+        true,
+        false);
   }
 
   /** For a lane that has ended. */
@@ -154,7 +157,8 @@ public record LaneProgress(
         disowned && last != TableState.RETIRED,
         null,
         droppedFrom,
-        doubt);
+        doubt,
+        false);
   }
 
   /**
@@ -195,7 +199,8 @@ public record LaneProgress(
         disowned || (before != null && before.owesOldKeys()),
         new Parked(bytes, state),
         droppedFrom,
-        doubted);
+        doubted,
+        finishing);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */

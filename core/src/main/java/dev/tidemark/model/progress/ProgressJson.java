@@ -152,6 +152,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean doubted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean finishing,
       @Nullable ParkedReport parked,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
@@ -213,6 +214,7 @@ public final class ProgressJson {
           lane.freshSeq(),
           lane.disowned(),
           lane.doubted(),
+          lane.finishing(),
           parked == null ? null : new ParkedReport(parked.bytes(), parked.state()),
           placement.shared(),
           lane.paused(),
@@ -297,7 +299,8 @@ public final class ProgressJson {
           disowned,
           parked == null ? null : new LaneProgress.Parked(parked.bytes(), parked.state()),
           droppedFrom,
-          doubted);
+          doubted,
+          finishing);
     }
   }
 }

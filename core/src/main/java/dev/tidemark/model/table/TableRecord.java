@@ -57,6 +57,8 @@ public record TableRecord(
     DELETE,
     /** They stay, and should equal the table at its detach. */
     KEEP,
+    /** They may be the only copy, so an operator says whether they go before it is read again. */
+    ASK,
     /** They stay as they are, and no list has shown a detach. */
     ABANDON
   }

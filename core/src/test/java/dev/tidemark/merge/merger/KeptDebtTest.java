@@ -2,7 +2,6 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -26,7 +25,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a lost history, a leaf under "keep" gives up its rows only for a stored copy. */
 @ParameterizedClass
@@ -121,7 +122,6 @@ class KeptDebtTest {
   }
 
   @Test
-  @KnownIssue("kept rows that have gone for a copy are lost if that is cut short before a drop")
   void aStoredCopyOutlastsAGap() {
     start(false);
     Mark.Scanned scan = shard.scan();
@@ -134,6 +134,126 @@ class KeptDebtTest {
     shard.fold(scan);
 
     assertThat(shard.lane().digest().rows()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gap", "resnapshot", "fresh", "rewrite", "start", "refusal", "namesake"})
+  void whateverComesTakesEffectAfterIt(String what) {
+    start(false);
+    Mark.Scanned scan = shard.scan();
+    Entry row = new Entry.Row(1, 7, kept().shape().layout(), null, Samples.image("1"));
+    shard.commit(row);
+    long before = shard.pos;
+    switch (what) {
+      case "gap" -> shard.merger.gap(shard.pos, shard.pos += 50);
+      case "resnapshot" -> shard.mark(new Mark.Resnapshot(LEAF));
+      case "fresh" -> shard.mark(new Mark.FreshCopy(LEAF, 0, false, List.of(), null));
+      case "rewrite" ->
+          shard.commit(new Entry.Altered(1, 7, new Description.Usable(kept().shape()), true));
+      case "start" -> shard.mark(shard.startOf(kept()));
+      case "refusal" -> shard.mark(new Mark.Refuse(LEAF, shard.pos, "no grant", true, 7));
+      default -> replaceTable();
+    }
+    shard.commit(row);
+    long after = shard.pos;
+    shard.mark(new Mark.PauseAll(true));
+    shard.reopen();
+    for (long pos : List.of(before, after)) {
+      shard.merger.restore(new Entry.Begin(pos, pos, 7));
+      shard.merger.restore(row);
+    }
+    assertThat(shard.lane().finishing()).isTrue();
+    assertThat(shard.merger.copies()).singleElement().returns(true, CopyView::readable);
+    finish(scan);
+
+    assertThat(shard.lane())
+        .returns(
+            what.equals("refusal") ? TableState.FAILED : TableState.PENDING, LaneProgress::state)
+        .returns(what.equals("refusal") ? "no grant" : null, LaneProgress::error)
+        .returns(1L, lane -> lane.digest().rows());
+  }
+
+  @Test
+  void aDropAfterTheCutOffIsAnnounced() {
+    start(false);
+    Mark.Scanned scan = shard.scan();
+    shard.mark(new Mark.Resnapshot(LEAF));
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    finish(scan);
+    assertRetiresWithAnError();
+  }
+
+  @Test
+  void soIsOneAfterASecondLostHistoryHasTakenTheStoredCopy() {
+    start(false);
+    shard.scan();
+    Debt debt = new Debt(kept(), shard.lane(), new Abandoned(1, null, false, 0));
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 9000));
+    assertRetiresWithAnError();
+  }
+
+  @Test
+  void andOneWhoseNameIsTakenBeforeItRetires() {
+    start(false);
+    replaceTable();
+    assertThat(shard.merger.takeEvents()).anyMatch(TableEvent::warning);
+    shard.mark(shard.startOf(namesake()));
+    shard.reopen();
+
+    assertThat(shard.lane().error()).startsWith("a table of this name went while it was not live");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCatchAllAsksBeforeItDeletesToJoinAgain(boolean keepsRows) {
+    start(false);
+    finish(shard.scan());
+    shard.insert(kept());
+    shard.records.clear();
+    shard.mark(Mark.Retire.ofExposed(LEAF, true));
+    assertThat(shard.lane().error()).endsWith("--keep-rows");
+    assertThat(shard.records).isEmpty();
+    shard.mark(new Mark.Resnapshot(LEAF, keepsRows));
+    shard.mark(Mark.Retire.ofExposed(LEAF, true));
+
+    assertThat(shard.lane().state()).isNotEqualTo(TableState.FAILED);
+    assertThat(!shard.lane().retracting() && shard.records.isEmpty()).isEqualTo(keepsRows);
+  }
+
+  @Test
+  void anotherLanesFailedRepairLeavesItsBase() {
+    start(false);
+    shard.mark(new Mark.OutputLost(LEAF, shard.lane().generation()));
+    shard.mark(shard.startOf(kept()));
+    finish(shard.scan());
+
+    assertThat(shard.lane().seq()).isBetween(5000L, 5001L);
+  }
+
+  private void assertRetiresWithAnError() {
+    shard.mark(new Mark.Retire(LEAF, shard.pos, true, false, new Token(shard.pos + 1, List.of())));
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error()).startsWith("it was dropped while it was not live");
+  }
+
+  private void replaceTable() {
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    shard.mark(new Mark.Created(namesake(), false, false, false, null));
+  }
+
+  private Capture namesake() {
+    Shape old = kept().shape();
+    return kept()
+        .with(
+            new Shape(LEAF.table(), 8, old.layout(), old.columns(), old.key(), List.of()),
+            List.of());
+  }
+
+  private void finish(Mark.Scanned scan) {
+    if (format == Format.DEBEZIUM) {
+      endDeletes();
+    }
+    shard.fold(scan);
   }
 
   private void start(boolean doubted) {

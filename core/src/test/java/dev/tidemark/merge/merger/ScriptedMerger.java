@@ -68,7 +68,12 @@ public final class ScriptedMerger extends MutedOutput {
             lane.placement(),
             generation,
             1,
-            new Token(pos + 1, List.of()),
+            merger.copies().stream()
+                .filter(CopyView::finishing)
+                .flatMap(copy -> copy.scans().stream())
+                .map(Mark.Scanned::token)
+                .findFirst()
+                .orElse(new Token(pos + 1, List.of())),
             Chunk.of(Range.ALL),
             List.of(Staged.NOTHING),
             lane.frozen() != null,

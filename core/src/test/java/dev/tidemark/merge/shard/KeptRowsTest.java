@@ -317,6 +317,8 @@ class KeptRowsTest {
     List<Staged> none = List.of(Staged.NOTHING);
     shard.mark(
         new Mark.High(PLACEMENT, table.generation, 1, table.token, part, none, false, false));
+    shard.mark(new Mark.GiveUp(PLACEMENT, 1));
+    shard.mark(new Mark.GiveUp(PLACEMENT, 1));
     startANamesake();
 
     assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);

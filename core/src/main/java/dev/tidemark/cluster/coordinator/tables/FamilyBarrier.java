@@ -148,6 +148,9 @@ final class FamilyBarrier {
   private static boolean lags(LaneProgress lane) {
     return lane.state() != TableState.LIVE
         && lane.state() != TableState.COPYING
-        && (lane.digest().rows() != 0 || lane.disowned() || lane.parked() != null);
+        && (lane.digest().rows() != 0
+            || lane.disowned()
+            || lane.finishing()
+            || lane.parked() != null);
   }
 }

@@ -98,6 +98,13 @@ record MovePlanner(
       return Leaving.ABANDON;
     }
     Admission admission = record.admission();
+    if (table.attachment().catchAll()
+        && placed.family()
+        && destination.family()
+        && record.isSettled(table.relation(), table.parents(), table.attachment())
+        && Retirements.keeps(config, record, lanes)) {
+      return Leaving.ASK;
+    }
     Attachment was = admission == null ? null : admission.attachment();
     // With no start on record, any rows are those of an earlier table of its name.
     boolean leftItsRoot =

@@ -197,8 +197,11 @@ final class Moves {
 
   private Mark retire(Placement old, TableRecord record) {
     boolean written = PendingTable.written(progress.lanes(old));
-    return record.leaving() == TableRecord.Leaving.ABANDON
-        ? Mark.Retire.ofAbandoned(old, written)
-        : Mark.Retire.ofMove(old, written, record.leaving() != TableRecord.Leaving.KEEP);
+    return switch (record.leaving()) {
+      case ABANDON -> Mark.Retire.ofAbandoned(old, written);
+      case ASK -> Mark.Retire.ofExposed(old, written);
+      case KEEP -> Mark.Retire.ofMove(old, written, false);
+      case null, default -> Mark.Retire.ofMove(old, written, true);
+    };
   }
 }

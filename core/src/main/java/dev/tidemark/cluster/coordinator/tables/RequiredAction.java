@@ -38,12 +38,15 @@ enum RequiredAction {
   }
 
   /**
-   * Only an operator's resnapshot ends such a failure, and a retraction turns pending by itself.
+   * Only an operator's resnapshot ends such a failure, and a retraction or a copy that is cut off
+   * turns pending by itself.
    */
   private static boolean isBusy(List<LaneProgress> lanes) {
     return lanes.stream()
-        .anyMatch(
-            lane -> (lane.state() == TableState.FAILED && !lane.retry()) || lane.retracting());
+        .anyMatch(lane ->
+            (lane.state() == TableState.FAILED && !lane.retry())
+                || lane.retracting()
+                || lane.finishing());
   }
 
   /** After the loss of one shard, its lane deletes its rows while the other is only repaired. */

@@ -44,7 +44,8 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
             PendingTable.written(lanes),
             empties,
             gone ? listedAfter : null,
-            gone && exists && !empties));
+            gone && exists && !empties,
+            false));
   }
 
   /**
