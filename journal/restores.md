@@ -23,7 +23,7 @@ It costs one more record and one more opening for each shard. `RestoreUnderAComm
 The source's slot is what shows that Kafka went back, and a restored source cannot.
 
 **The source goes back further.** That stops the pipeline, and looked like a restore of the source alone. But no Kafka is restored without a restart, and each stored batch has its leader's epoch.
-If the journal's last batches are of the present leaders, Kafka is intact. If a relay has accepted the source's present run, the slot has vouched.
+If the journal's first batches are of the present leaders, Kafka is intact, as trimming leaves one that was merged. (The last ones were used at first, but a relay appends to a restored journal.) If a relay has accepted the source's present run, the slot has vouched.
 With neither, and a `debezium` table, the command refuses until it has `--kafka-restored` or `--kafka-intact`, and `"restart"` waits. Before Kafka 4.0 a restart need not raise the epoch, so there it always asks.
 
 | turned down | why |
@@ -58,7 +58,19 @@ Now `Doubts` gives each kept lane's debt a `Verdict`, and the lane stops for `re
 | Have `new-epoch` refuse until each table is named | It holds up all tables for one, needs the answer stored, and misses DDL between the command and the first start. |
 
 It asks needlessly about a `debezium` name whose rows a rename had deleted, as no report says so, and about each kept `debezium` table at a second restore from a dump.
-A table that was both made and dropped in what the restore undid keeps its rows. **That is still open.** Asking about all would stop every table that was ever dropped at each `pg_upgrade`.
-It would do to ask where the database has the same identity, and the table's last report lies above the last confirmation that the source knows of. That is not built.
 The simulator found one bug of the stop, in 1 of 800 runs with partitions: a namesake that came before the answer `--keep-rows` missed the base, and used a `seq` again (`ForgivenDebtTest`).
 `NewEpochIT.keptTablesThatARestoreMayHaveUndoneAskWhetherTheirRowsStay` has each case. Its first form showed a coordinator that began a move on the restored source before the relay had halted it, so such a move asks too.
+
+### A table that came and went in what was undone
+
+Its lane was retired, and mostly forgotten, so nothing asked. The source's own sequences say which epoch and position it had confirmed, and a backup, a dump and `pg_upgrade` all carry them.
+Each lane whose last report leaves rows and lies above that comes back with a debt, and asks (`Undone`). For a detached partition the move is reopened, so its siblings wait as at any departure.
+
+| turned down | why |
+|---|---|
+| Ask about every dropped table | Each `pg_upgrade` would stop them all. It is what happens if the source has no such record, or `new-epoch` was cut short. |
+| Ask only where the database has the same identity | A restore from a dump undoes tables too. |
+
+The question is also in the table's record, with the epoch's base. So a second loss asks again, unless the lane has reached that base or has retired since.
+`NewEpochIT.soDoThoseThatCameAndWentInWhatItUndidEvenAfterASecondLoss` found one more hole: a forgotten `debezium` table that was back went live without asking. It now comes back in the same way.
+`pg_dump` reads sequences outside its snapshot. So the rows of a table that was made and dropped while the dump ran stay, as if the dump had begun after it.

@@ -54,7 +54,8 @@ record Debts(
     report
         .lanes()
         .forEach(lane ->
-            debts.put(lane.placement().id(), of(lane.placement(), lane.lane(), lane, false)));
+            debts.put(
+                lane.placement().id(), of(lane.placement(), lane.lane(), lane, report.epoch())));
     records.values().stream()
         .filter(record -> !record.isBuried())
         .flatMap(record -> record.placements().stream())
@@ -62,12 +63,11 @@ record Debts(
         .forEach(table ->
             debts.computeIfAbsent(
                 table.id(),
-                _ -> of(table, table.shards().indexOf(report.shard()), null, report.epoch() == 0)));
+                _ -> of(table, table.shards().indexOf(report.shard()), null, report.epoch())));
     return debts.values().stream().flatMap(Optional::stream).toList();
   }
 
-  private Optional<Debt> of(
-      Placement table, int lane, @Nullable LaneProgress last, boolean isUnreported) {
+  private Optional<Debt> of(Placement table, int lane, @Nullable LaneProgress last, int epoch) {
     TableName name = table.table();
     TableRecord record = records.getOrDefault(name, TableRecord.of(table, false));
     List<LaneProgress> lanes = Stream.ofNullable(last).toList();
@@ -78,7 +78,18 @@ record Debts(
             : last.settings();
     boolean owes;
     Verdict verdict = Verdict.OPEN;
-    if (table.version() < record.placement().version()) {
+    boolean hasLeft = table.version() < record.placement().version();
+    Optional<Verdict> unanswered =
+        Doubts.unanswered(record, table, last).filter(_ -> config.includes(name));
+    boolean undone =
+        last != null
+            && doubts.mayBeUndone(epoch, last)
+            && Undone.getsNoStart(config, table, hasLeft, present);
+    if (undone || unanswered.isPresent()) {
+      verdict = undone ? Verdict.VANISHED : unanswered.orElseThrow();
+      owes = true;
+      settings = settings.withKeepOnDrop(true);
+    } else if (hasLeft) {
       owes = !retired && (record.leaving() != null || !settings.keepOnDrop());
       // A coordinator can see a restored source, and begin a move, before a relay halts it.
       if (settings.keepOnDrop() && record.leaving() == TableRecord.Leaving.KEEP) {
@@ -108,11 +119,11 @@ record Debts(
     }
     // Only a report can show that the topic of a started table is whole.
     boolean doubted =
-        wentBack || (last == null ? isUnreported && record.admission() != null : last.doubted());
+        wentBack || (last == null ? epoch == 0 && record.admission() != null : last.doubted());
     // Nothing says where the rows of a table that has retired begin.
     Abandoned owed =
-        verdict == Verdict.VANISHED && present.contains(name)
-            ? new Abandoned(1, null, false, 0)
+        undone || (verdict == Verdict.VANISHED && (present.contains(name) || hasLeft || retired))
+            ? new Abandoned(hasLeft ? table.baseSeq() + 1 : 1, null, false, 0)
             : owed(
                 last,
                 earlier.keptIn(lane),

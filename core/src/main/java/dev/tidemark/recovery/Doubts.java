@@ -3,12 +3,15 @@ package dev.tidemark.recovery;
 import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Session.Relayed;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +20,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasItsSource whether the source is known not to have been restored
  * @param names of all the source's tables, by relation
+ * @param relayed what no restore has undone
  */
-record Doubts(boolean hasItsSource, Map<Long, TableName> names) {
+record Doubts(boolean hasItsSource, Map<Long, TableName> names, Relayed relayed) {
+  /** Whether this lane has retired with its rows, and the source may be from before that. */
+  boolean mayBeUndone(int epoch, LaneProgress last) {
+    return !hasItsSource
+        && last.state() == TableState.RETIRED
+        && last.settings() != null
+        && last.leavesRows()
+        && !relayed.has(epoch, last.generation());
+  }
+
+  /** The question of an earlier loss, unless the lane shows that it was answered. */
+  static Optional<Verdict> unanswered(
+      TableRecord record, Placement table, @Nullable LaneProgress last) {
+    return record
+        .questionOf(table)
+        .filter(asked ->
+            last == null
+                || (last.seq() < asked.seqBase()
+                    && (last.state() != TableState.RETIRED || last.settings() != null)))
+        .map(asked -> asked.ofEarlierTables() ? Verdict.REPLACED : Verdict.VANISHED);
+  }
+
   /** For a name that the source lacks. */
   Verdict ofAbsent(TableRecord record, @Nullable LaneProgress last) {
     boolean dropped =

@@ -1,5 +1,7 @@
 package dev.tidemark.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -8,6 +10,7 @@ import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.relay.WrongSourceException;
 import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.merge.shard.BlankShard;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
@@ -15,15 +18,17 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
-import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.TableRecord.Question;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,7 +97,9 @@ public final class NewEpoch {
     }
     List<Integer> shards =
         whole ? IntStream.range(0, remains.shards()).boxed().toList() : shown.shards();
-    List<ShardProgress> reports = shards.stream().map(this::fence).toList();
+    List<ShardProgress> fenced = shards.stream().map(this::fence).toList();
+    Undone undone = survey.undone(doubts);
+    List<ShardProgress> reports = fenced.stream().map(undone::in).toList();
     List<LaneProgress> lanes = reports.stream().flatMap(one -> one.lanes().stream()).toList();
     History history = halted.history();
     long stored =
@@ -108,7 +115,7 @@ public final class NewEpoch {
       placeForgotten(turn, included.values());
     }
     if (whole && !doubts.hasItsSource()) {
-      exhume(turn, included.keySet());
+      exhume(turn, included.keySet(), Set.copyOf(undone.tables()));
     }
     Debts debts =
         new Debts(
@@ -118,6 +125,7 @@ public final class NewEpoch {
     owed.forEach(debt -> present.add(debt.capture().name()));
     // A rebuilt catalog takes any table with a last report for buried.
     turn.add(owed.stream().map(debt -> new Catalog.Route(0, debt.capture().placement())).toList());
+    recordQuestions(turn, owed, seqBase);
     Endings endings = new Endings(shards, present, shapes, owed);
     turn.confirm();
     if (!shown.absent().isEmpty()) {
@@ -174,15 +182,39 @@ public final class NewEpoch {
             .toList());
   }
 
-  /** A restore can bring back a table whose kept rows no truncate would take away. */
-  private void exhume(Turn turn, Set<TableName> present) {
+  /** A restore can undo a kept table, or bring back one whose rows no truncate would take away. */
+  private void exhume(Turn turn, Set<TableName> present, Set<TableName> undone) {
     turn.add(
         catalog.allTombstones().values().stream()
-            .filter(Tombstone::leavesRows)
+            .filter(dead -> {
+              TableName name = dead.placement().table();
+              return undone.contains(name)
+                  || (dead.leavesRows()
+                      && present.contains(name)
+                      && !survey.config().table(name).format().hasTruncate());
+            })
             .map(dead -> new Catalog.Route(0, dead.placement()))
-            .filter(route -> present.contains(route.table()))
-            .filter(route -> !survey.config().table(route.table()).format().hasTruncate())
             .toList());
+  }
+
+  private static void recordQuestions(Turn turn, List<Debt> owed, long seqBase) {
+    Map<TableName, List<Question>> questions = new TreeMap<>();
+    for (Debt debt : owed) {
+      if (debt.verdict() == Verdict.VANISHED || debt.verdict() == Verdict.REPLACED) {
+        questions
+            .computeIfAbsent(debt.capture().name(), _ -> new ArrayList<>())
+            .add(
+                new Question(
+                    debt.capture().placement(), seqBase, debt.verdict() == Verdict.REPLACED));
+      }
+    }
+    turn.update(
+        questions.keySet(),
+        (name, last) ->
+            last == null
+                ? null
+                : requireNonNull(questions.get(name)).stream()
+                    .reduce(last, TableRecord::asking, (_, later) -> later));
   }
 
   private Optional<Binding> bindingOf(Prospect shown) {

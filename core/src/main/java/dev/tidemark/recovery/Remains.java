@@ -24,7 +24,7 @@ public interface Remains {
     return false;
   }
 
-  /** Whether Kafka may have restarted since the journal's last batches, as any restore needs. */
+  /** Whether Kafka may have restarted since the last merged batches, as any restore needs. */
   default boolean mayHaveRestarted() {
     return false;
   }

@@ -74,6 +74,9 @@ public record Survey(Config config, Remains remains, Session session) {
         replaced.add(name);
       }
     });
+    undone(doubts).tables().stream()
+        .filter(name -> !undecided.contains(name))
+        .forEach(undecided::add);
     List<TableName> copied =
         shards.isEmpty()
             ? List.copyOf(included.keySet())
@@ -122,8 +125,21 @@ public record Survey(Config config, Remains remains, Session session) {
 
   /** Only until the epoch has been raised. */
   Doubts doubts() {
+    // Such a run has told the source of its epoch, perhaps before it recorded its questions.
+    boolean isCutShort =
+        binding().filter(bound -> bound.history().isNew() && bound.halt().isPresent()).isPresent();
     return new Doubts(
-        hasItsSource(), session.list().stream().collect(toMap(Listing::relation, Listing::name)));
+        hasItsSource(),
+        session.list().stream().collect(toMap(Listing::relation, Listing::name)),
+        isCutShort ? Session.Relayed.NOTHING : session.relayed());
+  }
+
+  Undone undone(Doubts doubts) {
+    List<ShardProgress> all =
+        doubts.hasItsSource()
+            ? List.of()
+            : Stream.concat(remains.catalog().endings().stream(), reports().stream()).toList();
+    return Undone.among(all, config, included().keySet(), doubts);
   }
 
   /** Whether a relay has accepted this very run of the source, so that no restore has followed. */

@@ -89,6 +89,20 @@ public interface Session extends AutoCloseable {
     return 0;
   }
 
+  /** How much of what was relayed this copy of the database is known to have. */
+  default Relayed relayed() {
+    return Relayed.NOTHING;
+  }
+
+  /** All of the earlier epochs, and this one up to {@code pos}, perhaps of another server's log. */
+  record Relayed(int epoch, long pos) {
+    public static final Relayed NOTHING = new Relayed(0, 0);
+
+    public boolean has(int otherEpoch, long otherPos) {
+      return otherEpoch != 0 && (otherEpoch < epoch || (otherEpoch == epoch && otherPos <= pos));
+    }
+  }
+
   /** The time by the source's clock, since 1970. Zero if it does not tell. */
   default long wallMillis() {
     return 0;

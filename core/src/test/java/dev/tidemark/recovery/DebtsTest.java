@@ -2,7 +2,6 @@ package dev.tidemark.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.Verdict;
@@ -13,9 +12,9 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Session.Relayed;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,7 +34,7 @@ class DebtsTest {
             Set.of(),
             Map.of(),
             false,
-            new Doubts(true, Map.of()));
+            new Doubts(true, Map.of(), Relayed.NOTHING));
 
     assertThat(debts.of(REPORT))
         .hasSize(count)
@@ -56,7 +55,9 @@ class DebtsTest {
             Map.of(),
             false,
             new Doubts(
-                hasItsSource, listed ? Map.of(KEPT.shape().relation(), former.name()) : Map.of()));
+                hasItsSource,
+                listed ? Map.of(KEPT.shape().relation(), former.name()) : Map.of(),
+                Relayed.NOTHING));
 
     assertThat(debts.of(REPORT))
         .filteredOn(debt -> debt.capture().name().equals(KEPT.name()))
@@ -64,9 +65,9 @@ class DebtsTest {
         .containsExactly(Verdict.VANISHED);
   }
 
-  @Test
-  @KnownIssue("a kept table's rows stay although a restore has undone both it and its drop")
-  void soDoesOneWhoseDropTheRestoreHasUndoneToo() {
+  @ParameterizedTest
+  @CsvSource({"0, 0, 1", "1, -1, 1", "1, 0, 0", "2, -1, 0"})
+  void soDoesOneWhoseDropTheRestoreHasUndoneToo(int epoch, long beyondTheDrop, int count) {
     LaneProgress dropped = Samples.live(KEPT, 5).cutOff(100, TableState.RETIRED, "", false);
     Debts debts =
         new Debts(
@@ -75,9 +76,29 @@ class DebtsTest {
             Set.of(),
             Map.of(),
             false,
-            new Doubts(false, Map.of()));
+            new Doubts(false, Map.of(), new Relayed(epoch, dropped.generation() + beyondTheDrop)));
 
-    assertThat(debts.of(ShardProgress.ending(0, 1, 100, 0, dropped))).isNotEmpty();
+    assertThat(debts.of(ShardProgress.ending(0, 1, 100, 0, dropped)))
+        .hasSize(count)
+        .allMatch(debt -> debt.verdict() == Verdict.VANISHED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, false, VANISHED", "1000, true, REPLACED", "1, false, UNWATCHED"})
+  void aQuestionOutlastsASecondLossUntilItIsAnswered(long base, boolean earlier, Verdict verdict) {
+    TableRecord back =
+        TableRecord.of(KEPT.placement(), false)
+            .asking(new TableRecord.Question(KEPT.placement(), base, earlier));
+    Debts debts =
+        new Debts(
+            config("public.*", "keep"),
+            Map.of(back.name(), back),
+            Set.of(back.name()),
+            Map.of(),
+            false,
+            new Doubts(true, Map.of(), Relayed.NOTHING));
+
+    assertThat(debts.of(REPORT)).extracting(Debt::verdict).containsExactly(verdict);
   }
 
   private static Config config(String section, String onDrop) {

@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Shape;
@@ -51,6 +52,12 @@ final class SimulatedSession implements Session, Protection {
   @Override
   public long boot() {
     return connection.call(() -> 1L + database.crashes);
+  }
+
+  @Override
+  public Relayed relayed() {
+    return connection.call(
+        () -> new Relayed(Catalog.epochOf(database.catalogReach), database.confirmedByTail));
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
-/** What the journal's last batches show of the time since they were written. */
+/** What the journal's first and last batches show of the time since they were written. */
 record JournalEnds(BrokerClientPool brokerClients, Topics topics) {
   boolean hasOneOf(long boot) {
     return exists()
@@ -21,6 +21,10 @@ record JournalEnds(BrokerClientPool brokerClients, Topics topics) {
                 .isPresent());
   }
 
+  /**
+   * A relay appends to a restored journal, and only a merger finds the hole. So this goes by the
+   * first batch, as trimming always leaves one that has been merged.
+   */
   boolean mayHaveNewLeaders() {
     return !exists() || any(Fetches::mayHaveNewLeader);
   }

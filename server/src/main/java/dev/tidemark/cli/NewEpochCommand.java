@@ -117,7 +117,7 @@ final class NewEpochCommand implements Runnable {
         "Set to keep their rows, and emptied although another table may have taken the name:",
         prospect.replaced());
     list(
-        "Gone from the source, and stopped until resnapshot --keep-rows or --delete-rows:",
+        "Set to keep their rows, and stopped until resnapshot --keep-rows or --delete-rows:",
         prospect.undecided());
     list("Kept or no longer included, and left as they are:", prospect.absent());
     list("Set to stop at a change of schema, and copied with other columns:", prospect.reshaped());

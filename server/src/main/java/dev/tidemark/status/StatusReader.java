@@ -88,12 +88,13 @@ public final class StatusReader implements AutoCloseable {
 
   /** A table that moves waits for its old lanes, so those are the ones to show and to command. */
   private Placement inUse(TableRecord table) {
-    Placement first = table.placements().getFirst();
-    return table.leaving() != null
-            && pipeline.progress().lanes(first).stream()
-                .anyMatch(lane -> lane.state() != TableState.RETIRED)
-        ? first
-        : table.placement();
+    return table.placements().stream()
+        .filter(one ->
+            one.equals(table.placement())
+                || pipeline.progress().lanes(one).stream()
+                    .anyMatch(lane -> lane.state() != TableState.RETIRED))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Override

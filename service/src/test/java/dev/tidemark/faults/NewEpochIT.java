@@ -3,6 +3,7 @@ package dev.tidemark.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.testing.BrokerBackup;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -153,6 +155,11 @@ class NewEpochIT {
     kafka.putBack();
     assertThat(Recovery.awaitHalt(rig)).contains("source was restored");
     assertThat(rig.run("new-epoch", "--yes").err()).contains("--kafka-restored", "--kafka-intact");
+    // As if a relay had appended to the restored journal, and no merger had read that.
+    for (int shard = 0; shard < 2; shard++) {
+      topics.send(new ProducerRecord<>(Rig.NAME + "._journal", shard, null, "a batch"));
+    }
+    assertThat(rig.run("new-epoch", "--yes").err()).contains("--kafka-restored");
     assertThat(rig.run("new-epoch", "--kafka-intact").out()).doesNotContain("answer", "Sinks may");
     assertThat(Recovery.awaitHalt(rig)).contains("source was restored");
     rig.run("new-epoch", "--yes", "--kafka-restored").succeeded();
@@ -238,18 +245,96 @@ class NewEpochIT {
     rig.run("verify").succeeded();
   }
 
+  @Test
+  void soDoThoseThatCameAndWentInWhatItUndidEvenAfterASecondLoss() {
+    create("old_before", "old_back", "old_leaf");
+    source.execute(
+        "CREATE TABLE root (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE day_rest PARTITION OF root FOR VALUES FROM (10) TO (20)",
+        "ALTER TABLE day_rest REPLICA IDENTITY FULL",
+        "INSERT INTO root VALUES (10)");
+    start();
+    source.execute("DROP TABLE old_before");
+    awaitForgotten("old_before");
+    awaitLive();
+    awaitConfirmation();
+    source.execute(
+        "SELECT %s.note_slot(false)"
+            .formatted(
+                source.query(
+                    "SELECT pronamespace::regnamespace FROM pg_proc WHERE proname = 'note_slot'")));
+    Path backup = rig.directory().resolve("source-backup");
+    source.execute("CHECKPOINT");
+    source.crash();
+    Programs.copy(source.dataDirectory(), backup);
+    source.resume();
+    awaitLive();
+    create("kept", "old_made", "old_wanted");
+    source.execute(
+        "INSERT INTO old_back VALUES (3)",
+        "ALTER TABLE root ATTACH PARTITION old_leaf FOR VALUES FROM (0) TO (10)");
+    awaitLive();
+    source.execute(
+        "ALTER TABLE root DETACH PARTITION old_leaf",
+        "DROP TABLE kept, old_made, old_wanted, old_back");
+    awaitLive();
+    awaitForgotten("kept", "old_made", "old_wanted", "old_back");
+    assertThat(keysDownstream("root")).containsExactly(1L, 2L, 10L);
+    rig.killNodes();
+    source.crash();
+    Programs.copy(backup, source.dataDirectory());
+    source.resume();
+    rig.startNodes();
+    Recovery.awaitHalt(rig);
+    assertThat(rig.run("new-epoch", "--yes").succeeded().out())
+        .contains("old_made")
+        .doesNotContain("old_before");
+    awaitQuestion("public.old_back", "--keep-rows");
+    rig.killNodes();
+    topics.delete(Rig.NAME + "._checkpoints");
+    rig.startNodes();
+    Recovery.awaitHalt(rig);
+    rig.run("new-epoch", "--yes").succeeded();
+
+    answer("--keep-rows", "old_wanted");
+    answer("--delete-rows", "kept", "old_made", "old_back", "old_leaf");
+    awaitLive();
+
+    assertThat(ops(records("kept"))).endsWith("truncate");
+    assertThat(keysDownstream("old_made")).isEmpty();
+    assertThat(keysDownstream("root")).containsExactly(10L);
+    for (String table : List.of("old_before", "old_wanted", "old_back", "old_leaf")) {
+      assertThat(keysDownstream(table)).as(table).containsExactly(1L, 2L);
+    }
+    rig.run("verify").succeeded();
+  }
+
+  private Stream<LaneProgress> lanes() {
+    return rig.watch().shards().stream().flatMap(shard -> shard.lanes().stream());
+  }
+
+  private void awaitForgotten(String... tables) {
+    rig.watch()
+        .await(
+            "they are forgotten",
+            () ->
+                lanes()
+                    .noneMatch(lane -> List.of(tables).contains(lane.placement().table().table())));
+  }
+
+  private void awaitQuestion(String name, String option) {
+    rig.watch()
+        .await(
+            name + " asks",
+            () ->
+                lanes()
+                    .filter(lane -> lane.placement().table().toString().equals(name))
+                    .anyMatch(lane -> String.valueOf(lane.error()).contains(option)));
+  }
+
   private void answer(String option, String... tables) {
     List<String> names = Stream.of(tables).map(table -> "public." + table).toList();
-    for (String name : names) {
-      rig.watch()
-          .await(
-              name + " asks",
-              () ->
-                  rig.watch().shards().stream()
-                      .flatMap(shard -> shard.lanes().stream())
-                      .filter(lane -> lane.placement().table().toString().equals(name))
-                      .anyMatch(lane -> String.valueOf(lane.error()).contains(option)));
-    }
+    names.forEach(name -> awaitQuestion(name, option));
     rig.run("resnapshot", Stream.concat(Stream.of(option), names.stream()).toArray(String[]::new))
         .succeeded();
   }

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -166,6 +167,11 @@ public interface Catalog extends GateStore {
   /** Of every name that has been buried. This may take seconds, so it is for commands. */
   default Map<TableName, Tombstone> allTombstones() {
     return tombstones();
+  }
+
+  /** Of each lane that has ended, the latest last. It too is for commands. */
+  default List<ShardProgress> endings() {
+    return List.of();
   }
 
   /**

@@ -50,7 +50,9 @@ final class LaneRetirer {
     return output.isInherited()
         && output.rows() != Rows.OWED
         && lane.verdict() != Verdict.DELETE
-        && (!retire.empties() || (output.keepsOnDrop() && !output.isStarted() && !retire.moves()));
+        && (!retire.empties()
+            || lane.verdict() == Verdict.VANISHED
+            || (output.keepsOnDrop() && !output.isStarted() && !retire.moves()));
   }
 
   private static void settle(LaneState lane, Mark.Retire retire) {

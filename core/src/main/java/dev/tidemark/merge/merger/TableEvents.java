@@ -73,6 +73,12 @@ final class TableEvents {
                       before.state() == TableState.REPAIRING ? "repair" : "copy",
                       lane.output.emitter.save().digest().rows());
           case Work.Failed failed -> "has failed: " + failed.reason();
+          case Work.Retired _
+              when entry instanceof Entry.Marked(long _, Mark.Retire retire)
+                  && !retire.empties()
+                  && lane.output.isStarted()
+                  && lane.output.rows() == Rows.NONE ->
+              "is no longer captured, and its rows are deleted downstream";
           case Work.Retired _ ->
               entry instanceof Entry.Marked(long _, Mark.Retire retire) && !retire.empties()
                   ? "is no longer captured and its output stands, as " + whyItStands(retire)

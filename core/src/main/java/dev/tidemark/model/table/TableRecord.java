@@ -3,7 +3,9 @@ package dev.tidemark.model.table;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlier the placements that it has left, one for each topic; the latest last
  * @param leaving what becomes of the rows of the latest of those, while it may still have lanes
  * @param tombstone where the name's next lanes go on from
+ * @param questions those that lost histories have raised, one for each placement
  */
 public record TableRecord(
     int version,
@@ -30,7 +33,18 @@ public record TableRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Admission admission,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Placement> earlier,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Leaving leaving,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone tombstone) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone tombstone,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Question> questions) {
+
+  /**
+   * An operator must say whether a placement's kept rows stay. Its checkpoint has that too, but can
+   * be lost first.
+   *
+   * @param seqBase a lane that has reached this has had its answer
+   * @param ofEarlierTables whether it spares the rows of the last table of the name
+   */
+  public record Question(Placement placement, long seqBase, boolean ofEarlierTables) {}
 
   /**
    * The rows in the table's topic are of this relation, attached like this.
@@ -66,7 +80,16 @@ public record TableRecord(
   /** For a name that has none yet. */
   public static TableRecord of(Placement placement, boolean first) {
     return new TableRecord(
-        0, placement, List.of(), placement.parents(), first, null, List.of(), null, null);
+        0,
+        placement,
+        List.of(),
+        placement.parents(),
+        first,
+        null,
+        List.of(),
+        null,
+        null,
+        List.of());
   }
 
   public TableName name() {
@@ -107,19 +130,62 @@ public record TableRecord(
 
   /** The placements that may have lanes, the present one last. */
   public List<Placement> placements() {
-    return leaving == null ? List.of(placement) : List.of(earlier.getLast(), placement);
+    return leaving == null
+        ? List.of(placement)
+        : Stream.concat(
+                questions.stream()
+                    .map(Question::placement)
+                    .filter(one ->
+                        one.version() < placement.version()
+                            && one.version() != earlier.getLast().version()),
+                Stream.of(earlier.getLast(), placement))
+            .toList();
+  }
+
+  public Optional<Question> questionOf(Placement table) {
+    return questions.stream().filter(one -> one.placement().id().equals(table.id())).findFirst();
+  }
+
+  /** If it is about a placement that the table has left, that move is unfinished again. */
+  public TableRecord asking(Question question) {
+    Placement asked = question.placement();
+    boolean reopens = leaving == null && asked.version() < placement.version();
+    List<Question> all =
+        Stream.concat(
+                questions.stream().filter(one -> !one.placement().id().equals(asked.id())),
+                Stream.of(question))
+            .sorted(Comparator.comparingInt(one -> one.placement().version()))
+            .toList();
+    return new TableRecord(
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        reopens ? earlierAnd(asked) : earlier,
+        reopens ? Leaving.KEEP : leaving,
+        tombstone,
+        all);
+  }
+
+  private List<Placement> earlierAnd(Placement last) {
+    return Stream.concat(
+            earlier.stream().filter(one -> !one.topic().equals(last.topic())), Stream.of(last))
+        .toList();
   }
 
   public TableRecord withVersion(int other) {
     return new TableRecord(
-        other, placement, relations, parents, first, admission, earlier, leaving, tombstone);
+        other, placement, relations, parents, first, admission, earlier, leaving, tombstone,
+        questions);
   }
 
   public TableRecord withTopic(String topic) {
     Placement other = placement.withTopic(topic);
     Tombstone dead = tombstone == null ? null : tombstone.in(other);
     return new TableRecord(
-        version, other, relations, parents, first, admission, earlier, leaving, dead);
+        version, other, relations, parents, first, admission, earlier, leaving, dead, questions);
   }
 
   public TableRecord withRelation(long relation) {
@@ -128,12 +194,14 @@ public record TableRecord(
 
   public TableRecord withParents(List<TableName> latest) {
     return new TableRecord(
-        version, placement, relations, latest, first, admission, earlier, leaving, tombstone);
+        version, placement, relations, latest, first, admission, earlier, leaving, tombstone,
+        questions);
   }
 
   public TableRecord with(@Nullable Admission latest) {
     return new TableRecord(
-        version, placement, relations, parents, first, latest, earlier, leaving, tombstone);
+        version, placement, relations, parents, first, latest, earlier, leaving, tombstone,
+        questions);
   }
 
   /** For a start with this capture. */
@@ -173,7 +241,8 @@ public record TableRecord(
         left.isEmpty() ? null : admission,
         earlier,
         leaving,
-        (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead));
+        (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead),
+        left.isEmpty() ? List.of() : questions);
   }
 
   /**
@@ -182,11 +251,6 @@ public record TableRecord(
    */
   public TableRecord movedTo(Placement wanted, Leaving rows, long seqBase) {
     Placement next = wanted.withVersion(placement.version() + 1, seqBase);
-    List<Placement> left =
-        Stream.concat(
-                earlier.stream().filter(one -> !one.topic().equals(placement.topic())),
-                Stream.of(placement))
-            .toList();
     return new TableRecord(
         version,
         next,
@@ -194,19 +258,30 @@ public record TableRecord(
         next.parents(),
         false,
         null,
-        left,
+        earlierAnd(placement),
         rows,
-        Tombstone.base(next, seqBase));
+        Tombstone.base(next, seqBase),
+        questions);
   }
 
   /** The lanes of the placement that it left are gone. */
   public TableRecord arrived() {
     return new TableRecord(
-        version, placement, relations, parents, first, admission, earlier, null, tombstone);
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        null,
+        tombstone,
+        questionOf(placement).stream().toList());
   }
 
   private TableRecord with(List<Long> others) {
     return new TableRecord(
-        version, placement, others, parents, first, admission, earlier, leaving, tombstone);
+        version, placement, others, parents, first, admission, earlier, leaving, tombstone,
+        questions);
   }
 }

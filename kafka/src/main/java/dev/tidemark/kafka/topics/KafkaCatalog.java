@@ -3,14 +3,18 @@ package dev.tidemark.kafka.topics;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.SourceAdmin.Problem;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +175,14 @@ public final class KafkaCatalog implements Catalog {
   public synchronized Map<TableName, Tombstone> allTombstones() {
     Map<TableName, Tombstone> all = new HashMap<>(tombstones());
     all.putAll(archived());
+    return all;
+  }
+
+  @Override
+  public List<ShardProgress> endings() {
+    List<ShardProgress> all = new ArrayList<>();
+    topics.readIntact(
+        Topic.SCHEMAS, record -> SchemaJson.lastReport(record.value()).ifPresent(all::add));
     return all;
   }
 

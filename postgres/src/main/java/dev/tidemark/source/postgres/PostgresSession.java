@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Fingerprint;
@@ -221,6 +222,24 @@ final class PostgresSession implements Session {
   @Override
   public long noteCatalogReach(long reach) {
     return database.number(names.sql("SELECT @name@.catalog_reach(?)"), reach);
+  }
+
+  @Override
+  public Relayed relayed() {
+    // A database that replaces the source may not have been set up yet.
+    boolean isKept =
+        database.number(
+                """
+                SELECT count(*) FROM pg_proc
+                WHERE pronamespace = to_regnamespace(?) AND proname = 'carried' AND has_function_privilege(oid, 'EXECUTE')
+                """,
+                names.sql("@name@"))
+            > 0;
+    return isKept
+        ? new Relayed(
+            Catalog.epochOf(noteCatalogReach(0)),
+            database.number(names.sql("SELECT @name@.carried()")))
+        : Relayed.NOTHING;
   }
 
   @Override

@@ -222,13 +222,13 @@ public final class Fetches {
     }
   }
 
-  /** False only if the partition is known to have had one leader since its last batch. */
+  /** False only if the partition is known to have had one leader since its first batch. */
   public boolean mayHaveNewLeader(TopicPartition partition) {
-    var last = batches(partition, Math.max(0, end(partition) - 1), 1).iterator();
-    if (!last.hasNext()) {
+    var first = batches(partition, start(partition), 1).iterator();
+    if (!first.hasNext()) {
       return true;
     }
-    int writtenUnder = last.next().partitionLeaderEpoch();
+    int writtenUnder = first.next().partitionLeaderEpoch();
     brokerClient.confirmLeaders(List.of(partition));
     return !brokerClient.leaderEpoch(partition).equals(Optional.of(writtenUnder));
   }
