@@ -185,14 +185,14 @@ final class LaneMerger {
       // This lane is repairing, but the chunk was read as for a first copy, with no output
       // subtracted. A gap can leave the planning lane with no rows while this one has some. So the
       // table must start again.
-      lane.freeze();
+      lane.endCopy();
       output.foundEmpty();
       return;
     }
     if (copy.capture().chunkColumns().isEmpty() && !high.chunk().range().equals(Range.ALL)) {
       // This lane began by waiting for a whole copy, and so cannot place a row between bounds. The
       // planning lane had no rows to protect, as after the loss of its shard. Now neither has.
-      lane.freeze();
+      lane.endCopy();
       return;
     }
     Optional<List<Segment>> rows = fetch(lane, copy, high);

@@ -238,6 +238,24 @@ class KeptRowsTest {
   }
 
   @Test
+  void aRepairThatIsCutOffEndsAtAScanThatSubtractedNothing() {
+    goLiveKeepingRows();
+    shard.rewrite(table.capture.shape());
+    table.beginRead();
+    shard.mark(
+        new Mark.Scanned(PLACEMENT, table.generation, 1, table.token, 1, List.of(), false, false));
+    shard.drop();
+    List<Staged> none = List.of(Staged.NOTHING);
+    shard.mark(
+        new Mark.High(
+            PLACEMENT, table.generation, 1, table.token, Chunk.of(Range.ALL), none, false, false));
+    retireAsDropped();
+
+    assertThat(table.values()).containsExactly("kept");
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  @Test
   void rowsOfOtherColumnsStayUntilTheNewCopyIsRead() {
     changeAColumn();
     shard.insert("early");
@@ -317,7 +335,6 @@ class KeptRowsTest {
     List<Staged> none = List.of(Staged.NOTHING);
     shard.mark(
         new Mark.High(PLACEMENT, table.generation, 1, table.token, part, none, false, false));
-    shard.mark(new Mark.GiveUp(PLACEMENT, 1));
     shard.mark(new Mark.GiveUp(PLACEMENT, 1));
     startANamesake();
 
