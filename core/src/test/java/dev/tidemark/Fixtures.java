@@ -197,7 +197,7 @@ public final class Fixtures {
       boolean full,
       List<LaneProgress> lanes) {
     return new ShardProgress(
-        shard, epoch, pos, commitMicros, changes, full, lanes, false, null, null);
+        shard, epoch, pos, commitMicros, changes, full, lanes, false, null, null, 0);
   }
 
   /** As in batches of versions 2 and 3. */

@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,11 +20,14 @@ import java.util.stream.Stream;
  */
 final class Progress {
   private final Selection selection;
-  private final List<Shard> shards;
+  private final List<Shard> shards = new ArrayList<>();
   private int unnamedEpoch = 1;
 
   /** A topic that a broker made on demand can have more partitions than there are shards. */
   private int shardCount;
+
+  /** That of the report which gave the count. Within it, the count only rises. */
+  private int countedEpoch = -1;
 
   private record End(LaneId lane, long epoch) {}
 
@@ -60,7 +64,17 @@ final class Progress {
   Progress(int partitions, Selection selection) {
     this.selection = selection;
     shardCount = partitions;
-    shards = IntStream.range(0, partitions).mapToObj(unused -> new Shard()).toList();
+    addShards();
+  }
+
+  int shardCount() {
+    return shardCount;
+  }
+
+  private void addShards() {
+    while (shards.size() < shardCount) {
+      shards.add(new Shard());
+    }
   }
 
   void add(int index, byte[] value) {
@@ -71,12 +85,11 @@ final class Progress {
     if (report.has("unnamed_epoch")) {
       unnamedEpoch = Math.max(unnamedEpoch, (int) report.number("unnamed_epoch"));
     }
-    if (report.has("shard_count")) {
-      shardCount = (int) report.number("shard_count");
-    }
-    if (shardCount > shards.size()) {
-      throw new SubscriptionException(
-          "the pipeline's topics were still being made; subscribe again");
+    if (report.has("shard_count") && epoch >= countedEpoch) {
+      shardCount =
+          Math.max((int) report.number("shard_count"), epoch == countedEpoch ? shardCount : 0);
+      countedEpoch = epoch;
+      addShards();
     }
     boolean opensEpoch = epoch != shard.epoch;
     shard.whole = full || (shard.whole && !opensEpoch);

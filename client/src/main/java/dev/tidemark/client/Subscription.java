@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -37,15 +36,16 @@ public final class Subscription implements AutoCloseable {
   /** Below every position, but shows in a bookmark that the past has been passed over. */
   private static final SourcePosition PAST_SKIPPED = new SourcePosition(-1, 0);
 
+  private final String pipeline;
   private final Topics topics;
   private final Topics.Identity identity;
   private final Selection selection;
   private final Progress progress;
   private final Schemas schemas = new Schemas();
-  private final List<SchemaTally> tallies;
+  private final List<SchemaTally> tallies = new ArrayList<>();
   private final Feeds feeds;
-  private final List<TopicPartition> progressPartitions;
-  private final List<TopicPartition> schemaPartitions;
+  private final List<TopicPartition> progressPartitions = new ArrayList<>();
+  private final List<TopicPartition> schemaPartitions = new ArrayList<>();
   private final Map<TopicPartition, Long> fetchedTo = new HashMap<>();
   private final Topics.Receiver receiver = new Dispatcher();
 
@@ -91,13 +91,9 @@ public final class Subscription implements AutoCloseable {
     progress = new Progress(identity.shards(), selection);
     feeds = new Feeds(pipeline, topics, selection, schemas, bookmark);
     reached = bookmark == null ? SourcePosition.START : bookmark.place;
-    progressPartitions = partitions(pipeline + ".progress");
-    schemaPartitions = partitions(pipeline + ".schemas");
-    tallies = schemaPartitions.stream().map(unused -> new SchemaTally()).toList();
+    this.pipeline = pipeline;
     progressId = identity.progressId();
-    progressPartitions.forEach(partition -> fetchedTo.put(partition, 0L));
-    schemaPartitions.forEach(partition -> fetchedTo.put(partition, 0L));
-    topics.read(fetchedTo);
+    readShards(identity.shards());
     // An older report could call for records that a fresh copy has since made needless.
     awaited = topics.ends(progressPartitions);
     if (selection.mode() == Selection.Mode.EVENTS_FROM_NOW
@@ -167,6 +163,10 @@ public final class Subscription implements AutoCloseable {
   }
 
   private boolean hasReports() {
+    if (progress.shardCount() > tallies.size()) {
+      readShards(progress.shardCount());
+      trimmedSinceReports = true;
+    }
     if (trimmedSinceReports && hasAwaited()) {
       awaited = topics.ends(progressPartitions);
       trimmedSinceReports = false;
@@ -297,10 +297,17 @@ public final class Subscription implements AutoCloseable {
         .allMatch(end -> fetchedTo.getOrDefault(end.getKey(), 0L) >= end.getValue());
   }
 
-  private List<TopicPartition> partitions(String topic) {
-    return IntStream.range(0, identity.shards())
-        .mapToObj(shard -> new TopicPartition(topic, shard))
-        .toList();
+  private void readShards(int count) {
+    Map<TopicPartition, Long> added = new HashMap<>();
+    for (int shard = tallies.size(); shard < count; shard++) {
+      progressPartitions.add(new TopicPartition(pipeline + ".progress", shard));
+      schemaPartitions.add(new TopicPartition(pipeline + ".schemas", shard));
+      tallies.add(new SchemaTally());
+      added.put(progressPartitions.get(shard), 0L);
+      added.put(schemaPartitions.get(shard), 0L);
+    }
+    fetchedTo.putAll(added);
+    topics.read(added);
   }
 
   private final class Dispatcher implements Topics.Receiver {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -41,6 +42,11 @@ public record Assignment(
       roles.add("reader");
     }
     return roles;
+  }
+
+  /** Empty if the coordinator has yet to hear of the shard. */
+  public Optional<String> mergerOf(int shard) {
+    return shard < mergers.size() ? Optional.of(mergers.get(shard)) : Optional.empty();
   }
 
   public List<Integer> shardsOf(String node) {

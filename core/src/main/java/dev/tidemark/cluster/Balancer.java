@@ -2,6 +2,7 @@ package dev.tidemark.cluster;
 
 import dev.tidemark.cluster.NodeReport.Reach;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ final class Balancer {
 
   private final String coordinator;
   private final List<String> mergers;
-  private final int[] shardLoads;
+  private int[] shardLoads = {};
   private final Set<String> served = new HashSet<>();
   private final Map<String, Integer> loads = new HashMap<>();
   private String relay = NOBODY;
@@ -41,13 +42,21 @@ final class Balancer {
 
   Balancer(String coordinator, int shards, @Nullable Assignment inherited, long nowMillis) {
     this.coordinator = coordinator;
-    mergers = new ArrayList<>(Collections.nCopies(shards, NOBODY));
-    shardLoads = new int[shards];
+    mergers = new ArrayList<>();
     nextLoadMoveMillis = nowMillis + LOAD_MOVE_INTERVAL_MILLIS;
-    if (inherited != null && inherited.mergers().size() == shards) {
-      Collections.copy(mergers, inherited.mergers());
+    if (inherited != null) {
+      mergers.addAll(inherited.mergers());
       relay = inherited.relay();
       served.addAll(mergers);
+    }
+    setShards(shards);
+  }
+
+  void setShards(int shards) {
+    if (shards != shardLoads.length) {
+      mergers.addAll(Collections.nCopies(shards, NOBODY));
+      mergers.subList(shards, mergers.size()).clear();
+      shardLoads = Arrays.copyOf(shardLoads, shards);
     }
   }
 

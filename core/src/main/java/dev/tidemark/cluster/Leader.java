@@ -84,6 +84,10 @@ final class Leader {
     coordinatorState.setHeadroomBytes(clusterState.headroomBytes());
   }
 
+  void setShards(int shards) {
+    balancer.setShards(shards);
+  }
+
   long term() {
     return term;
   }

@@ -31,7 +31,7 @@ public final class Membership {
   private static final long BACKLOG_MILLIS = 300;
 
   private final NodeIdentity self;
-  private final Quotas quotas;
+  private Quotas quotas;
   private final Consumer<ClusterMessage> publisher;
   private final Election election;
   private @Nullable LivenessTracker livenessTracker;
@@ -167,6 +167,14 @@ public final class Membership {
       election.standDown(nowMillis);
       leader = null;
       livenessTracker = null;
+    }
+  }
+
+  /** For a pipeline that has grown. */
+  public void setShards(int shards) {
+    quotas = new Quotas(shards, quotas.connections(), quotas.readBytesPerSecond());
+    if (leader != null) {
+      leader.setShards(shards);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.History;
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.follow.relay.WrongSourceException;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.Verdict;
@@ -95,8 +96,11 @@ public final class NewEpoch {
         && (last.isEmpty() || shown.wentBack() || catalog.gates().isEmpty())) {
       survey.config().gates().in(turn).noteLoss();
     }
-    List<Integer> shards =
-        whole ? IntStream.range(0, remains.shards()).boxed().toList() : shown.shards();
+    int count =
+        Optional.ofNullable(halted.history().shards())
+            .map(Shards::merged)
+            .orElseGet(remains::shards);
+    List<Integer> shards = whole ? IntStream.range(0, count).boxed().toList() : shown.shards();
     List<ShardProgress> fenced = shards.stream().map(this::fence).toList();
     Undone undone = survey.undone(doubts);
     List<ShardProgress> reports = fenced.stream().map(undone::in).toList();
@@ -107,7 +111,7 @@ public final class NewEpoch {
             .flatMap(dead -> Stream.concat(dead.seqs().stream(), dead.earlySeqs().stream()))
             .reduce(Math.max(history.seqBase(), remains.describedSeq()), Math::max);
     long seqBase = Bases.choose(session::noteSeqBase, lanes, stored, wallMillis.getAsLong());
-    Binding based = turn.advance(new History(seqBase, whole, history.halt()));
+    Binding based = turn.advance(history.with(seqBase, whole));
 
     Map<TableName, Shape> shapes = remains.lastShapes();
     Map<TableName, Session.Listing> included = survey.included();
@@ -244,7 +248,11 @@ public final class NewEpoch {
             "",
             session.boot(),
             0,
-            new History(last.map(bound -> bound.history().seqBase()).orElse(0L), true, meanwhile));
+            new History(
+                last.map(bound -> bound.history().seqBase()).orElse(0L),
+                true,
+                meanwhile,
+                Shards.of(remains.preparedShards())));
     if (last.isPresent()) {
       new Turn(catalog, last.get()).bind(next);
     } else {

@@ -13,6 +13,11 @@ import java.util.Map;
 public interface Remains {
   int shards();
 
+  /** With those that have their partitions, and are not at work yet. */
+  default int preparedShards() {
+    return shards();
+  }
+
   /** Whether {@link #catalog} throws until it has been rebuilt. */
   boolean isCatalogLost();
 

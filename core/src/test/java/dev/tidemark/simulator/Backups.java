@@ -26,12 +26,14 @@ final class Backups {
     steps.add(broker.oracle.backUp());
     steps.add(of(broker.expiredRecords, count -> count));
     broker.shards.forEach(shard -> steps.add(of(shard)));
+    int shards = broker.shards.size();
     return () -> {
       broker.binding = binding;
       broker.gates = gates;
       broker.catalogLost = catalogLost;
       broker.describedSeq = describedSeq;
       broker.tables.restore(tables.values());
+      broker.shards.stream().skip(shards).forEach(Broker.Topics::empty);
       steps.forEach(Runnable::run);
     };
   }
@@ -45,7 +47,7 @@ final class Backups {
     };
   }
 
-  private static Runnable of(Broker.Topics shard) {
+  static Runnable of(Broker.Topics shard) {
     ShardProgress report = shard.report;
     byte[] state = shard.state;
     byte[] place = shard.place;

@@ -4,6 +4,7 @@ import dev.tidemark.failure.Retryable;
 import dev.tidemark.follow.catalog.TableRecords;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.History;
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -45,15 +46,25 @@ final class Broker {
 
     final Map<Destination, OutputPartition> output = new TreeMap<>();
     ShardProgress report;
+    int reportedShards;
     byte[] state;
     byte[] place;
     byte[] offsets;
     int owner;
+
+    /** For a backup from before the shard was added. */
+    private Runnable unused = Backups.of(this);
+
+    void empty() {
+      unused.run();
+      unused = Backups.of(this);
+    }
   }
 
   static final String PARKED = "parked";
 
   final World world;
+  final int firstShards;
   final Refusals refusals;
   final Oracle oracle;
   final Judge judge;
@@ -93,9 +104,8 @@ final class Broker {
     journaled = world.new Bell();
     sharedTopic = world.chance(0.3);
     commitMillis = world.pick(List.of(0, 30, 100));
-    while (shards.size() < shardCount) {
-      shards.add(new Topics());
-    }
+    firstShards = shardCount;
+    prepareShards(shardCount);
   }
 
   OutputPartition partition(Destination destination) {
@@ -114,6 +124,17 @@ final class Broker {
   private void store(Topics topics, Oracle.Sent sent) {
     committed.add(sent);
     judge.committed(shards.indexOf(topics), sent);
+  }
+
+  /** As the host knows them. */
+  Shards shardCounts(Host host) {
+    return host.shards == null ? Shards.of(firstShards) : host.shards;
+  }
+
+  void prepareShards(int count) {
+    while (shards.size() < count) {
+      shards.add(new Topics());
+    }
   }
 
   Catalog.Binding bound() {
@@ -154,7 +175,7 @@ final class Broker {
             "",
             1L + source.crashes,
             0,
-            new History(0, true, null)));
+            new History(0, true, null, null)));
   }
 
   boolean reachable(Host host) {

@@ -54,7 +54,8 @@ final class Edges {
   void check(Oracle.Sent sent, Collection<Slice> removed, boolean mayBeCopiedAgain) {
     OutputRow row = sent.row();
     TableName table = sent.id().table();
-    boolean ofRoot = !sent.placement().topic().equals("simulated." + table);
+    boolean ofRoot =
+        !sent.placement().topic().replace(Growing.WIDER, "simulated.").equals("simulated." + table);
     if (row.origin() == null && row.op() == Op.TRUNCATE) {
       require(
           truncates.contains(new Truncate(table, row.pos(), ofRoot)),

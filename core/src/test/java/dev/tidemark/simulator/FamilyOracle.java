@@ -180,8 +180,11 @@ final class FamilyOracle implements Judge {
     return String.valueOf(lane.error()).contains("--keep-rows");
   }
 
-  /** Once all is live, and nothing has been written since the reports. */
-  void settled() {
+  /**
+   * Once all is live, and nothing has been written since the reports. Topics without this prefix
+   * have been given up.
+   */
+  void settled(String prefix) {
     // A new epoch itself ends a table that is gone, with an error that no shard reports.
     if (setup.keepsOnDrop()) {
       edges.settled(
@@ -193,7 +196,7 @@ final class FamilyOracle implements Judge {
       TableName root = table.parents.isEmpty() ? table.name : table.parents.getLast();
       boolean byPattern = setup.hasTopicByPattern() && !table.parents.isEmpty();
       expected
-          .computeIfAbsent("simulated." + (byPattern ? "leaves" : root), _ -> new TreeSet<>())
+          .computeIfAbsent(prefix + (byPattern ? "leaves" : root), _ -> new TreeSet<>())
           .addAll(table.logged.values());
     }
     Map<String, Set<Slice>> found = new TreeMap<>();
@@ -201,6 +204,7 @@ final class FamilyOracle implements Judge {
         (slot, held) -> found.computeIfAbsent(slot.topic(), _ -> new TreeSet<>()).add(held.row()));
     mirrors.forEach(
         (run, rows) -> found.computeIfAbsent(run.topic(), _ -> new TreeSet<>()).addAll(rows));
+    found.keySet().removeIf(topic -> !topic.startsWith(prefix));
     expected.forEach((topic, rows) -> {
       Set<Slice> lost = new TreeSet<>(rows);
       lost.removeAll(found.getOrDefault(topic, Set.of()));

@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.coordinator.tables.Widening;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -20,7 +21,7 @@ final class FamilySimulation {
   private static final long HEALING_MILLIS = 240_000;
 
   private final World world;
-  private final Setup setup;
+  private Setup setup;
   private final Database database;
   private final FamilyOracle oracle;
   private final Broker broker;
@@ -36,6 +37,7 @@ final class FamilySimulation {
     this.spills = spills;
     world = new World(seed);
     setup = Setup.drawFamilies(world);
+    setup = seed % 3 == 2 ? setup.edited(setup.toml()) : setup;
     database = new Database(world);
     oracle = new FamilyOracle(world, database, setup);
     Oracle unused = new Oracle(world, database, setup.canTruncate());
@@ -80,11 +82,24 @@ final class FamilySimulation {
     repeat(world.pick(List.of(400, 1500, 20_000)), this::fail);
     repeat(world.pick(List.of(300, 20_000)), this::holdUp);
     repeat(2000, this::lose);
+    if (setup.grows()) {
+      world.after(
+          world.random.nextInt(2000),
+          () ->
+              Growing.edit(
+                  setup,
+                  broker,
+                  edited -> {
+                    setup = edited;
+                    Growing.restartInTurn(world, nodes, this::replace);
+                  }));
+    }
+
     world.runUntil(() -> false, 4000 + world.random.nextInt(8000));
     world.stormy = false;
     resume();
     settle();
-    oracle.settled();
+    oracle.settled(setup.toml().contains(Growing.WIDER) ? Growing.WIDER : "simulated.");
     // A pending table's truncate is a gap, as is a mark that meets DDL. A move by itself is none.
     if (!losses.hasLost) {
       oracle.checkEvents(
@@ -113,15 +128,17 @@ final class FamilySimulation {
         });
   }
 
+  private void replace(Host host) {
+    host.dead = true;
+    nodes.removeIf(node -> node.host.equals(host));
+    startNode();
+  }
+
   private void fail() {
     Host host = world.pick(nodes).host;
     long until = world.now() + world.random.nextInt(3000);
     switch (world.random.nextInt(6)) {
-      case 0 -> {
-        host.dead = true;
-        nodes.removeIf(node -> node.host.equals(host));
-        startNode();
-      }
+      case 0 -> replace(host);
       case 1 -> host.pausedUntil = until;
       case 2 -> host.cutFromSourceUntil = until;
       case 3 -> host.cutFromKafkaUntil = until;
@@ -198,6 +215,7 @@ final class FamilySimulation {
     for (Relation table : database.relations) {
       TableRecord record = broker.tables.of(table.name);
       if (record == null
+          || Widening.isAskedFor(setup.config(), record.placement())
           || !record.parents().equals(table.parents)
           || active.stream()
                   .filter(lane -> lane.placement().id().equals(record.placement().id()))
@@ -208,7 +226,7 @@ final class FamilySimulation {
       }
       wanted += record.placement().lanes();
     }
-    return active.size() == wanted;
+    return active.size() == wanted && Growing.isDone(setup, broker);
   }
 
   private void startNode() {

@@ -58,7 +58,8 @@ class ForgottenNameTest {
     world.stormy = false;
     Broker broker = new Broker(world, new Oracle(world, new Database(world), true), 1);
     broker.binding =
-        new Catalog.Binding("simulated", "first", 9, 5, 1, "", 1, 0, new History(BASE, true, null));
+        new Catalog.Binding(
+            "simulated", "first", 9, 5, 1, "", 1, 0, new History(BASE, true, null, null));
     Host host = new Host("node");
     Arrival table = new Arrival(TABLE, List.of(), Arrival.Past.NONE, null);
     List<Mark> marks = new ArrayList<>();

@@ -1,8 +1,14 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.follow.journal.Shards;
+
 /** A simulated process, as its faults see it. */
 final class Host {
   final String name;
+
+  /** As of its last look at the binding. */
+  Shards shards;
+
   boolean dead;
   long pausedUntil;
 

@@ -41,7 +41,7 @@ class LateCommandsTest {
           "",
           1,
           0,
-          new History(5000, false, Halt.of(0, "it is lost")));
+          new History(5000, false, Halt.of(0, "it is lost"), null));
 
   @Test
   void theSlowerOfTwoAfterALostCatalogLeavesTheOthersEpochAlone() {
@@ -79,7 +79,8 @@ class LateCommandsTest {
   void aRestarterThatHasLeftALossToTheOperatorDoesNotOvertakeTheCommand() {
     world.stormy = false;
     broker.catalogLost = true;
-    Catalog.Binding underWay = others.with(new History(0, true, Halt.ofAll("it is unfinished")));
+    Catalog.Binding underWay =
+        others.with(new History(0, true, Halt.ofAll("it is unfinished"), null));
 
     world.spawn(
         host,
@@ -135,7 +136,7 @@ class LateCommandsTest {
   void aRunThatFollowsOneThatWasCutShortStillDoubtsTheTablesWithNoGate() {
     world.stormy = false;
     broker.oracle.excuses.stops.loseCatalog();
-    broker.binding = others.with(new History(0, true, Halt.ofAll(Halt.WENT_BACK)));
+    broker.binding = others.with(new History(0, true, Halt.ofAll(Halt.WENT_BACK), null));
     TableName plain = new TableName("public", "plain");
     var steps = List.of(new GateHistory.Step(0, Gate.blank(plain)));
     GateHistory left = GateHistory.blank(0, plain).next(0, steps, 0);

@@ -107,7 +107,7 @@ class RestoreUnderACommandTest {
 
   private static Binding binding(int revision, Halt halt) {
     return new Binding(
-        "simulated", "first", 9, revision, 1, "", 1, 0, new History(5000, false, halt));
+        "simulated", "first", 9, revision, 1, "", 1, 0, new History(5000, false, halt, null));
   }
 
   /** A halted pipeline with one table, which the source no longer has. */

@@ -8,6 +8,8 @@ import java.util.List;
 /** What a seed chooses before anything runs. */
 record Setup(
     Config config,
+    String toml,
+    boolean grows,
     List<TableName> names,
     int nodes,
     double keyedRate,
@@ -56,6 +58,8 @@ record Setup(
     world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));
     return new Setup(
         Config.parse(toml.toString()),
+        toml.toString(),
+        false,
         names,
         1 + world.random.nextInt(3),
         largeKeyed ? 1 : 0.3,
@@ -101,6 +105,8 @@ record Setup(
     world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));
     return new Setup(
         Config.parse(toml),
+        toml,
+        false,
         List.of(),
         1 + world.random.nextInt(3),
         1,
@@ -115,6 +121,23 @@ record Setup(
   /** Whether the leaves have their topic by their own names, and not by their root's. */
   boolean hasTopicByPattern() {
     return config.topics().sectionOf(new TableName("public", "rest")).isPresent();
+  }
+
+  /** For a run with {@link Growing}. */
+  Setup edited(String text) {
+    return new Setup(
+        Config.parse(text),
+        text,
+        true,
+        names,
+        nodes,
+        keyedRate,
+        rows,
+        chunkBytes,
+        mergerBudgetBytes,
+        splitBytes,
+        canTruncate,
+        keepsOnDrop);
   }
 
   boolean hasFamilies() {

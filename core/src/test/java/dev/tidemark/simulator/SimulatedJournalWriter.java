@@ -26,12 +26,12 @@ final class SimulatedJournalWriter implements JournalWriter {
   SimulatedJournalWriter(Broker broker, Host host) {
     this.broker = broker;
     this.host = host;
-    landsAt = new long[shards()];
+    landsAt = new long[broker.shardCounts(host).journaled()];
   }
 
   @Override
   public int shards() {
-    return broker.shards.size();
+    return landsAt.length;
   }
 
   @Override
@@ -68,6 +68,7 @@ final class SimulatedJournalWriter implements JournalWriter {
               world.trace(List.of("batch", shard, landed.from(), landed.to(), landed.lineage()));
             }
             Secrets.checkJournaled(landed);
+            Growing.checkJournaled(broker, landed);
             broker.oracle.laneFunctions().journaled(landed);
             journal.append(batch);
             broker.journaled.fire();

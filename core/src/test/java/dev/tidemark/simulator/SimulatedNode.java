@@ -9,6 +9,7 @@ import dev.tidemark.cluster.NodeIdentity;
 import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.coordinator.Brake;
+import dev.tidemark.cluster.coordinator.Growth;
 import dev.tidemark.cluster.coordinator.Heartbeats;
 import dev.tidemark.cluster.coordinator.IdleDetector;
 import dev.tidemark.cluster.coordinator.RollCaller;
@@ -20,6 +21,7 @@ import dev.tidemark.cluster.coordinator.tables.TableTopics;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardRunner;
@@ -76,12 +78,19 @@ final class SimulatedNode implements Mailbox, TableTopics {
     membership =
         new Membership(
             new NodeIdentity(id, id, 1, null),
-            new Quotas(broker.shards.size(), Source.RESERVED_CONNECTIONS + 3, 0),
+            new Quotas(shards().merged(), Source.RESERVED_CONNECTIONS + 3, 0),
             message -> network.speak(host, message),
             world.random,
             world.now());
     reading = new SimulatedReading(setup, source, this, pipeline, spills);
     world.spawn(host, this::control);
+    if (setup.grows()) {
+      employ("catalog", 1000, () -> true, () -> new Run(_ -> pipeline.binding(), () -> {}));
+    }
+  }
+
+  private Shards shards() {
+    return broker.shardCounts(host);
   }
 
   @Override
@@ -150,12 +159,13 @@ final class SimulatedNode implements Mailbox, TableTopics {
   }
 
   private void obey() {
+    membership.setShards(shards().merged());
     membership.coordinatorState().ifPresent(this::coordinate);
     assignment().ifPresent(reading::assign);
     employ("relay", 0, () -> holds(Assignment::relay), this::relay);
     for (int index = 0; index < broker.shards.size(); index++) {
       int shard = index;
-      employ(shard, 0, () -> holds(now -> now.mergers().get(shard)), () -> merger(shard));
+      employ(shard, 0, () -> holds(now -> now.mergerOf(shard).orElse("")), () -> merger(shard));
     }
   }
 
@@ -172,24 +182,28 @@ final class SimulatedNode implements Mailbox, TableTopics {
     BooleanSupplier leads =
         () -> membership.coordinatorState().equals(Optional.of(coordinatorState));
     Strain strain = new Strain(0);
+    Growth growth =
+        new Growth(
+            setup.config(), self(), new SimulatedRemains(broker, host), broker::prepareShards);
     employ(
         List.of(coordinatorState, "guard"),
         2 * SourceGuard.INTERVAL_MILLIS,
         leads,
         () -> {
           Session session = source.connect(self());
+          Shards known = shards();
           Heartbeats beats =
               new Heartbeats(
                   session,
                   coordinatorState,
                   strain,
-                  new IdleDetector(pipeline, broker.shards.size()),
-                  new RollCaller(_ -> true, pipeline, broker.shards.size()),
+                  new IdleDetector(pipeline, shards().merged()),
+                  new RollCaller(_ -> true, pipeline, shards().merged()),
                   () -> world.now() * 1_000_000);
           SourceGuard guard =
               new SourceGuard(
                   session, coordinatorState, strain, new Brake(Source.PRIMARY, strain), beats);
-          return new Run(guard::step, guard::close);
+          return new Run(untilGrown(known, guard::step), guard::close);
         });
     employ(
         List.of(coordinatorState, "tables"),
@@ -197,14 +211,35 @@ final class SimulatedNode implements Mailbox, TableTopics {
         leads,
         () -> {
           Session session = source.connect(self());
+          Shards known = shards();
           TableReconciler keeper =
               new TableReconciler(
-                  session, setup.config(), broker.shards.size(), pipeline, pipeline, this);
-          return new Run(keeper::step, keeper::close);
+                  session, setup.config(), known.placed(), pipeline, pipeline, this);
+          return new Run(
+              untilGrown(
+                  known,
+                  nowMillis -> {
+                    if (setup.grows()) {
+                      growth.step(session, nowMillis);
+                    }
+                    keeper.step(nowMillis);
+                  }),
+              keeper::close);
         });
   }
 
+  /** A role that was started for fewer shards runs on for a while. */
+  private LongConsumer untilGrown(Shards known, LongConsumer step) {
+    return nowMillis -> {
+      if (known.placed() != shards().placed() && world.chance(0.3)) {
+        throw new SourceException("the pipeline has grown");
+      }
+      step.accept(nowMillis);
+    };
+  }
+
   private Run relay() {
+    Shards known = shards();
     JournalWriter journal = new SimulatedJournalWriter(broker, host);
     Relay relay =
         new Relay(
@@ -212,7 +247,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
             self(),
             journal,
             pipeline,
-            new NewTablePlacer(setup.config(), pipeline, broker.shards.size()),
+            new NewTablePlacer(setup.config(), pipeline, known.placed()),
             spills,
             setup.splitBytes());
     return new Run(
@@ -220,6 +255,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
           // A node looks at the binding only now and then.
           if (world.chance(0.05)
               && (broker.catalogLost
+                  || !known.equals(shards())
                   || broker.binding.epoch() != relay.epoch()
                   || broker.binding.halt().filter(Halt::isOfAll).isPresent())) {
             throw new SourceException("the relay's epoch has ended");

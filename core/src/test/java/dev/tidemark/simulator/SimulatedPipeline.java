@@ -30,7 +30,13 @@ record SimulatedPipeline(Broker broker, Host host)
 
   @Override
   public Optional<Binding> binding() {
-    return broker.call(host, () -> Optional.ofNullable(broker.bound()));
+    return broker.call(
+        host,
+        () -> {
+          Optional<Binding> bound = Optional.ofNullable(broker.bound());
+          host.shards = bound.map(now -> now.history().shards()).orElse(null);
+          return bound;
+        });
   }
 
   @Override
@@ -136,7 +142,8 @@ record SimulatedPipeline(Broker broker, Host host)
                 lanes,
                 last.paused(),
                 null,
-                last.gap()));
+                last.gap(),
+                topics(shard).reportedShards));
   }
 
   @Override

@@ -12,6 +12,11 @@ import java.util.Map;
 record SimulatedRemains(Broker broker, Host host) implements Remains {
   @Override
   public int shards() {
+    return broker.shardCounts(host).merged();
+  }
+
+  @Override
+  public int preparedShards() {
     return broker.shards.size();
   }
 

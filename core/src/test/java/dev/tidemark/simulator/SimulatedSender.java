@@ -157,6 +157,7 @@ final class SimulatedSender {
                   lane -> lane.state() != TableState.RETIRED || broker.hasLeft(lane.placement()));
         }
         progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().id(), lane));
+        topics.reportedShards = broker.shardCounts(host).merged();
         broker.judge.reported(progress, Places.boot(commit.place()));
         if (commit.state() != null) {
           boolean allLive =

@@ -25,7 +25,7 @@ public final class Simulation {
   private static final long HEALING_MILLIS = 120_000;
 
   final World world;
-  final Setup setup;
+  Setup setup;
   final Database database;
   final Broker broker;
   final Application application;
@@ -40,6 +40,7 @@ public final class Simulation {
     this.spills = spills;
     world = new World(seed);
     setup = Setup.draw(world, seed % 4 == 3, seed % 3 == 1);
+    setup = seed % 7 == 5 ? setup.edited(setup.toml()) : setup;
     database = new Database(world);
     database.hasSecrets = setup.config().excludesColumns();
     broker =
@@ -115,6 +116,18 @@ public final class Simulation {
     while (nodes.size() < setup.nodes()) {
       startNode();
     }
+    if (setup.grows()) {
+      world.after(
+          world.random.nextInt(3000),
+          () ->
+              Growing.edit(
+                  setup,
+                  broker,
+                  edited -> {
+                    setup = edited;
+                    Growing.restartInTurn(world, nodes, this::replace);
+                  }));
+    }
     Faults faults = new Faults(this);
     faults.schedule();
     if (database.hasSecrets) {
@@ -139,7 +152,10 @@ public final class Simulation {
 
   private boolean isLive(long calmMicros) {
     SimulatedPipeline pipeline = new SimulatedPipeline(broker, new Host("observer"));
-    if (broker.catalogLost || broker.binding == null || broker.binding.halt().isPresent()) {
+    if (broker.catalogLost
+        || broker.binding == null
+        || broker.binding.halt().isPresent()
+        || !Growing.isDone(setup, broker)) {
       return false;
     }
     for (Broker.Topics shard : broker.shards) {

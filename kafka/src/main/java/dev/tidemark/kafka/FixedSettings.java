@@ -1,6 +1,7 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.cluster.coordinator.tables.Families;
+import dev.tidemark.cluster.coordinator.tables.Widening;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.TopicNaming;
 import dev.tidemark.model.progress.LaneProgress;
@@ -22,22 +23,23 @@ public final class FixedSettings {
   /** A node does not start with any of these but the notes, so the running ones go on unharmed. */
   public static List<Problem> conflicts(Config config, Pipeline pipeline) {
     List<Problem> problems = new ArrayList<>();
-    if (config.shardsAreSet() && pipeline.shards() != config.shards()) {
+    if (config.shardsAreSet() && config.shards() < pipeline.shards()) {
       problems.add(
           new Problem(
-              "the pipeline was created with shards = %d, which cannot change; the config means %d"
+              "the pipeline has shards = %d, which cannot be lowered; the config means %d"
                   .formatted(pipeline.shards(), config.shards()),
               "set shards = %d, or start a pipeline with a new name".formatted(pipeline.shards())));
     }
+    int shards = Math.max(pipeline.shards(), config.shardsAreSet() ? config.shards() : 0);
     config
         .tables()
         .forEach((name, table) -> {
-          if (table.partitions() > pipeline.shards()) {
+          if (table.partitions() > shards) {
             problems.add(
                 new Problem(
                     "%s has partitions = %d, but each needs a shard and the pipeline has %d"
-                        .formatted(name, table.partitions(), pipeline.shards()),
-                    "lower it"));
+                        .formatted(name, table.partitions(), shards),
+                    "lower it, or raise shards"));
           }
         });
     if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
@@ -49,12 +51,15 @@ public final class FixedSettings {
             .filter(table -> !table.isBuried() && config.includes(table.name()))
             .toList();
     List<Placement> tables = included.stream().map(TableRecord::placement).toList();
-    for (Placement table : tables) {
+    for (TableRecord record : included) {
+      Placement table = record.placement();
       int partitions = config.table(table.table()).partitions();
-      if (partitions != table.lanes() && isCaptured(pipeline.progress().lanes(table))) {
+      if (Widening.isAskedFor(config, table)) {
+        widening(config, record, pipeline).ifPresent(problems::add);
+      } else if (partitions < table.lanes() && isCaptured(pipeline.progress().lanes(table))) {
         problems.add(
             new Problem(
-                "%s was created with partitions = %d, which cannot change; the config means %d"
+                "%s has partitions = %d, which cannot be lowered; the config means %d"
                     .formatted(table.table(), table.lanes(), partitions),
                 "set partitions = %d for it, or start a pipeline with a new name"
                     .formatted(table.lanes())));
@@ -69,7 +74,9 @@ public final class FixedSettings {
       Optional<String> misfit = families.misfit(table.placement());
       if (conflict.isEmpty()) {
         misfit.ifPresent(misfits::add);
-      } else if (misfit.isEmpty() && isCaptured(pipeline.progress().lanes(table.placement()))) {
+      } else if (misfit.isEmpty()
+          && !Widening.isAskedFor(config, table.placement())
+          && isCaptured(pipeline.progress().lanes(table.placement()))) {
         moved.add(conflict.get());
       }
     }
@@ -90,6 +97,31 @@ public final class FixedSettings {
               "to move them all, start a pipeline with a new name"));
     }
     return problems;
+  }
+
+  private static Optional<Problem> widening(Config config, TableRecord table, Pipeline pipeline) {
+    Placement placed = table.placement();
+    Optional<String> obstacle =
+        Widening.needsAnotherTopic(config, table, pipeline.progress().lanes(placed));
+    int shards = pipeline.shardCounts().placed();
+    if (obstacle.isPresent()
+        && config.table(table.name()).partitions() > shards
+        && placed.family()) {
+      // A leaf that is made meanwhile would lay the new topic out for fewer.
+      return Optional.of(
+          new Problem(
+              "%s cannot get more partitions than the pipeline's %d shards"
+                  .formatted(table.name(), shards),
+              "raise shards first, in an edit of its own"));
+    }
+    return obstacle
+        .filter(_ -> config.topics().conflict(placed, table.parents()).isEmpty())
+        .map(why ->
+            new Problem(
+                "%s cannot get more partitions in the topic %s, as %s"
+                    .formatted(table.name(), placed.topic(), why),
+                "set another topic for it too, and have its consumers read that; or set partitions = %d"
+                    .formatted(placed.lanes())));
   }
 
   private static boolean isCaptured(List<LaneProgress> lanes) {

@@ -6,6 +6,7 @@ import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
@@ -166,10 +167,24 @@ public final class Pipeline implements Remains, AutoCloseable {
     }
   }
 
-  /** As fixed when the pipeline was created. */
+  /** Those that have mergers. It rises when the pipeline grows. */
   @Override
   public int shards() {
+    return shardCounts().merged();
+  }
+
+  /** As of this process's last look at the catalog. */
+  public Shards shardCounts() {
+    return topics.shardCounts();
+  }
+
+  @Override
+  public int preparedShards() {
     return topics.shards();
+  }
+
+  public void prepareShards(int shards) {
+    topics.prepare(shards, KafkaRuns.partitionsPerShard(names));
   }
 
   /** A staged chunk is one record. It may exceed this aim by half, and then by one row. */

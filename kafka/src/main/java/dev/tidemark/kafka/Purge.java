@@ -6,6 +6,7 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.topics.BrokerConfigs;
 import dev.tidemark.kafka.topics.Compaction;
 import dev.tidemark.kafka.topics.TableTopicSet;
@@ -114,8 +115,9 @@ public final class Purge {
     List<String> staging =
         List.of(names.of(Topic.STAGING), names.of(Topic.WINDOWS), names.chunks(), names.runs());
     for (String topic : staging) {
-      int each = topics.partitions(topic) / topics.shards();
-      for (int index = 0; index < each; index++) {
+      int each = KafkaRuns.partitionsPerShard(names).getOrDefault(topic, 1);
+      int present = Math.min(each, topics.partitions(topic) - shard * each);
+      for (int index = 0; index < present; index++) {
         TopicPartition partition = new TopicPartition(topic, shard * each + index);
         Topics.Extent extent = topics.extent(partition);
         if (extent.start() < extent.end()) {

@@ -56,7 +56,7 @@ record ForecastReport(Terminal terminal, Forecast forecast) {
     if (moreShards || !stragglers.isEmpty()) {
       line(
           "choose",
-          "%s it would take roughly %s; neither partitions nor shards can be changed later"
+          "%s it would take roughly %s"
               .formatted(
                   !moreShards
                       ? "with those partitions"

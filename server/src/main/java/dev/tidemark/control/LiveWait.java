@@ -1,5 +1,6 @@
 package dev.tidemark.control;
 
+import dev.tidemark.cluster.coordinator.tables.Widening;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.kafka.common.PipelineException;
@@ -150,6 +151,7 @@ public final class LiveWait implements AutoCloseable {
         behind.addFirst(text);
       } else if (placement == null
           || !isSettled(records.get(table.name()), table)
+          || Widening.isAskedFor(config, placement)
           || lanes.size() < placement.lanes()
           || !lanes.stream().allMatch(lane -> isLive(lane, table))) {
         Failure last = failures.get(table.name());

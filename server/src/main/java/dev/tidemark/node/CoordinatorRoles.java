@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.cluster.coordinator.Brake;
+import dev.tidemark.cluster.coordinator.Growth;
 import dev.tidemark.cluster.coordinator.Heartbeats;
 import dev.tidemark.cluster.coordinator.IdleDetector;
 import dev.tidemark.cluster.coordinator.RollCaller;
@@ -40,6 +41,7 @@ final class CoordinatorRoles {
   private final Strain strain;
   private final Brake brake;
   private final Restarter restarter;
+  private final Growth growth;
   private volatile boolean opened;
 
   CoordinatorRoles(
@@ -47,6 +49,7 @@ final class CoordinatorRoles {
     this.self = self;
     this.config = config;
     restarter = new Restarter(config);
+    growth = new Growth(config, self, pipeline, pipeline::prepareShards);
     this.pipeline = pipeline;
     this.gate = gate;
     this.coordinatorState = coordinatorState;
@@ -113,13 +116,19 @@ final class CoordinatorRoles {
       KafkaTableTopics topics = new KafkaTableTopics(pipeline);
       TableReconciler keeper =
           new TableReconciler(
-              session, config, pipeline.shards(), pipeline.catalog(), pipeline.progress(), topics);
+              session,
+              config,
+              pipeline.shardCounts().placed(),
+              pipeline.catalog(),
+              pipeline.progress(),
+              topics);
       topics.beginReviews();
       return new Run(
           nowMillis -> {
             restartIfHalted(session, nowMillis);
             coordinatorState.setTablesStepMillis(nowMillis);
             try {
+              growth.step(session, nowMillis);
               releases.step(nowMillis);
 
               keeper.step(nowMillis, this::awaitWriters);

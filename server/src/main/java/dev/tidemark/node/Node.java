@@ -79,9 +79,11 @@ public final class Node implements AutoCloseable {
     BooleanSupplier reachedBefore = () -> Preflight.hasReached(pipeline, source);
     Preflight.checkSource(source, reachedBefore);
     kafkaWait = new KafkaWait(pipeline);
-    // First, as the number of shards is fixed once the topics exist.
-    kafkaWait.run(
-        () -> new MemoryBudgets(Runtime.getRuntime().maxMemory(), pipeline.shards()).check());
+    // First, as the number of shards cannot be lowered once the topics exist.
+    int asked = config.shardsAreSet() ? config.shards() : 0;
+    kafkaWait.run(() ->
+        new MemoryBudgets(Runtime.getRuntime().maxMemory(), Math.max(asked, pipeline.shards()))
+            .check());
     kafkaWait.run(pipeline::create);
     kafkaWait.run(() -> Preflight.checkFixedSettings(config, pipeline));
     SecureRandom random = new SecureRandom();
@@ -148,6 +150,7 @@ public final class Node implements AutoCloseable {
     String sourceError =
         vitals.reach() == NodeReport.Reach.LOST ? "this node cannot reach the source" : null;
     error = control.trouble().orElse(vitals.error() != null ? vitals.error() : sourceError);
+    membership.setShards(roleSupervisor.mergedShards());
     membership.step(vitals, nowMillis);
     // A read may go on after the node has lost its share of readers, and must still hear from its
     // planner.

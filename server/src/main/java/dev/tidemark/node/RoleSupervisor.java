@@ -11,6 +11,7 @@ import dev.tidemark.copy.CopyService;
 import dev.tidemark.copy.reader.Limits;
 import dev.tidemark.copy.reader.ReadingPorts;
 import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.merge.merger.TableEvent;
@@ -46,6 +47,7 @@ final class RoleSupervisor {
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
   private volatile int relayEpoch;
+  private Shards shards;
   private @Nullable Assignment assignment;
   private @Nullable CoordinatorRoles coordinatorRoles;
 
@@ -55,6 +57,7 @@ final class RoleSupervisor {
     this.config = config;
     this.pipeline = pipeline;
     budgets = new MemoryBudgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
+    shards = pipeline.shardCounts();
     workers = new Workers(onBug);
     gates = new Gates(source, self);
     bindingWatch = new BindingWatch(pipeline, gates.relay, () -> relayEpoch, gates.relay::abort);
@@ -83,6 +86,10 @@ final class RoleSupervisor {
     return bindingWatch.halt();
   }
 
+  int mergedShards() {
+    return shards.merged();
+  }
+
   CopyService reading() {
     return reading;
   }
@@ -106,12 +113,29 @@ final class RoleSupervisor {
     if (newTerm) {
       changeOffice(coordinatorState);
     }
-    if (newTerm || !next.equals(assignment)) {
+    boolean grown = followGrowth();
+    if (newTerm || grown || !next.equals(assignment)) {
       announce(next);
       assignment = next;
       reading.assign(next);
       workers.employ(roles(next));
     }
+  }
+
+  /**
+   * Ends the roles that were started for fewer shards, and returns whether they must start again.
+   */
+  private boolean followGrowth() {
+    Shards before = shards;
+    shards = pipeline.shardCounts();
+    if (shards.placed() != before.placed() && coordinatorRoles != null) {
+      coordinatorRoles.duties().forEach(duty -> workers.dismiss(duty.name()));
+    }
+    boolean grown = shards.placed() != before.placed() || shards.journaled() != before.journaled();
+    if (grown) {
+      workers.dismiss(RELAY);
+    }
+    return grown;
   }
 
   private void changeOffice(Optional<CoordinatorState> coordinatorState) {
@@ -135,10 +159,10 @@ final class RoleSupervisor {
 
   private String describe(Assignment roster) {
     List<String> roles = roster.rolesOf(self);
-    List<Integer> shards = roster.shardsOf(self);
+    List<Integer> own = roster.shardsOf(self);
     return roles.isEmpty()
         ? "no role"
-        : "roles " + roles + (shards.isEmpty() ? "" : " and shards " + shards);
+        : "roles " + roles + (own.isEmpty() ? "" : " and shards " + own);
   }
 
   private List<Role> roles(Assignment roster) {
@@ -183,7 +207,7 @@ final class RoleSupervisor {
             self,
             pipeline.journalWriter(),
             pipeline.catalog(),
-            new NewTablePlacer(config, pipeline.catalog(), pipeline.shards()),
+            new NewTablePlacer(config, pipeline.catalog(), pipeline.shardCounts().placed()),
             config.node().spillDirectory(),
             Relay.SPLIT_BYTES);
     relayEpoch = relay.epoch();
@@ -201,7 +225,7 @@ final class RoleSupervisor {
             pipeline.catalog(),
             () -> pipeline.openShard(shard, self),
             reading.planning(shard),
-            budgets.shardBytes(),
+            new MemoryBudgets(budgets.heapBytes(), pipeline.shards()).shardBytes(),
             config.node().spillDirectory())
         .withListener(RoleSupervisor::log);
   }

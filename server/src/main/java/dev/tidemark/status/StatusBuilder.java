@@ -124,7 +124,7 @@ final class StatusBuilder {
     return cluster
         .assignment()
         .filter(_ -> lagMillis == null || lagMillis > PROMISED_LAG_MILLIS)
-        .map(assignment -> assignment.mergers().get(shard))
+        .flatMap(assignment -> assignment.mergerOf(shard))
         .flatMap(
             merger -> cluster.nodes().stream().filter(node -> node.id().equals(merger)).findAny())
         .map(ClusterView.Member::error)
@@ -168,7 +168,7 @@ final class StatusBuilder {
                 .orElse(0),
             cluster
                 .assignment()
-                .map(assignment -> assignment.mergers().get(placement.shards().getFirst()))
+                .flatMap(assignment -> assignment.mergerOf(placement.shards().getFirst()))
                 .filter(alive::contains)
                 .orElse(null),
             placement.topic(),

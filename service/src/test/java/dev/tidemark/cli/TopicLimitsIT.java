@@ -69,7 +69,7 @@ class TopicLimitsIT extends OnGuardedKafka {
   @Test
   void settingsThatCannotChangeAreRefusedBeforeTheyDoHarm() throws Exception {
     table("people", 10);
-    configure(NODE);
+    configure(NODE, "[tables.'public.people']", "partitions = 2");
     up();
     operator.ok("status", "--wait-live=60");
     operator.ok("down");
@@ -77,10 +77,13 @@ class TopicLimitsIT extends OnGuardedKafka {
     String config = kafka.config(name, postgres.url(name), NODE);
     Map<String, String> changes =
         Map.of(
-            config.replace("shards = 2", "shards = 3"),
-            "created with shards = 2",
-            config + "[tables.'public.people']\npartitions = 2",
-            "created with partitions = 1");
+            config.replace("shards = 2", "shards = 1"),
+            "shards = 2, which cannot be lowered",
+            config + "[tables.'public.people']\npartitions = 1",
+            "partitions = 2, which cannot be lowered",
+            config.replace("shards = 2", "shards = 3")
+                + "[tables.'public.people']\npartitions = 3\non_drop = 'keep'",
+            "cannot get more partitions in the topic");
     for (Map.Entry<String, String> change : changes.entrySet()) {
       operator.configure(change.getKey());
       CommandResult checked = operator.run("check");

@@ -2,7 +2,6 @@ package dev.tidemark.copy.reader;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.copy.task.Message;
 import dev.tidemark.copy.task.Task;
@@ -151,11 +150,11 @@ public final class TaskQueue {
 
   synchronized void report(int shard) {
     Collection<LocalTask> byId = requireNonNull(shards.get(shard)).byId.values();
-    Optional<Assignment> assignment = mailbox.assignment();
-    if (!byId.isEmpty() && assignment.isPresent()) {
+    Optional<String> merger = mailbox.assignment().flatMap(now -> now.mergerOf(shard));
+    if (!byId.isEmpty() && merger.isPresent()) {
       Message report =
           new Message.Report(++sequence, byId.stream().map(LocalTask::status).toList());
-      mailbox.send(assignment.get().mergers().get(shard), shard, report.encode());
+      mailbox.send(merger.get(), shard, report.encode());
     }
   }
 

@@ -39,7 +39,7 @@ public final class TableRecords {
     if (record.version() == (last == null ? 0 : last.version()) + 1) {
       boolean placed = last != null && last.placement().version() == record.placement().version();
       records.remove(record.name());
-      records.put(record.name(), placed ? record : record.withTopic(reserve(record.placement())));
+      records.put(record.name(), placed ? record : record.withTopic(reserve(record)));
     }
   }
 
@@ -50,13 +50,22 @@ public final class TableRecords {
     for (TableRecord record : saved) {
       records.put(record.name(), record);
       record.earlier().forEach(this::reserve);
-      reserve(record.placement());
+      reserve(record);
     }
   }
 
   /** For a new history of the source. A write that was based on the old one no longer stands. */
   public void forgetRelations() {
     records.replaceAll((_, record) -> record.withoutRelations().withVersion(record.version() + 1));
+  }
+
+  /** A table that gets more lanes in its own topic stays there. */
+  private String reserve(TableRecord record) {
+    Placement next = record.placement();
+    if (!record.earlier().isEmpty() && widens(record.earlier().getLast(), next)) {
+      takenTopics.put(TopicTemplate.asKafkaSees(next.topic()), next);
+    }
+    return reserve(next);
   }
 
   /**
@@ -73,6 +82,13 @@ public final class TableRecords {
       }
       placed = wanted.withTopic(TopicTemplate.withSuffix(wanted.topic(), owner, attempt));
     }
+  }
+
+  private static boolean widens(Placement last, Placement next) {
+    return last.topic().equals(next.topic())
+        && !last.shared()
+        && !next.shared()
+        && Collections.indexOfSubList(next.shards(), last.shards()) == 0;
   }
 
   private static boolean mayShare(Placement first, Placement later) {

@@ -11,6 +11,7 @@ import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Primary;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Notices that the source no longer has the log that the journal was made from, because it was
@@ -72,7 +74,13 @@ final class RestoreDetector {
     this.journal = journal;
     this.bound = catalog.binding();
     bound.ifPresent(binding -> Halts.heed(binding, Halt::isOfAll));
-    for (int shard = 0; shard < journal.shards(); shard++) {
+    Optional<Shards> shards = bound.map(binding -> binding.history().shards());
+    if (shards.filter(now -> now.journaled() != journal.shards()).isPresent()) {
+      throw new SourceException("the pipeline has been given more shards");
+    }
+
+    // Nothing has been emitted from the journal of a shard that has had no merger.
+    for (int shard = 0; shard < shards.map(Shards::merged).orElse(journal.shards()); shard++) {
       Optional<Batch> any = journal.last(shard).flatMap(BatchParser::parseIfIntact);
       journalEpoch = Math.max(journalEpoch, any.map(batch -> batch.lineage().epoch()).orElse(0));
       Optional<Batch> last = any.filter(batch -> batch.lineage().epoch() == epoch());
@@ -94,7 +102,8 @@ final class RestoreDetector {
     boolean forked = predatesEpoch || !undone.isEmpty();
     // What was confirmed in an earlier epoch does not say how far a shard must have come in this.
     long journaledPos = isNew ? 0 : tail.confirmedAtLeast();
-    return heads.stream()
+    return IntStream.range(0, journal.shards())
+        .mapToObj(shard -> heads.get(shard < heads.size() ? shard : 0))
         .map(head -> head.lineage(binding.epoch(), tail, forked, provedPos, isNew, journaledPos))
         .toList();
   }
@@ -151,9 +160,7 @@ final class RestoreDetector {
   /** Records that the journal can now be compared, and is about to have something to lose. */
   void introduced(Catalog.Binding accepted) {
     if (accepted.history().isNew()) {
-      bind(
-          accepted.with(
-              new History(accepted.history().seqBase(), false, accepted.history().halt())));
+      bind(accepted.with(accepted.history().with(accepted.history().seqBase(), false)));
     }
   }
 
@@ -244,6 +251,7 @@ final class RestoreDetector {
   /** No entry has been journaled in the present epoch, if there is one, so this costs nothing. */
   private Catalog.Binding beginEpoch(String address, LogTail tail) {
     heads.replaceAll(_ -> Head.NONE);
+    History history = bound.map(Catalog.Binding::history).orElse(History.UNBROKEN);
     return bind(
         new Catalog.Binding(
             address,
@@ -254,7 +262,7 @@ final class RestoreDetector {
             tail.server(),
             tail.boot(),
             0,
-            new History(bound.map(last -> last.history().seqBase()).orElse(0L), true, null)));
+            history.with(history.seqBase(), true).with(null)));
   }
 
   private Catalog.Binding revise(

@@ -198,7 +198,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         reported,
         shard.paused,
         rollCalls.latest(),
-        gap.report(pos));
+        gap.report(pos),
+        0);
   }
 
   /** What has happened to tables since the last call, other than in a replay. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.MergerState;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits a shard's beginning after a loss: a checkpoint with only its debts, and a report that
@@ -67,14 +69,45 @@ public final class BlankShard {
         lanes.add(LaneProgress.ofDoubt(debt.capture().placement(), last.shard()));
       }
     }
+    store(
+        log,
+        at,
+        state,
+        binding,
+        ShardProgress.blank(
+            last.shard(), binding.epoch(), pos == 0 ? 0 : last.pos(), last.paused(), lanes));
+  }
+
+  /**
+   * Commits the beginning of a shard that is added to a running pipeline. It has lost nothing.
+   *
+   * @param offset no batch below it has anything above {@code mark}
+   * @param other a report of another shard, from that mark or later
+   */
+  public static void add(
+      ShardLog log, Catalog.Binding binding, long offset, Entry.Begin mark, ShardProgress other) {
+    store(
+        log,
+        new JournalPosition(offset, binding.epoch(), binding.boot(), Cursor.after(mark.pos())),
+        new MergerState(
+            binding.epoch(), mark, 0, 0, other.paused(), List.of(), other.gap(), List.of(), 0),
+        binding,
+        null);
+  }
+
+  private static void store(
+      ShardLog log,
+      JournalPosition at,
+      MergerState state,
+      Catalog.Binding binding,
+      @Nullable ShardProgress report) {
     AtomicBoolean committed = new AtomicBoolean();
-    log.seek(offset);
+    log.seek(at.offset());
     log.afterNextCommit(() -> committed.set(true));
     log.commit(
         new Checkpoint.Place(at, 0).encode(),
         new Checkpoint(at, at, state, binding.history().seqBase()).encode(),
-        ShardProgress.blank(
-            last.shard(), binding.epoch(), pos == 0 ? 0 : last.pos(), last.paused(), lanes));
+        report);
     while (!committed.get()) {
       // This throws if the commit has failed.
       var _ = log.poll(WAIT_MILLIS);

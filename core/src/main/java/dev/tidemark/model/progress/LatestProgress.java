@@ -54,7 +54,8 @@ public final class LatestProgress implements ProgressView {
             List.copyOf(known.lanes().values()),
             latest.paused(),
             null,
-            latest.gap()));
+            latest.gap(),
+            latest.shardCount()));
   }
 
   @Override

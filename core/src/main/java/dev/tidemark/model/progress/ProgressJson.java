@@ -84,7 +84,8 @@ public final class ProgressJson {
           report.lanes().stream().map(LaneReport::toModel).toList(),
           report.paused(),
           null,
-          report.gap());
+          report.gap(),
+          report.shardCount());
     } catch (RuntimeException e) {
       throw new DamagedDataException("a progress record is not of version " + VERSION, e);
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param paused whether all copying is, that of future tables too
  * @param rollCall for consumers alone, so null in a report that a node has read back
  * @param gap the latest stretch of the log that the shard has missed, also for tables with no lane
+ * @param shardCount how many shards it has told consumers of; zero unless it has been read back
  */
 public record ShardProgress(
     int shard,
@@ -24,11 +25,12 @@ public record ShardProgress(
     List<LaneProgress> lanes,
     boolean paused,
     @Nullable RollCall rollCall,
-    LaneProgress.@Nullable Gap gap) {
+    LaneProgress.@Nullable Gap gap,
+    int shardCount) {
 
   public ShardProgress withLanes(List<LaneProgress> others) {
     return new ShardProgress(
-        shard, epoch, pos, commitMicros, changes, full, others, paused, rollCall, gap);
+        shard, epoch, pos, commitMicros, changes, full, others, paused, rollCall, gap, shardCount);
   }
 
   /** Says nothing of any lane. */
@@ -39,12 +41,13 @@ public record ShardProgress(
   /** The first of a shard that starts blank, and the last with the lanes that it had. */
   public static ShardProgress blank(
       int shard, int epoch, long pos, boolean paused, List<LaneProgress> ended) {
-    return new ShardProgress(shard, epoch, pos, 0, 0, true, ended, paused, null, null);
+    return new ShardProgress(shard, epoch, pos, 0, 0, true, ended, paused, null, null, 0);
   }
 
   /** The last report of a lane that ends here. */
   public static ShardProgress ending(
       int shard, int epoch, long pos, long micros, LaneProgress lane) {
-    return new ShardProgress(shard, epoch, pos, micros, 0, false, List.of(lane), false, null, null);
+    return new ShardProgress(
+        shard, epoch, pos, micros, 0, false, List.of(lane), false, null, null, 0);
   }
 }

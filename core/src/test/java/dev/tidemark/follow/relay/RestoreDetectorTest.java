@@ -291,7 +291,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @ParameterizedTest
   @CsvSource({"true,0", "false,250"})
   void theSlotTellsOfALostJournalOnlyOnceTheEpochHasBegun(boolean isNew, long journaledPos) {
-    binding = binding.with(new History(0, isNew, null), 2, 0);
+    binding = binding.with(new History(0, isNew, null, null), 2, 0);
 
     assertThat(relay(Tail.withNewSlot(2, 250, Timeline.NONE)).journaledPos())
         .isEqualTo(journaledPos);
@@ -331,11 +331,11 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @Test
   void theBeginningOfAnEpochLiftsNoShardsHalt() {
     Halt halt = Halt.of(0, "it is lost");
-    binding = binding.with(new History(0, true, halt));
+    binding = binding.with(new History(0, true, halt, null));
 
     new RestoreDetector(this, this).introduced(binding);
 
-    assertThat(binding.history()).isEqualTo(new History(0, false, halt));
+    assertThat(binding.history()).isEqualTo(new History(0, false, halt, null));
   }
 
   @Test
@@ -387,7 +387,8 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   @Test
   void aLateRepeatOfTheFirstRelayIsNoGapAfterARestart() {
     last = null;
-    binding = new Binding("address", "identity", 1, 0, 0, "", 1, 0, new History(0, true, null));
+    binding =
+        new Binding("address", "identity", 1, 0, 0, "", 1, 0, new History(0, true, null, null));
     Batch.Lineage first = relay(Tail.withNewSlot(1, 0, Timeline.NONE));
     assertThat(gapsAtARepeat(first)).isEmpty();
 

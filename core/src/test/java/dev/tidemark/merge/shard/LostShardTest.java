@@ -166,7 +166,7 @@ class LostShardTest {
 
   private void startBlank() {
     Batch.Lineage run = shard.lineage;
-    History history = new History(BASE, false, null);
+    History history = new History(BASE, false, null, null);
     BlankShard.commit(
         shard.lastReport().orElse(ShardProgress.none(0)),
         shard,

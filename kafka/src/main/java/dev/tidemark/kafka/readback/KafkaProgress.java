@@ -116,7 +116,9 @@ public final class KafkaProgress implements AutoCloseable {
       consumer.seekToBeginning(partitions);
       LatestProgress latest = new LatestProgress();
       long leadersCheckedNanos = System.nanoTime();
-      while (System.nanoTime() - usedNanos < UNUSED_NANOS || !caughtUp.isDone()) {
+      // Once the pipeline has grown, the next call starts over with all partitions.
+      while ((System.nanoTime() - usedNanos < UNUSED_NANOS && partitions.size() == topics.shards())
+          || !caughtUp.isDone()) {
         ends.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
         if (ends.isEmpty()) {
           caughtUp.complete(latest);

@@ -26,7 +26,7 @@ final class Commits {
   private static final long NONE = -1;
 
   private final int shard;
-  private final int shardCount;
+
   private final Topics topics;
   private final PendingBatches pendingBatches;
   private final UnaryOperator<ShardProgress> correct;
@@ -47,7 +47,7 @@ final class Commits {
       UnaryOperator<ShardProgress> correct) {
     this.correct = correct;
     this.shard = shard;
-    shardCount = topics.shards();
+
     this.topics = topics;
     this.pendingBatches = pendingBatches;
   }
@@ -100,7 +100,9 @@ final class Commits {
               batch.header(Headers.POS, progress.pos());
               batch.add(
                   null,
-                  Slice.of(ProgressJson.encode(correct.apply(progress), shardCount, schemas)));
+                  Slice.of(
+                      ProgressJson.encode(
+                          correct.apply(progress), topics.shardCounts().merged(), schemas)));
             });
     pendingBatch.defer();
     if (progress.full()) {

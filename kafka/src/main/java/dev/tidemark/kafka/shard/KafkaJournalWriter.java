@@ -57,7 +57,7 @@ public final class KafkaJournalWriter implements JournalWriter {
     brokerClients = clients.brokerClients();
     settings = clients.settings();
     encoders = clients.encoders();
-    shards = topics.shards();
+    shards = topics.shardCounts().journaled();
     long batchBytes = clients.buffers().batchBytes();
     backlogBytes = BACKLOG_BATCHES * batchBytes;
     sender =

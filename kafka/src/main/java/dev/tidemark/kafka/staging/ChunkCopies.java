@@ -42,7 +42,7 @@ final class ChunkCopies {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkCopies.class);
 
   /** Two of them are left while a broker is down. */
-  private static final int PARTITIONS_PER_SHARD = 3;
+  static final int PARTITIONS_PER_SHARD = 3;
 
   /** So a small pipeline never gets the topic, and one that is refused it seldom asks. */
   private static final long TRY_AFTER_BYTES = 8 << 20;

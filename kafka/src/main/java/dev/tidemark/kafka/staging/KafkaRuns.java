@@ -8,6 +8,7 @@ import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
@@ -45,6 +46,12 @@ public final class KafkaRuns implements RunStore {
     this.clients = clients;
     this.topics = topics;
     topic = topics.names().runs();
+  }
+
+  /** How many partitions a shard has in each topic of staging that is made on demand. */
+  public static Map<String, Integer> partitionsPerShard(TopicNames names) {
+    return Map.of(
+        names.runs(), PARTITIONS_PER_SHARD, names.chunks(), ChunkCopies.PARTITIONS_PER_SHARD);
   }
 
   private void create() {

@@ -108,6 +108,7 @@ final class CatalogReader {
       }
     }
     markKey = state.markKey();
+    topics.note(state.binding().map(bound -> bound.history().shards()).orElse(null));
     if (outdated) {
       throw new UpgradeNeededException();
     }

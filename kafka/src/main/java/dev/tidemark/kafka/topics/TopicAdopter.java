@@ -2,6 +2,7 @@ package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,6 +57,21 @@ final class TopicAdopter {
     addPartitions(usable, found, refusals);
     configure(usable, refusals);
     return refusals;
+  }
+
+  /** Gives those of these topics that exist so many partitions. Throws if Kafka refuses. */
+  void extend(Map<String, Integer> partitions) {
+    Map<String, TopicDescription> found = topics.maker().visible(partitions.keySet());
+    Map<String, String> refusals = new TreeMap<>();
+    addPartitions(
+        found.keySet().stream()
+            .map(name -> new NewTopic(name, partitions.getOrDefault(name, 0), (short) 1))
+            .toList(),
+        found,
+        refusals);
+    if (!refusals.isEmpty()) {
+      throw new PipelineException(refusals.values().iterator().next());
+    }
   }
 
   /**

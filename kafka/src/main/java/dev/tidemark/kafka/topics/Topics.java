@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -53,7 +55,7 @@ public final class Topics {
   /** The offsets that a partition holds, open transactions included. */
   public record Extent(long start, long end) {}
 
-  /** Set by the first topic. The shards never change, and the replicas only rise. */
+  /** Set by the first topic. Both only rise. */
   private record Layout(int shards, int replicas) {
     static Layout of(TopicDescription topic) {
       return new Layout(
@@ -67,6 +69,7 @@ public final class Topics {
   private final Trimmer trimmer;
   private final TopicPolicy policy;
   private final Compaction compaction = new Compaction();
+  private final AtomicInteger grownShards = new AtomicInteger();
   private final BrokerShortage shortage = new BrokerShortage(System::nanoTime);
 
   /** How to make each topic that holds no table, and its id when it was last found to be right. */
@@ -74,6 +77,7 @@ public final class Topics {
 
   private final Map<String, Uuid> ids = new ConcurrentHashMap<>();
   private volatile @Nullable Layout knownLayout;
+  private volatile @Nullable Shards recordedShards;
 
   /** Zero until Kafka has been asked. */
   private volatile int possibleReplicas;
@@ -92,9 +96,37 @@ public final class Topics {
     return names;
   }
 
-  /** The configured number, until the pipeline exists. */
+  /** How many the topics have partitions for. The configured number, until the pipeline exists. */
   public int shards() {
-    return findLayout().map(Layout::shards).orElse(options.shards());
+    return Math.max(findLayout().map(Layout::shards).orElse(options.shards()), grownShards.get());
+  }
+
+  /** As of this process's last look at the catalog. */
+  public Shards shardCounts() {
+    Shards recorded = recordedShards;
+    return recorded == null ? Shards.of(shards()) : recorded;
+  }
+
+  void note(@Nullable Shards recorded) {
+    if (recorded != null) {
+      grownShards.accumulateAndGet(recorded.journaled(), Math::max);
+    }
+    recordedShards = recorded;
+  }
+
+  /** Adds partitions for so many shards. The topic that tells their number comes last. */
+  public void prepare(int shards, Map<String, Integer> othersPerShard) {
+    Layout wider = new Layout(shards, replicas());
+    Map<String, Integer> others = new HashMap<>(othersPerShard);
+    others.replaceAll((_, each) -> each * shards);
+    new TopicAdopter(clients, this).extend(others);
+    ensure(
+        Arrays.stream(Topic.values())
+            .filter(topic -> topic != Topic.CHECKPOINTS)
+            .map(topic -> fixed(topic, wider))
+            .toList());
+    ensure(List.of(fixed(Topic.CHECKPOINTS, wider)));
+    grownShards.accumulateAndGet(shards, Math::max);
   }
 
   /** True also of a topic that is denied, as it may exist. */
@@ -370,6 +402,7 @@ public final class Topics {
               Futures.failsWith(UnknownTopicOrPartitionException.class, "delete " + name, result));
     }
     knownLayout = null;
+    grownShards.set(0);
     maker().awaitNone(topics);
   }
 

@@ -92,10 +92,21 @@ public final class Families {
       return topics.aside(table, chosen);
     }
     return sharingSection(meant).filter(section -> !section.matches("(.*\\.)?\\*")).isPresent()
-        ? topics
-            .place(table, parents, ShardChooser.byName(meant.topic(), meant.lanes(), shards))
-            .with(Placement.Tie.ROOT)
+        ? topics.place(table, parents, shardsOfTopic(meant)).with(Placement.Tie.ROOT)
         : meant;
+  }
+
+  /**
+   * Its name picks other shards once the pipeline has grown, so a table that has the topic decides.
+   */
+  private List<Integer> shardsOfTopic(Placement table) {
+    return records.stream()
+        .map(TableRecord::placement)
+        .filter(other -> other.tie() == Placement.Tie.ROOT && other.parents().isEmpty())
+        .filter(other -> other.topic().equals(table.topic()) && other.lanes() == table.lanes())
+        .map(Placement::shards)
+        .findFirst()
+        .orElseGet(() -> ShardChooser.byName(table.topic(), table.lanes(), shards));
   }
 
   /** Whether the table may have this placement's topic only as a partition. */
@@ -130,8 +141,7 @@ public final class Families {
                 models.values().stream()
                     .filter(other -> TopicTemplate.standsFor(other.topic(), table.topic()))
                     .findFirst())
-            .orElseGet(() ->
-                table.inFamily(ShardChooser.byName(table.topic(), table.lanes(), shards), null));
+            .orElseGet(() -> table.inFamily(shardsOfTopic(table), null));
     models.putIfAbsent(table.topic(), model);
     Placement leaf = table.inFamily(model.shards(), model.laneKey());
     offer(leaf);

@@ -73,16 +73,12 @@ final class MarkChooser {
       Description description,
       Catalog.Binding binding,
       Supplier<List<TableName>> all) {
-    int partitions = config.table(table.name()).partitions();
-    if (partitions != table.placement().lanes()) {
-      return refuse(
-          table,
-          "%s was created with partitions = %d, which cannot change; the config says %d"
-              .formatted(table.name(), table.placement().lanes(), partitions));
-    }
     Optional<String> conflict =
         config.topics().conflict(table.placement(), table.record().parents());
-    if (conflict.isPresent()) {
+    // Another topic can come with more partitions, and nodes get that config one by one.
+    if (conflict.isPresent()
+        && !Widening.isAskedFor(config, table.placement())
+        && !Widening.isUnknownTo(config, table.placement())) {
       return refuse(table, conflict.get());
     }
     return switch (description) {

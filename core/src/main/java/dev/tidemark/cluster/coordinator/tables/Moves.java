@@ -64,7 +64,7 @@ final class Moves {
    *
    * @param leastSeq what lanes count from in this epoch
    */
-  void plan(Collection<Listing> tables, MovePlanner planner, long leastSeq) {
+  void plan(Collection<Listing> tables, MovePlanner planner, Widening widening, long leastSeq) {
     due.clear();
     List<TableRecord> revised = new ArrayList<>();
     for (Listing table : tables) {
@@ -73,7 +73,9 @@ final class Moves {
         continue;
       }
       Optional<Placement> to =
-          planner.destination(record, table, departures.isExposed(table.name()));
+          planner
+              .destination(record, table, departures.isExposed(table.name()))
+              .or(() -> widening.destination(record, table));
       if (to.isEmpty()) {
         revised.add(MovePlanner.updated(record, table));
         continue;

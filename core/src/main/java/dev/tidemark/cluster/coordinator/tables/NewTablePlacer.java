@@ -34,7 +34,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
 
   @Override
   public Map<Arrival, Mark> admit(List<Arrival> tables, Runnable fence) {
-    List<Arrival> included = tables.stream().filter(table -> takes(table.shape().name())).toList();
+    List<Arrival> included =
+        tables.stream().filter(table -> config.includes(table.shape().name())).toList();
     List<Optional<String>> objections =
         included.stream()
             .map(table ->
@@ -64,7 +65,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
 
   @Override
   public Map<Naming, Mark> notice(List<Naming> tables, Runnable fence) {
-    List<Naming> included = tables.stream().filter(table -> takes(table.name())).toList();
+    List<Naming> included = tables.stream().filter(table -> config.includes(table.name())).toList();
     if (included.isEmpty()) {
       return Map.of();
     }
@@ -96,10 +97,6 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     return marks;
   }
 
-  private boolean takes(TableName name) {
-    return config.includes(name) && config.table(name).partitions() <= shards;
-  }
-
   private long seqBase() {
     return catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
   }
@@ -116,7 +113,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     Families families = new Families(config, shards, catalog.tables().values());
     catalog.add(
         tables.stream()
-            .filter(table -> takes(table.name()))
+            .filter(table -> config.includes(table.name()))
             .map(table -> new Route(0, place(table.name(), table.parents(), families)))
             .toList());
   }
@@ -180,7 +177,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
 
   /** A new table has no size to go by, so its name picks the shards. */
   private Placement place(TableName name, List<TableName> parents, Families families) {
-    int lanes = config.table(name).partitions();
+    // The config may be ahead of the pipeline's shards. The table then gets the rest later.
+    int lanes = Math.min(shards, config.table(name).partitions());
     return families.place(name, parents, ShardChooser.byName(name.toString(), lanes, shards));
   }
 }

@@ -16,6 +16,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session.Listing;
+import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -117,7 +118,7 @@ final class Placements {
   }
 
   /**
-   * Places each of these tables that has no placement and fits the shards.
+   * Places each of these tables that has no placement.
    *
    * @param first whether the pipeline is new, so that no earlier change of theirs is owed
    * @param routed whether one's rows may reach the journal even before it is started
@@ -126,7 +127,7 @@ final class Placements {
       Collection<Listing> tables, Config config, boolean first, Predicate<TableName> routed) {
     List<Listing> homeless = new ArrayList<>(tables);
     homeless.removeIf(table -> placed.containsKey(table.name()));
-    homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
+
     if (homeless.isEmpty()) {
       return;
     }
@@ -138,7 +139,8 @@ final class Placements {
     Families families = new Families(config, shards, records());
     List<Route> added = new ArrayList<>();
     for (Listing table : homeless) {
-      List<Integer> lanes = placer.place(table, config.table(table.name()).partitions());
+      List<Integer> lanes =
+          placer.place(table, Math.min(shards, config.table(table.name()).partitions()));
       Placement placement = families.place(table.name(), table.parents(), lanes);
       added.add(new Route(routed.test(table.name()) ? table.relation() : 0, placement));
     }
@@ -226,6 +228,10 @@ final class Placements {
   }
 
   private void remember(TableRecord record) {
+    if (record.placement().shards().stream().anyMatch(shard -> shard >= shards)) {
+      // Its lanes would seem to be gone, as the reports of those shards are not looked at.
+      throw new SourceException("the pipeline has been given more shards");
+    }
     records.put(record.name(), record);
     for (long relation : record.relations()) {
       names.computeIfAbsent(relation, _ -> new HashSet<>()).add(record.name());

@@ -187,8 +187,10 @@ public final class TableReconciler implements AutoCloseable {
   private void move(List<Listing> listed, long seqBase, long nowMillis) {
 
     departures.look(listed);
-    MovePlanner planner = new MovePlanner(config, shards, families(), progress, existing);
-    moves.plan(included.values(), planner, seqBase);
+    Families families = families();
+    MovePlanner planner = new MovePlanner(config, shards, families, progress, existing);
+    moves.plan(
+        included.values(), planner, new Widening(config, shards, families, progress), seqBase);
     decisionWriter.publish(moves.finish(cooldowns), nowMillis);
   }
 

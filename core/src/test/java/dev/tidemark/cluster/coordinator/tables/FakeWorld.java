@@ -339,7 +339,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public Optional<Binding> binding() {
     return Optional.of(
-        Fixtures.binding("source", boundIdentity, epoch).with(new History(0, isNew, null)));
+        Fixtures.binding("source", boundIdentity, epoch).with(new History(0, isNew, null, null)));
   }
 
   @Override

@@ -436,10 +436,21 @@ class TableReconcilerTest {
   }
 
   @Test
-  void partitionsCannotChange() {
+  void morePartitionsAreAMoveThatAnOldConfigDoesNotUndo() {
     world.create("t", 1);
     settle();
+    Placement before = world.routes().getFirst().placement();
     keeper = keeper("[tables.'public.t']\npartitions = 3");
-    assertThat(only(Mark.Refuse.class).reason()).contains("partitions = 1", "says 3");
+    settle();
+
+    keeper = keeper("");
+    assertThat(settle()).noneMatch(Mark.Refuse.class::isInstance);
+    Placement after = world.routes().getLast().placement();
+    assertThat(after.shards())
+        .hasSize(3)
+        .doesNotHaveDuplicates()
+        .startsWith(before.shards().getFirst());
+    assertThat(after.topic()).isEqualTo(before.topic());
+    assertThat(after.version()).isOne();
   }
 }

@@ -1,0 +1,146 @@
+package dev.tidemark.cluster.coordinator;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.Shards;
+import dev.tidemark.merge.shard.BlankShard;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.recovery.Remains;
+import dev.tidemark.source.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a running pipeline more shards. Each step follows from the catalog, so any coordinator can
+ * go on, and stands only if the binding is still the one that it was based on.
+ *
+ * <pre>
+ * 1. the topics get their partitions, and relays must write to them
+ * 2. once one has, the shards get empty checkpoints at a mark, and then mergers
+ * 3. once every report tells consumers of them, they may get lanes
+ * </pre>
+ */
+public final class Growth {
+  private static final Logger LOG = LoggerFactory.getLogger(Growth.class);
+  private static final long IDLE_MILLIS = 1000;
+
+  /** A Kafka that refuses more partitions must not keep the coordinator from its tables. */
+  private static final long REFUSED_MILLIS = 15_000;
+
+  private record Beginning(Catalog.Binding binding, List<Long> journalEnds, Entry.Begin mark) {}
+
+  private final int wanted;
+  private final String owner;
+  private final Remains pipeline;
+  private final IntConsumer prepare;
+  private @Nullable Beginning beginning;
+  private long nextMillis = Long.MIN_VALUE;
+
+  /** {@code prepare} gives the topics the partitions for so many shards. */
+  public Growth(Config config, String owner, Remains pipeline, IntConsumer prepare) {
+    wanted = config.shardsAreSet() ? config.shards() : 0;
+    this.owner = owner;
+    this.pipeline = pipeline;
+    this.prepare = prepare;
+  }
+
+  public void step(Session session, long nowMillis) {
+    if (nowMillis < nextMillis) {
+      return;
+    }
+
+    // It is asked first, as the topics have it only until the binding does.
+    int first = pipeline.shards();
+    Catalog.Binding binding = pipeline.catalog().binding().orElse(null);
+    if (binding == null || binding.history().isNew() || binding.halt().isPresent()) {
+      return;
+    }
+
+    Shards shards = Objects.requireNonNullElse(binding.history().shards(), Shards.of(first));
+    if (shards.merged() < shards.journaled()) {
+      begin(session, binding, shards);
+    } else if (shards.placed() < shards.merged()) {
+      long told =
+          pipeline
+              .progress()
+              .reports(shards.merged())
+              .filter(report -> report.shardCount() == shards.merged())
+              .count();
+      if (told == shards.merged() && record(binding, Shards.of(shards.merged()))) {
+        LOG.info("the pipeline has grown from {} to {} shards", shards.placed(), shards.merged());
+      }
+    } else if (wanted <= shards.placed()) {
+      nextMillis = nowMillis + IDLE_MILLIS;
+    } else if (binding.history().shards() == null) {
+      record(binding, shards);
+    } else {
+      nextMillis = nowMillis + REFUSED_MILLIS;
+      prepare.accept(wanted);
+      nextMillis = nowMillis;
+      record(binding, new Shards(shards.placed(), shards.merged(), wanted));
+    }
+  }
+
+  private void begin(Session session, Catalog.Binding binding, Shards shards) {
+    ShardProgress other = pipeline.progress().shard(0).orElse(ShardProgress.none(0));
+    if (other.epoch() != binding.epoch() || other.commitMicros() == 0) {
+      return;
+    }
+    Beginning chosen = beginning;
+    if (chosen == null || !chosen.binding().equals(binding)) {
+      beginning = choose(session, binding, shards, other.commitMicros());
+      return;
+    }
+    // Only a report from beyond the mark says whether copying is paused there.
+    if (other.pos() < chosen.mark().pos()) {
+      return;
+    }
+
+    for (int shard = shards.merged(); shard < shards.journaled(); shard++) {
+      long offset = chosen.journalEnds().get(shard - shards.merged());
+      try (ShardLog log = pipeline.openShard(shard, owner)) {
+        // A merger that starts after this look at the binding fences the commit.
+        if (journalEnd(log) <= offset || !pipeline.catalog().bind(binding).equals(binding)) {
+          return;
+        }
+        BlankShard.add(log, binding, offset, chosen.mark(), other);
+      }
+    }
+    record(binding, new Shards(shards.placed(), shards.journaled(), shards.journaled()));
+  }
+
+  /**
+   * Null until a relay has written to each new shard. No earlier relay can meet a mark after that.
+   */
+  private @Nullable Beginning choose(
+      Session session, Catalog.Binding binding, Shards shards, long micros) {
+    List<Long> ends = new ArrayList<>();
+    for (int shard = shards.merged(); shard < shards.journaled(); shard++) {
+      try (ShardLog log = pipeline.openShard(shard, owner)) {
+        ends.add(journalEnd(log));
+      }
+      if (ends.getLast() == 0) {
+        return null;
+      }
+    }
+    return session.boot() == binding.boot()
+        ? new Beginning(binding, ends, new Entry.Begin(session.heartbeat(), 0, micros))
+        : null;
+  }
+
+  private static long journalEnd(ShardLog log) {
+    return log.takeOver(List.of()).journalEnd();
+  }
+
+  private boolean record(Catalog.Binding binding, Shards shards) {
+    Catalog.Binding next = binding.with(binding.history().withShards(shards));
+    return pipeline.catalog().bind(binding, next, List.of()).equals(next);
+  }
+}

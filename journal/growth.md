@@ -1,0 +1,38 @@
+# A pipeline grows while it runs
+
+## The problem, and how we knew
+
+`shards` and `partitions` were fixed at the first start, so a database that outgrew them needed a new pipeline and a copy of every table.
+The edit reaches the nodes one by one, so for a while any role can be on a node with either config, or on one that has not yet heard of the change.
+
+## More shards
+
+A config only asks. The catalog's binding has three counts, and every role goes by those. A coordinator of either config finishes what another began.
+
+| step of `Growth` | what it waits for | why |
+|---|---|---|
+| 1. Record the present count, and then add partitions to the topics | | Until then the count is that of the partitions of `_checkpoints`, which gets its new ones last. |
+| 2. Raise `journaled` | | The relay starts over, and feeds the new shards. It compares the source only with the heads of the others. |
+| 3. Commit empty checkpoints at a heartbeat mark, and raise `merged` | A batch in each new partition of the journal | A tail ends all earlier ones, and a relay reads the binding after it has opened its own. So every relay that meets that mark feeds all shards. |
+| 4. Raise `placed` | Every shard's report has the new `shard_count` | A consumer that has reports up to a position then knows of every shard that can have a lane there. |
+
+Each step is a revision of the binding, so it fails after a halt, a failover or another coordinator's step. A shard is fenced before the binding is confirmed
+and its checkpoint written, so a late coordinator cannot empty one that is at work. A new epoch blanks every partition that there is, which completes a growth.
+Tables stay where they are. The new shards take new tables, and the new lanes of those that get more partitions.
+
+| option | why not |
+|---|---|
+| The relay adds shards when it meets a mark | A gap or a failover can take the mark away, and a relay that starts above it needs the catalog all the same. |
+| A new shard begins at its first batch, as at a first start | That is safe only because an epoch is replaced if the source restarts before it has begun. A checkpoint in mid-epoch is what `new-epoch` does for one shard. |
+| Two counts | Consumers would have to be told before the shards can report, so a growth that is stuck would hold up their cuts. |
+| Spread the present tables over the new shards | Each would be copied again. |
+
+## More partitions
+
+It is a move: the old lanes end, the new ones take the events in `early`, and the table is copied. The coordinator waits until the config's shards are there.
+
+- In `json` and `arrow` the table **keeps its topic**, which gets more partitions. To a consumer it is a truncate and a copy. The old lanes keep their shards, so no partition gets a second writer.
+- In `debezium` a key's delete in one partition and its return in another would reach a sink in any order. Under `on_drop = "keep"` the truncate could take the only copy of the rows.
+  Such a table **needs another `topic`** in the same edit, and the old one stays as it is. A name of our own choice would leave its consumers reading a silent topic.
+
+A coordinator with the old config used to fail a table whose lanes differed from it, which is a gap. It now starts the table as it is placed. Only a node's start refuses a lower number.
