@@ -63,14 +63,16 @@ The simulator found one bug of the stop, in 1 of 800 runs with partitions: a nam
 
 ### A table that came and went in what was undone
 
-Its lane was retired, and mostly forgotten, so nothing asked. The source's own sequences say which epoch and position it had confirmed, and a backup, a dump and `pg_upgrade` all carry them.
+Its lane was retired, and mostly forgotten, so nothing asked. The source's own sequences say which epoch and position it had confirmed, and are believed only in a physical backup.
 Each lane whose last report leaves rows and lies above that comes back with a debt, and asks (`Undone`). For a detached partition the move is reopened, so its siblings wait as at any departure.
 
 | turned down | why |
 |---|---|
-| Ask about every dropped table | Each `pg_upgrade` would stop them all. It is what happens if the source has no such record, or `new-epoch` was cut short. |
+| Ask about every dropped table | Each restore would stop them all. It is what happens after a dump or `pg_upgrade`, or if `new-epoch` was cut short. |
 | Ask only where the database has the same identity | A restore from a dump undoes tables too. |
 
 The question is also in the table's record, with the epoch's base. So a second loss asks again, unless the lane has reached that base or has retired since.
 `NewEpochIT.soDoThoseThatCameAndWentInWhatItUndidEvenAfterASecondLoss` found one more hole: a forgotten `debezium` table that was back went live without asking. It now comes back in the same way.
-`pg_dump` reads sequences outside its snapshot. So the rows of a table that was made and dropped while the dump ran stay, as if the dump had begun after it.
+`pg_dump` reads sequences outside its snapshot. While we believed them, the rows of a table that was made and dropped during the dump would have stayed. Nothing that is stored tells a dump from `pg_upgrade`, so both now ask.
+
+A second restore between `new-epoch` and that epoch's first batch would have gone unasked too. The relay now halts again if the source lacks the epoch's base.

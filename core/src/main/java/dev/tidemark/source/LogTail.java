@@ -30,6 +30,11 @@ public interface LogTail extends AutoCloseable {
     return confirmedBefore();
   }
 
+  /** Whether the source is from before {@link Session#noteSeqBase} was told of this one. */
+  default boolean predates(long seqBase) {
+    return false;
+  }
+
   /** What {@link Session#noteCatalogReach} had been told when the tail opened. */
   default long catalogReach() {
     return 0;

@@ -46,6 +46,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     private final long start;
     private final long confirmedBefore;
     private final long catalogReach;
+    private final long notedBase;
     private final long end;
     private final long boot;
     private final Timeline timeline;
@@ -66,6 +67,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
       database.confirmed = database.confirmed < 0 ? database.pos : database.confirmed;
       identity = database.identity;
       catalogReach = database.catalogReach;
+      notedBase = database.seqBase;
       start = database.confirmed;
       end = database.pos;
       boot = 1L + database.crashes;
@@ -102,6 +104,11 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
     @Override
     public long confirmedBefore() {
       return confirmedBefore;
+    }
+
+    @Override
+    public boolean predates(long seqBase) {
+      return notedBase < seqBase;
     }
 
     @Override

@@ -100,7 +100,10 @@ final class Stops {
                 || (database.expiredMicros >= 0
                     && halt.reason().startsWith("the source has restarted")));
     // A shard that is lost before its epoch has begun takes the epoch with it.
-    boolean unbegun = binding.history().isNew() && standing != null;
+    // So does a source that goes back to before the command, as the first stop has not ended yet.
+    boolean unbegun =
+        binding.history().isNew()
+            && (standing != null || database.seqBase < binding.history().seqBase());
     // That is the word of an operator, who has seen an earlier halt.
     boolean commanded = halt.reason().startsWith("a new epoch has been begun");
     return commanded || hasLostCatalog || unproved || unbegun || database.partedBoot > epochBoot;

@@ -121,6 +121,10 @@ final class RestoreDetector {
       throw new SourceException("another node bound the source first");
     }
     if (binding == null || (binding.history().isNew() && !isUnspoilt(binding, tail))) {
+      if (binding != null && tail.predates(binding.history().seqBase())) {
+        // The epoch's debts and questions rest on tables as this source may never have had them.
+        throw halt(binding.with(tail.identity()), RESTORED);
+      }
       return beginEpoch(address, tail);
     }
     if (!binding.history().isNew()) {

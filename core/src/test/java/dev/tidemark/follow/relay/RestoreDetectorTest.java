@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RestoreDetectorTest implements Catalog, JournalWriter {
   private static final long HEAD_POS = 200;
   private static final long HEAD_TXID = 7;
+  private static final long NOTED_BASE = 1L << 50;
 
   private Binding binding = Fixtures.binding("address", "identity", 1);
   private Batch.Lineage last = Fixtures.lineage(1, 1, 0, 0, 0);
@@ -58,6 +59,11 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
       Timeline timeline,
       long catalogReach)
       implements LogTail {
+    @Override
+    public boolean predates(long seqBase) {
+      return seqBase > NOTED_BASE;
+    }
+
     @Override
     public LogGates gates() {
       return Fixtures.noGates().inLog(boot());
@@ -410,6 +416,20 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     assertThat(gaps(new Sequencer(1, 1, merged, new LastTransaction(255, 9), OtherRuns.NONE), next))
         .as("if the source lacks a transaction")
         .containsExactly(250L);
+  }
+
+  @Test
+  void aSecondRestoreBeforeTheNewEpochsFirstBatchHaltsAgain() {
+    binding = binding.with(new History(NOTED_BASE + 1, true, null, null));
+
+    assertThat(halt(new Tail(100, HEAD_TXID)).reason()).contains("restored");
+  }
+
+  @Test
+  void aRestartThenDoesNot() {
+    binding = binding.with(new History(NOTED_BASE, true, null, null));
+
+    assertThat(relay(new Tail(100, HEAD_TXID)).epoch()).isEqualTo(2);
   }
 
   /** For a merger that has gone on in the source's second run. */

@@ -231,15 +231,12 @@ final class PostgresSession implements Session {
         database.number(
                 """
                 SELECT count(*) FROM pg_proc
-                WHERE pronamespace = to_regnamespace(?) AND proname = 'carried' AND has_function_privilege(oid, 'EXECUTE')
+                WHERE pronamespace = to_regnamespace(?) AND proname = 'relayed_here' AND has_function_privilege(oid, 'EXECUTE')
                 """,
                 names.sql("@name@"))
             > 0;
-    return isKept
-        ? new Relayed(
-            Catalog.epochOf(noteCatalogReach(0)),
-            database.number(names.sql("SELECT @name@.carried()")))
-        : Relayed.NOTHING;
+    long pos = isKept ? database.number(names.sql("SELECT @name@.relayed_here()")) : 0;
+    return pos == 0 ? Relayed.NOTHING : new Relayed(Catalog.epochOf(noteCatalogReach(0)), pos);
   }
 
   @Override

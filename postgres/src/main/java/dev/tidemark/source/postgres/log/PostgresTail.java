@@ -57,6 +57,7 @@ public final class PostgresTail implements LogTail {
   private final ReplicationSlot slot;
   private final ReplicationSlot.Relayed relayed;
   private final long catalogReach;
+  private final long notedBase;
   private final long end;
   private final long boot;
   private final Timeline timeline;
@@ -98,6 +99,7 @@ public final class PostgresTail implements LogTail {
     slot.evict();
     relayed = slot.relayed();
     catalogReach = database.number(names.sql("SELECT @name@.catalog_reach(0)"));
+    notedBase = database.number(names.sql("SELECT @name@.seq_base(0)"));
     Receipts.prepare(database, names);
     SlotFloor floor = new SlotFloor(database, names);
     start = floor.start(takeSlot(guard, floor));
@@ -170,6 +172,11 @@ public final class PostgresTail implements LogTail {
   @Override
   public long confirmedAtLeast() {
     return relayed.atLeast();
+  }
+
+  @Override
+  public boolean predates(long seqBase) {
+    return notedBase < seqBase;
   }
 
   @Override

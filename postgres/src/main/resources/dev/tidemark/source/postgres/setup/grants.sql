@@ -22,7 +22,7 @@ GRANT SELECT ON @name@.tidemark_state TO @role@;
 GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name@.accepted_guard,
   @name@.accept_guard, @name@.mark, @name@.probe, @name@.log_restart_point, @name@.describe, @name@.bytewise,
   @name@.describe_since, @name@.parts, @name@.unsettled, @name@.mine, @name@.running, @name@.ahead,
-  @name@.note_slot, @name@.pad_log, @name@.relayed, @name@.carried, @name@.catalog_reach, @name@.seq_base, @name@.request, @name@.edit_gates,
+  @name@.note_slot, @name@.pad_log, @name@.relayed, @name@.relayed_here, @name@.catalog_reach, @name@.seq_base, @name@.request, @name@.edit_gates,
   @name@.attachments, @name@.rights, @name@.note_rights, @name@.receipts, @name@.prepare_receipts,
   @name@.keyless_until, @name@.known_floor, @name@.touch_catalog, @name@.set_floor, @name@.adopt_slot, @name@.has_saved_snapshot,
   @name@.capture_role, @name@.note_capture_role, @name@.odd_money, @name@.shut_out,

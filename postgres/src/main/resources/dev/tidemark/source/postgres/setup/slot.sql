@@ -67,10 +67,11 @@ BEGIN
   at_least := greatest(exactly, at_least);
 END $$;
 
--- As at_least, but after a dump or an upgrade it is a position in the log that they left behind.
-CREATE OR REPLACE FUNCTION @name@.carried() RETURNS bigint
+-- As at_least, but zero after a dump or an upgrade. A dump's sequences are newer than its tables.
+CREATE OR REPLACE FUNCTION @name@.relayed_here() RETURNS bigint
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT greatest(last_value, @name@.slot_confirmed()) FROM @name@.slot_seen $$;
+  SELECT CASE WHEN last_value = @name@.home() THEN at_least ELSE 0 END
+  FROM @name@.slot_home, @name@.relayed() $$;
 
 -- The position from which the slot can be trusted. SlotFloor.java says why there is one.
 CREATE SEQUENCE IF NOT EXISTS @name@.slot_floor MINVALUE 0;
@@ -187,9 +188,6 @@ CREATE SEQUENCE IF NOT EXISTS @name@.catalog_seen MINVALUE 0;
 -- Raises it to the given number, and returns it. Two calls that race may leave the lower.
 CREATE OR REPLACE FUNCTION @name@.catalog_reach(reached bigint) RETURNS bigint
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  -- A position that was carried here must not pass for one of the next epoch.
-  SELECT setval('@name@.slot_seen', 0) FROM @name@.catalog_seen seen, @name@.slot_home home
-  WHERE reached >> 32 > seen.last_value >> 32 AND home.last_value <> @name@.home();
   SELECT CASE WHEN last_value < reached THEN setval('@name@.catalog_seen', reached) ELSE last_value END
   FROM @name@.catalog_seen $$;
 
