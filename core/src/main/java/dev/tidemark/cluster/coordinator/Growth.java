@@ -31,8 +31,8 @@ public final class Growth {
   private static final Logger LOG = LoggerFactory.getLogger(Growth.class);
   private static final long IDLE_MILLIS = 1000;
 
-  /** A Kafka that refuses more partitions must not keep the coordinator from its tables. */
-  private static final long REFUSED_MILLIS = 15_000;
+  /** A step that keeps failing, as if Kafka refuses partitions, must leave time for the tables. */
+  private static final long RETRY_MILLIS = 12_000;
 
   private record Beginning(Catalog.Binding binding, List<Long> journalEnds, Entry.Begin mark) {}
 
@@ -64,6 +64,17 @@ public final class Growth {
     }
 
     Shards shards = Objects.requireNonNullElse(binding.history().shards(), Shards.of(first));
+    if (shards.placed() == shards.journaled() && wanted <= shards.placed()) {
+      nextMillis = nowMillis + IDLE_MILLIS;
+      return;
+    }
+
+    nextMillis = nowMillis + RETRY_MILLIS;
+    advance(session, binding, shards);
+    nextMillis = nowMillis;
+  }
+
+  private void advance(Session session, Catalog.Binding binding, Shards shards) {
     if (shards.merged() < shards.journaled()) {
       begin(session, binding, shards);
     } else if (shards.placed() < shards.merged()) {
@@ -76,14 +87,11 @@ public final class Growth {
       if (told == shards.merged() && record(binding, Shards.of(shards.merged()))) {
         LOG.info("the pipeline has grown from {} to {} shards", shards.placed(), shards.merged());
       }
-    } else if (wanted <= shards.placed()) {
-      nextMillis = nowMillis + IDLE_MILLIS;
+
     } else if (binding.history().shards() == null) {
       record(binding, shards);
     } else {
-      nextMillis = nowMillis + REFUSED_MILLIS;
       prepare.accept(wanted);
-      nextMillis = nowMillis;
       record(binding, new Shards(shards.placed(), shards.merged(), wanted));
     }
   }
@@ -103,11 +111,15 @@ public final class Growth {
       return;
     }
 
+    // If this fails, the journal may no longer have those offsets.
+    beginning = null;
+
     for (int shard = shards.merged(); shard < shards.journaled(); shard++) {
       long offset = chosen.journalEnds().get(shard - shards.merged());
       try (ShardLog log = pipeline.openShard(shard, owner)) {
         // A merger that starts after this look at the binding fences the commit.
         if (journalEnd(log) <= offset || !pipeline.catalog().bind(binding).equals(binding)) {
+          beginning = chosen;
           return;
         }
         BlankShard.add(log, binding, offset, chosen.mark(), other);

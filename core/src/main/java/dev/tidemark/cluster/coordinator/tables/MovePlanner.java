@@ -64,10 +64,22 @@ record MovePlanner(
     long seq = Math.max(record.placement().baseAfter(leastSeq), lastSeq(record, lanes));
     return record
         .movedTo(
-            destination,
+            asLaidOut(record, destination),
             leaving(record, table, destination, lanes),
             (seq / Placement.SEQ_STRIDE + 2) * Placement.SEQ_STRIDE)
         .withRelation(table.relation());
+  }
+
+  /** A table that comes back to its own topic may have been given more partitions since it left. */
+  private static Placement asLaidOut(TableRecord record, Placement next) {
+    return record.earlier().stream()
+        .filter(old -> !old.shared() && !next.shared() && old.topic().equals(next.topic()))
+        .filter(old -> !old.topic().equals(record.placement().topic()))
+        .findFirst()
+        .map(old ->
+            new Placement(next.table(), next.topic(), false, old.shards(), next.parents())
+                .with(next.tie()))
+        .orElse(next);
   }
 
   /** For a table that stays. */

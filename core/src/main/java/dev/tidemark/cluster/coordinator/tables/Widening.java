@@ -61,9 +61,7 @@ public final class Widening {
         : Optional.empty();
   }
 
-  /**
-   * Empty unless the table is being captured, and the shards that the config asks for are there.
-   */
+  /** Empty until the shards that the config asks for are there. */
   Optional<Placement> destination(TableRecord record, Listing table) {
     Placement placed = record.placement();
     int wanted = config.table(table.name()).partitions();
@@ -75,15 +73,15 @@ public final class Widening {
     }
 
     List<LaneProgress> lanes = progress.lanes(placed);
-    if (lanes.stream().filter(lane -> follows(lane, table)).count() < placed.lanes()) {
-      return Optional.empty();
-    }
 
     if (config.topics().conflict(placed, table.parents()).isPresent()) {
       return Optional.of(
           families.place(table.name(), table.parents(), extend(placed, lanes, wanted)));
     }
+
+    // The rows of a table that has stopped are for an operator to decide on.
     return needsAnotherTopic(config, record, lanes).isPresent()
+            || lanes.stream().filter(lane -> follows(lane, table)).count() < placed.lanes()
         ? Optional.empty()
         : Optional.of(
             new Placement(
