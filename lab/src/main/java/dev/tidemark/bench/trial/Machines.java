@@ -7,6 +7,9 @@ import java.util.function.Consumer;
 public sealed interface Machines extends AutoCloseable permits OneMachine, GivenMachines {
   Config config();
 
+  /** Gives the source its own cores, if it is to have any and shares a machine. */
+  default void separate() {}
+
   /** Returns once every node's process runs. */
   void startNodes(Consumer<String> log);
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A new PostgreSQL, three stock brokers and the nodes, all on this machine. */
 public final class OneMachine implements Machines {
@@ -23,9 +24,23 @@ public final class OneMachine implements Machines {
   private final List<ProcessHandle> nodes = new ArrayList<>();
   private final SourceServer source;
   private final Config config;
+  private final @Nullable Division division;
 
-  /** {@code launcher} is the {@code tidemark} script, of this release or another. */
-  public OneMachine(Path parent, Path postgresPrograms, Path launcher, int nodeCount) {
+  private record Division(Cores source, Cores others) {}
+
+  /**
+   * @param launcher the {@code tidemark} script, of this release or another
+   * @param sourceCores how many PostgreSQL and this process, with its writers, have to themselves
+   */
+  public OneMachine(
+      Path parent, Path postgresPrograms, Path launcher, int nodeCount, int sourceCores) {
+    if (sourceCores > 0) {
+      Cores all = Cores.allowed();
+      Cores own = all.first(sourceCores);
+      division = new Division(own, all.without(own));
+    } else {
+      division = null;
+    }
     this.launcher = launcher;
     this.nodeCount = nodeCount;
     testbed = new Testbed(parent, "trial");
@@ -45,6 +60,20 @@ public final class OneMachine implements Machines {
   }
 
   @Override
+  public void separate() {
+    if (division != null) {
+      ProcessHandle server = source.process().orElseThrow();
+      division.source().confine(server);
+      server.children().forEach(division.source()::confine);
+      division.source().confine(ProcessHandle.current());
+      testbed
+          .brokers()
+          .flatMap(broker -> ProcessHandle.of(broker.pid()).stream())
+          .forEach(division.others()::confine);
+    }
+  }
+
+  @Override
   public void startNodes(Consumer<String> log) {
     List<String> command =
         List.of(
@@ -58,7 +87,7 @@ public final class OneMachine implements Machines {
       while (nodes.size() < nodeCount) {
         Path file = testbed.directory().resolve("node-" + nodes.size() + ".log");
         Process node =
-            new ProcessBuilder(command)
+            new ProcessBuilder(division == null ? command : division.others().running(command))
                 .redirectErrorStream(true)
                 .redirectOutput(file.toFile())
                 .start();

@@ -2,6 +2,7 @@ package dev.tidemark.bench.trial;
 
 import dev.tidemark.bench.trial.WriterWatch.Moment;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,27 @@ final class Timeline {
   private static final long LOG_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration NAP = Duration.ofMillis(100);
 
+  private final Machines machines;
   private final ProgressWatch progress;
   private final @Nullable WriterWatch writers;
   private final Consumer<String> log;
   private long nodesNanos;
   private long loggedNanos = System.nanoTime();
   private @Nullable Moment logged;
+  private Usage nodes = Usage.NONE;
+  private Usage brokers;
+  private Usage source;
   private long lagMillis;
   private long worstLagMillis;
 
-  Timeline(ProgressWatch progress, @Nullable WriterWatch writers, Consumer<String> log) {
+  Timeline(
+      Machines machines,
+      ProgressWatch progress,
+      @Nullable WriterWatch writers,
+      Consumer<String> log) {
+    this.machines = machines;
+    brokers = machines.brokers();
+    source = machines.source();
     this.progress = progress;
     this.writers = writers;
     this.log = log;
@@ -60,10 +72,24 @@ final class Timeline {
       writers.poll();
     }
     if (System.nanoTime() - loggedNanos >= LOG_NANOS) {
-      log.accept(state + describeWriters());
+      log.accept(state + describeCores() + describeWriters());
       loggedNanos = System.nanoTime();
       lagMillis = 0;
     }
+  }
+
+  private String describeCores() {
+    double seconds = (System.nanoTime() - loggedNanos) / 1e9;
+    List<Usage> before = List.of(nodes, brokers, source);
+    nodes = nodesNanos == 0 ? Usage.NONE : machines.nodes();
+    brokers = machines.brokers();
+    source = machines.source();
+    return String.format(
+        Locale.ROOT,
+        "; cores of nodes %.1f, brokers %.1f, source %.1f",
+        nodes.since(before.get(0)).cpuSeconds() / seconds,
+        brokers.since(before.get(1)).cpuSeconds() / seconds,
+        source.since(before.get(2)).cpuSeconds() / seconds);
   }
 
   private String describeWriters() {

@@ -44,9 +44,10 @@ public final class Trial {
       load.fill();
       try (Client client = database.connect()) {
         client.checkpoint();
+        machines.separate();
         if (writesPerSecond == 0) {
           machines.startNodes(log);
-          Figures figures = timeCopy(new Timeline(progress, null, log));
+          Figures figures = timeCopy(new Timeline(machines, progress, null, log));
           return repair ? timeRepair(figures) : figures;
         }
         try (Traffic traffic = load.start((double) writesPerSecond)) {
@@ -72,7 +73,7 @@ public final class Trial {
 
   private Figures timeCopyBeside(WriterWatch writers, ProgressWatch progress, Duration control)
       throws InterruptedException {
-    Timeline timeline = new Timeline(progress, writers, log);
+    Timeline timeline = new Timeline(machines, progress, writers, log);
     // Writers are slow until they have prepared their statements.
     timeline.passWithoutNodes(control.dividedBy(4));
     Moment warm = writers.now();

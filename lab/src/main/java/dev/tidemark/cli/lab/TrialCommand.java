@@ -65,6 +65,11 @@ final class TrialCommand implements Callable<Integer> {
     @Option(names = "--nodes", description = "How many nodes.")
     private int nodes = 3;
 
+    @Option(
+        names = "--source-cores",
+        description = "Cores that PostgreSQL and its writers have to themselves.")
+    private int sourceCores;
+
     @Option(names = "--dir", description = "Where to make the run's folder.")
     private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
   }
@@ -104,10 +109,11 @@ final class TrialCommand implements Callable<Integer> {
 
   private Machines machines() {
     if (local != null && given == null) {
-      if (local.nodes < 1) {
-        throw new ConfigException("--nodes must be above 0");
+      if (local.nodes < 1 || local.sourceCores < 0) {
+        throw new ConfigException("--nodes must be above 0, and --source-cores not negative");
       }
-      return new OneMachine(local.directory, local.postgres, local.launcher, local.nodes);
+      return new OneMachine(
+          local.directory, local.postgres, local.launcher, local.nodes, local.sourceCores);
     }
     if (given != null && local == null) {
       return new GivenMachines(
