@@ -50,20 +50,19 @@ record Debts(
   }
 
   List<Debt> of(ShardProgress report) {
-    Map<Placement.Id, Optional<Debt>> debts = new TreeMap<>();
+    Map<Placement.Slot, Optional<Debt>> debts = new TreeMap<>();
     report
         .lanes()
         .forEach(lane ->
-            debts.put(
-                lane.placement().id(), of(lane.placement(), lane.lane(), lane, report.epoch())));
+            debts.put(lane.slot(), of(lane.placement(), lane.lane(), lane, report.epoch())));
     records.values().stream()
         .filter(record -> !record.isBuried())
         .flatMap(record -> record.placements().stream())
-        .filter(table -> table.shards().contains(report.shard()))
-        .forEach(table ->
-            debts.computeIfAbsent(
-                table.id(),
-                _ -> of(table, table.shards().indexOf(report.shard()), null, report.epoch())));
+        .forEach(table -> {
+          for (int lane : table.lanesIn(report.shard())) {
+            debts.computeIfAbsent(table.slot(lane), _ -> of(table, lane, null, report.epoch()));
+          }
+        });
     return debts.values().stream().flatMap(Optional::stream).toList();
   }
 
@@ -132,6 +131,7 @@ record Debts(
     return Optional.of(
             new Debt(
                 new Capture(shape, table, settings, List.of()),
+                lane,
                 last,
                 owed.orPartial(doubted),
                 verdict))

@@ -61,9 +61,8 @@ record Undone(List<LaneProgress> lanes) {
   ShardProgress in(ShardProgress report) {
     Stream<LaneProgress> own =
         lanes.stream().filter(lane -> lane.placement().shards().get(lane.lane()) == report.shard());
-    Map<Placement.Id, LaneProgress> all = new LinkedHashMap<>();
-    Stream.concat(report.lanes().stream(), own)
-        .forEach(lane -> all.putIfAbsent(lane.placement().id(), lane));
+    Map<Placement.Slot, LaneProgress> all = new LinkedHashMap<>();
+    Stream.concat(report.lanes().stream(), own).forEach(lane -> all.putIfAbsent(lane.slot(), lane));
     return report.withLanes(List.copyOf(all.values()));
   }
 }

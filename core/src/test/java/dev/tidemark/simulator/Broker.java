@@ -42,7 +42,7 @@ final class Broker {
     final Partition<StagedRows> staging = new Partition<>();
     final Partition<byte[]> runs = new Partition<>();
     final Partition<byte[]> windows = new Partition<>();
-    final Map<Placement.Id, LaneProgress> lanes = new TreeMap<>();
+    final Map<Placement.Slot, LaneProgress> lanes = new TreeMap<>();
 
     final Map<Destination, OutputPartition> output = new TreeMap<>();
     ShardProgress report;

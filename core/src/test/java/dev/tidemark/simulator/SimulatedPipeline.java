@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The rest of the simulated Kafka, as one host reaches it. */
 record SimulatedPipeline(Broker broker, Host host)
@@ -153,8 +154,8 @@ record SimulatedPipeline(Broker broker, Host host)
 
   @Override
   public List<LaneProgress> lanes(Placement placement) {
-    return placement.shards().stream()
-        .map(shard -> topics(shard).lanes.get(placement.id()))
+    return IntStream.range(0, placement.lanes())
+        .mapToObj(lane -> topics(placement.shards().get(lane)).lanes.get(placement.slot(lane)))
         .filter(Objects::nonNull)
         .toList();
   }

@@ -144,7 +144,7 @@ final class SimulatedSender {
       if (host.name.startsWith(Operator.NAME)) {
         topics.report = progress;
         topics.lanes.clear();
-        progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().id(), lane));
+        progress.lanes().forEach(lane -> topics.lanes.put(lane.slot(), lane));
         broker.oracle.blanked(progress);
       } else if (progress != null) {
         topics.report = progress;
@@ -156,7 +156,7 @@ final class SimulatedSender {
               .removeIf(
                   lane -> lane.state() != TableState.RETIRED || broker.hasLeft(lane.placement()));
         }
-        progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().id(), lane));
+        progress.lanes().forEach(lane -> topics.lanes.put(lane.slot(), lane));
         topics.reportedShards = broker.shardCounts(host).merged();
         broker.judge.reported(progress, Places.boot(commit.place()));
         if (commit.state() != null) {

@@ -14,6 +14,7 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -100,7 +101,8 @@ public final class Planner implements Planning {
     long unwatchedMillis = gapMillis > STANDSTILL_MILLIS && !tables.isEmpty() ? gapMillis : 0;
     passMillis = nowMillis;
     dispatcher.begin(nowMillis);
-    see(copies, pos);
+    Turns turns = Turns.among(copies);
+    see(turns.present(), pos);
     readInbox(caughtUp);
     tables.values().forEach(table -> table.review(pos, storedPos, unwatchedMillis));
     mergedSmall.review(storedPos, nowMillis, pace);
@@ -113,7 +115,7 @@ public final class Planner implements Planning {
     boolean lent =
         (mayHoldRuns || next.isPresent())
             && next.filter(TablePlan::scanning).isEmpty()
-            && lendsRuns();
+            && lendsRuns(turns);
     Optional<TablePlan> scanner = next.filter(_ -> !lent);
     if (scanner.isPresent()) {
       // An earlier planner's scan may be heard of late, and must not keep the readers.
@@ -135,15 +137,16 @@ public final class Planner implements Planning {
     dispatcher.end();
   }
 
-  /** Whether another shard's lane may yet have to finish from this one's runs. */
-  private boolean lendsRuns() {
-    return progress.shard(shard).stream()
-        .flatMap(report -> report.lanes().stream())
-        .filter(own -> own.lane() == 0 && own.placement().lanes() > 1)
-        .anyMatch(own ->
-            progress.lanes(own.placement()).stream()
-                .filter(other -> other.lane() != 0)
-                .anyMatch(other -> other.finishing() || mayBeCutOffUnreported(own, other)));
+  /** Whether a lane that is not planned here may yet have to finish from this shard's runs. */
+  private boolean lendsRuns(Turns turns) {
+    return turns.keepRuns()
+        || progress.shard(shard).stream()
+            .flatMap(report -> report.lanes().stream())
+            .filter(own -> own.lane() == 0 && own.placement().lanes() > 1)
+            .anyMatch(own ->
+                progress.lanes(own.placement()).stream()
+                    .filter(other -> other.lane() != 0)
+                    .anyMatch(other -> other.finishing() || mayBeCutOffUnreported(own, other)));
   }
 
   private boolean mayBeCutOffUnreported(LaneProgress own, LaneProgress other) {
@@ -153,7 +156,7 @@ public final class Planner implements Planning {
             || (own.replacing() && !tables.containsKey(own.placement().table())));
   }
 
-  private void see(List<CopyView> copies, long pos) {
+  private void see(Collection<CopyView> copies, long pos) {
     Map<TableName, TablePlan> gone = tables;
     if (gone.isEmpty()) {
       pace = new InFlightLimit(addedLagMillis, chunkBytes);
@@ -161,10 +164,7 @@ public final class Planner implements Planning {
     tables = new LinkedHashMap<>();
     for (CopyView view : copies) {
       TableName name = view.capture().name();
-      if (tables.containsKey(name)) {
-        // Tasks go by the name, so of a table's two placements the later one waits.
-        continue;
-      }
+
       TablePlan table = gone.get(name);
       if (table != null && table.isOf(view)) {
         gone.remove(name);

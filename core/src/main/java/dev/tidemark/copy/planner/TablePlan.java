@@ -78,6 +78,7 @@ final class TablePlan {
 
   boolean isOf(CopyView other) {
     return generation() == other.generation()
+        && table.lane() == other.lane()
         && table.capture().placement().id().equals(other.capture().placement().id());
   }
 
@@ -114,9 +115,10 @@ final class TablePlan {
     List<Integer> shards = table.capture().placement().shards();
     // The planner itself follows a small table's bytes. Other lanes are seen only in their reports.
     mergedPos = small() || table.retracting() ? pos : storedPos;
-    List<Integer> watched = shards.subList(1, shards.size());
-    for (int shard : table.retracting() ? List.<Integer>of() : watched) {
-      mergedPos = Math.min(mergedPos, progress.pos(shard));
+    for (int shard : table.retracting() ? List.<Integer>of() : shards) {
+      if (shard != shards.getFirst()) {
+        mergedPos = Math.min(mergedPos, progress.pos(shard));
+      }
     }
     Set<Long> windows = table.windows().keySet();
     issuedTasks.review(mergedPos, windows, unwatchedMillis);
@@ -159,7 +161,7 @@ final class TablePlan {
     if (small()) {
       return;
     }
-    if (table.capture().placement().lanes() == 1) {
+    if (Set.copyOf(table.capture().placement().shards()).size() == 1) {
       pace.stored(waitedMillis);
     } else {
       pace.merged(waitedMillis);
@@ -202,7 +204,7 @@ final class TablePlan {
   /** A gap can hide other chunks from each lane, so those that must finish plan in turn. */
   private boolean awaitsAnotherLane() {
     Placement placement = table.capture().placement();
-    int own = placement.shards().indexOf(dispatcher.shard());
+    int own = table.lane();
     return placement.lanes() > 1
         && !table.retracting()
         && progress.lanes(placement).stream()
@@ -303,7 +305,9 @@ final class TablePlan {
   private Optional<Repair> frozen() {
     Placement placement = table.capture().placement();
     return new Generation(table.epoch(), generation, table.retracting())
-        .repair(table.retracting() ? placement.only(dispatcher.shard()) : placement, progress)
+        .repair(
+            table.retracting() ? placement.only(dispatcher.shard(), table.lane()) : placement,
+            progress)
         .map(repair -> table.abandoned().map(repair::of).orElse(repair));
   }
 

@@ -33,12 +33,12 @@ record JobContext(
 
   /** The lanes that this task's marks and rows are for. */
   Placement placement() {
-    boolean retracts =
-        localTask.task().work() instanceof Work.Read read
+    return localTask.task().work() instanceof Work.Read read
             && read.repair() != null
             && read.repair().retracting()
-            && read.repair().lanes().size() == 1;
-    return retracts ? capture().placement().only(localTask.shard()) : capture().placement();
+            && read.repair().lanes().size() == 1
+        ? capture().placement().only(localTask.shard(), read.repair().lanes().getFirst().lane())
+        : capture().placement();
   }
 
   long generation() {

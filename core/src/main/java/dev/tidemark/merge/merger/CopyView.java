@@ -13,6 +13,11 @@ import java.util.Optional;
 public interface CopyView {
   Capture capture();
 
+  /** The lane whose view this is. */
+  default int lane() {
+    return 0;
+  }
+
   long generation();
 
   /** The history of the source in which the generation is a position. */

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * nothing of the source's log, and the next start or retire mark settles it.
  *
  * @param capture what its deletes or its truncate are written with, unless a start brings another
+ * @param index that of the lane
  * @param last null if no report of the lane is left
  * @param verdict what to ask before kept rows are left
  */
 public record Debt(
-    Capture capture, @Nullable LaneProgress last, Abandoned records, Verdict verdict) {
+    Capture capture, int index, @Nullable LaneProgress last, Abandoned records, Verdict verdict) {
+  /** For a first lane. */
   public Debt(Capture capture, @Nullable LaneProgress last, Abandoned records) {
-    this(capture, last, records, Verdict.OPEN);
+    this(capture, 0, last, records, Verdict.OPEN);
   }
 
   /** As {@link LaneProgress#doubted}. */
@@ -33,6 +35,7 @@ public record Debt(
     Count count = new Count.GivenUp(capture.placement().baseAfter(seqBase), records);
     return SavedLane.blank(
         capture.placement(),
+        index,
         new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture, false),
         verdict);
   }

@@ -291,6 +291,11 @@ final class LaneCopy implements CopyView, AutoCloseable {
   }
 
   @Override
+  public int lane() {
+    return lane.index;
+  }
+
+  @Override
   public long generation() {
     return terms.generation();
   }

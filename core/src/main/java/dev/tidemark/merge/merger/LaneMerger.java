@@ -8,7 +8,6 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
-import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -23,7 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class LaneMerger {
   private LaneMerger() {}
 
-  static void row(LaneState lane, Entry.Row row) {
+  /** A change on its way through the shard's lanes. */
+  record Row(Entry.Row entry, HashedImage before, HashedImage after) {
+    Row(Entry.Row entry) {
+      this(entry, new HashedImage(entry.before()), new HashedImage(entry.after()));
+    }
+  }
+
+  static void row(LaneState lane, Row change) {
+    Entry.Row row = change.entry();
     lane.holdIfUnconfirmed(row.relation());
     Capture capture = lane.table().capture();
     if (row.layout() != capture.shape().layout()) {
@@ -33,29 +40,30 @@ final class LaneMerger {
       if (lane.work().active()) {
         lane.freeze();
       }
-    } else if (RawCharacters.occurIn(row.before()) || RawCharacters.occurIn(row.after())) {
+    } else if (change.before().hasRawCharacters() || change.after().hasRawCharacters()) {
       lane.unfollow();
       throw RawCharacters.found();
     } else if (!RecordLimit.admits(capture, row.before(), row.after())) {
-      halves(lane, new Entry.Row(row.number(), row.relation(), row.layout(), row.before(), null));
-      halves(lane, new Entry.Row(row.number(), row.relation(), row.layout(), null, row.after()));
+      halves(lane, new Row(row, change.before(), new HashedImage(null)));
+      halves(lane, new Row(row, new HashedImage(null), change.after()));
     } else if (lane.isLive() && lane.placement.lanes() == 1) {
       lane.output.emitter.change(lane.output.lane(), row.before(), row.after(), null, null);
     } else {
-      halves(lane, row);
+      halves(lane, change);
     }
   }
 
   /** Puts back into the windows a change that was merged before the lane's state was saved. */
-  static void restore(LaneState lane, Entry.Row row) {
+  static void restore(LaneState lane, Row change) {
+    Entry.Row row = change.entry();
     LaneCopy copy = lane.copy();
     if (copy != null
         && copy.capture().shape().relation() == row.relation()
         && lane.shard.pos() >= copy.generation()
         && copy.takes(row.number())) {
       copy.took(row.number());
-      Half before = half(lane, copy, row.before());
-      Half after = half(lane, copy, row.after());
+      Half before = half(lane, copy, change.before());
+      Half after = half(lane, copy, change.after());
       if (before != null && !before.covered()) {
         copy.windows.restore(before.hash(), -1, before.image());
       }
@@ -91,12 +99,12 @@ final class LaneMerger {
 
   private record Half(Slice image, long hash, boolean covered) {}
 
-  private static void halves(LaneState lane, Entry.Row row) {
+  private static void halves(LaneState lane, Row change) {
     Half before;
     Half after;
     try {
-      before = half(lane, openCopy(lane), row.before());
-      after = half(lane, openCopy(lane), row.after());
+      before = half(lane, openCopy(lane), change.before());
+      after = half(lane, openCopy(lane), change.after());
     } catch (UnorderedValueException | BlobValueException e) {
       // The value has no place in its column's order, so we cannot tell whether it is covered. A
       // lane that is frozen or stopped covers nothing, so the change then goes to early.
@@ -105,12 +113,12 @@ final class LaneMerger {
       } else {
         lane.freeze();
       }
-      before = half(lane, null, row.before());
-      after = half(lane, null, row.after());
+      before = half(lane, null, change.before());
+      after = half(lane, null, change.after());
     }
     LaneCopy copy = openCopy(lane);
     if (copy != null) {
-      copy.took(row.number());
+      copy.took(change.entry().number());
     }
     LaneEmitter emitter = lane.output.emitter;
     boolean early = keepIfUncovered(lane, before, -1);
@@ -120,7 +128,8 @@ final class LaneMerger {
     }
     if (image(before, false) != null || image(after, false) != null) {
       Change.Origin origin = early ? Change.Origin.BOUNDARY : null;
-      Slice elsewhere = before == null ? row.before() : after == null ? row.after() : null;
+      Slice elsewhere =
+          before == null ? change.before().image : after == null ? change.after().image : null;
       Slice otherHalf = namesOtherKeys(lane.output.capture()) ? elsewhere : null;
       emitter.change(
           lane.output.lane(), image(before, false), image(after, false), origin, otherHalf);
@@ -138,16 +147,13 @@ final class LaneMerger {
   }
 
   /** Null if there is no such half, or it belongs to another lane. */
-  private static @Nullable Half half(
-      LaneState lane, @Nullable LaneCopy copy, @Nullable Slice image) {
-    if (image == null) {
+  private static @Nullable Half half(LaneState lane, @Nullable LaneCopy copy, HashedImage half) {
+    Slice image = half.image;
+    if (image == null
+        || !half.belongsTo(lane, copy == null ? lane.table().hasher() : copy.hasher)) {
       return null;
     }
-    RowHasher hasher = copy == null ? lane.table().hasher() : copy.hasher;
-    long hash = hasher.hash(image);
-    if (hasher.lane(image, hash, lane.placement.lanes()) != lane.index) {
-      return null;
-    }
+    long hash = half.hash();
     return new Half(image, hash, copy == null ? lane.isLive() : copy.covers(image, hash));
   }
 
@@ -243,7 +249,8 @@ final class LaneMerger {
    */
   private static Optional<List<Segment>> fetch(LaneState lane, LaneCopy copy, Mark.High high) {
     ShardContext shard = lane.shard;
-    Staged staged = high.stagedFor(shard.index);
+    Staged staged =
+        high.stagedFor(shard.index).get(lane.slot.rank() - high.placement().firstRank());
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : shard.staging.fetch(staged);
     shard.hasUnsavedChunk |= !staged.equals(Staged.NOTHING);

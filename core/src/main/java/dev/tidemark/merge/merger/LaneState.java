@@ -44,6 +44,7 @@ final class LaneState {
 
   final ShardContext shard;
   final Placement placement;
+  final Placement.Slot slot;
   final int index;
   final LaneOutput output;
   final Gaps gaps;
@@ -71,7 +72,8 @@ final class LaneState {
   LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
     placement = saved.placement();
-    index = placement.shards().indexOf(shard.index);
+    slot = new Placement.Slot(placement.id(), saved.rank());
+    index = placement.lanesIn(shard.index).get(saved.rank() - placement.firstRank());
     output = new LaneOutput(shard, index, saved.output());
     gaps = new Gaps(saved.gap());
     work = saved.work();
@@ -114,7 +116,8 @@ final class LaneState {
         overwritten,
         verdict == Verdict.OPEN ? null : verdict,
         passedParents,
-        lostRows);
+        lostRows,
+        slot.rank());
   }
 
   Work work() {

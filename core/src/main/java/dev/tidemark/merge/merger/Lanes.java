@@ -15,36 +15,38 @@ import java.util.stream.Stream;
 /** One shard's lanes, by their placement and by their relations. */
 final class Lanes {
   private final ShardContext shard;
-  private final Map<Placement.Id, LaneState> byId = new TreeMap<>();
+  private final Map<Placement.Slot, LaneState> bySlot = new TreeMap<>();
   private final Map<Long, List<LaneState>> byRelation = new HashMap<>();
   private boolean indexed;
 
   Lanes(ShardContext shard, List<SavedLane> saved) {
     this.shard = shard;
-    saved.forEach(lane -> byId.put(lane.placement().id(), new LaneState(shard, lane)));
+    saved.stream()
+        .map(lane -> new LaneState(shard, lane))
+        .forEach(lane -> bySlot.put(lane.slot, lane));
   }
 
   /** In name order. */
   Collection<LaneState> all() {
     sweep();
-    return byId.values();
+    return bySlot.values();
   }
 
-  /** Whether it has the lane that {@link #of(Placement)} gives. */
-  boolean has(Placement placement) {
+  /** Whether it has the lane that {@link #of(Placement, int)} gives. */
+  boolean has(Placement placement, int index) {
     sweep();
-    LaneState lane = byId.get(placement.id());
+    LaneState lane = bySlot.get(placement.slot(index));
     // Until a table is started, its lane may have been made from a mark of a lost catalog, or from
     // one that names a single lane.
     return lane != null
         && (lane.hasTable() || lane.output.isInherited() || lane.placement.equals(placement));
   }
 
-  LaneState of(Placement placement) {
-    if (!has(placement)) {
-      byId.put(placement.id(), new LaneState(shard, SavedLane.blank(placement)));
+  LaneState of(Placement placement, int index) {
+    if (!has(placement, index)) {
+      bySlot.put(placement.slot(index), new LaneState(shard, SavedLane.blank(placement, index)));
     }
-    return requireNonNull(byId.get(placement.id()));
+    return requireNonNull(bySlot.get(placement.slot(index)));
   }
 
   /**
@@ -93,7 +95,7 @@ final class Lanes {
 
   private void sweep() {
     if (!shard.forgotten.isEmpty()) {
-      shard.forgotten.forEach(byId::remove);
+      shard.forgotten.forEach(bySlot::remove);
       shard.forgotten.clear();
       reindex();
     }
@@ -116,10 +118,11 @@ final class Lanes {
         && siblingsOf(lane).anyMatch(LaneState::isSwapping);
   }
 
-  /** The other leaves of its family. */
+  /** The lanes of the other leaves of its family that have the same partition. */
   Stream<LaneState> siblingsOf(LaneState leaf) {
     return all().stream()
-        .filter(lane -> lane != leaf && lane.placement.family())
+        .filter(
+            lane -> lane != leaf && lane.placement.family() && lane.slot.rank() == leaf.slot.rank())
         .filter(lane -> lane.placement.topic().equals(leaf.placement.topic()));
   }
 

@@ -71,20 +71,24 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void damage(Collection<Placement> tables, String reason, long soundPos) {
     merging = null;
     for (Placement table : tables) {
-      apply(
-          lanes.of(table),
-          lane -> Damage.loseOutput(lane, reason, Math.min(soundPos, shard.pos())));
+      List<Integer> own = table.lanesIn(shard.index);
+      List<Integer> known = own.stream().filter(index -> has(table, index)).toList();
+      for (int index : known.isEmpty() ? own : known) {
+        apply(
+            lanes.of(table, index),
+            lane -> Damage.loseOutput(lane, reason, Math.min(soundPos, shard.pos())));
+      }
     }
     eventful |= !tables.isEmpty();
   }
 
   /** Brings a forgotten lane back as it ended. No replay leads here, so {@link #damage} follows. */
   public void recall(Lane ended) {
-    Tombstones.recall(lanes.of(ended.capture().placement()), ended);
+    Tombstones.recall(lanes.of(ended.capture().placement(), ended.index()), ended);
   }
 
-  public boolean has(Placement table) {
-    return lanes.has(table);
+  public boolean has(Placement table, int lane) {
+    return lanes.has(table, lane);
   }
 
   /** Kafka has lost early records. No row depends on those, so nothing is copied again. */
@@ -125,7 +129,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     if (entry instanceof Entry.Begin begin) {
       shard.transaction = begin;
     } else if (entry instanceof Entry.Row row) {
-      lanes.of(row.relation()).forEach(lane -> LaneMerger.restore(lane, row));
+      LaneMerger.Row hashed = new LaneMerger.Row(row);
+      lanes.of(row.relation()).forEach(lane -> LaneMerger.restore(lane, hashed));
     }
   }
 
@@ -270,9 +275,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void row(Entry.Row row) {
     changes++;
+    LaneMerger.Row hashed = new LaneMerger.Row(row);
     for (LaneState lane : lanes.of(row.relation())) {
       if (lane.follows(row.relation())) {
-        apply(lane, same -> LaneMerger.row(same, row));
+        apply(lane, same -> LaneMerger.row(same, hashed));
       }
     }
   }
@@ -348,19 +354,21 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
           .filter(lane -> lane.placement.id().equals(former))
           .forEach(lane -> apply(lane, _ -> LaneLifecycle.superseded(lane, created)));
     }
-    if (next.shards().contains(shard.index)) {
-      markTable(created);
-    }
+    markTable(created);
   }
 
   private void markTable(Mark.ForTable mark) {
-    if (mark instanceof Mark.High high) {
-      stagingFloor.saw(high.stagedFor(shard.index), shard.pos());
+    for (int index : mark.placement().lanesIn(shard.index)) {
+      if (mark instanceof Mark.High high) {
+        stagingFloor.saw(high.staged().get(index), shard.pos());
+      }
+      if (lanes.has(mark.placement(), index) || LaneLifecycle.makesALane(mark)) {
+        markLane(lanes.of(mark.placement(), index), mark);
+      }
     }
-    if (!lanes.has(mark.placement()) && !LaneLifecycle.makesALane(mark)) {
-      return;
-    }
-    LaneState lane = lanes.of(mark.placement());
+  }
+
+  private void markLane(LaneState lane, Mark.ForTable mark) {
     boolean wasStarted = lane.output.isStarted();
     Work before = lane.work();
     apply(lane, _ -> LaneLifecycle.mark(lane, mark));

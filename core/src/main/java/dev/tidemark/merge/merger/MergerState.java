@@ -61,6 +61,7 @@ public record MergerState(
     return lanes.stream()
         .filter(lane -> lane.output().capture() != null)
         .map(SavedLane::placement)
+        .distinct()
         .toList();
   }
 }

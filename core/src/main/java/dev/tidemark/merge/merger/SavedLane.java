@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param verdict null if it is open, as it nearly always is
  * @param passedParents as {@link LaneState#passedParents}
  * @param lostRows as {@link LaneState#hasLostRows}
+ * @param rank as in its {@link Placement.Slot}
  */
 record SavedLane(
     Placement placement,
@@ -41,18 +42,35 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Verdict verdict,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<TableName> passedParents,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostRows) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostRows,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rank) {
 
-  static SavedLane blank(Placement placement) {
-    return blank(placement, LaneOutput.Saved.NEW, Verdict.OPEN);
+  static SavedLane blank(Placement placement, int index) {
+    return blank(placement, index, LaneOutput.Saved.NEW, Verdict.OPEN);
   }
 
-  static SavedLane blank(Placement placement, LaneOutput.Saved output, Verdict verdict) {
+  static SavedLane blank(Placement placement, int index, LaneOutput.Saved output, Verdict verdict) {
     Work work = new Work.Pending(false);
     Events events = new Events.Unseen();
 
     return new SavedLane(
-        placement, work, 0, events, null, null, output, null, null, null, null, 0, 0, false,
-        verdict, List.of(), false);
+        placement,
+        work,
+        0,
+        events,
+        null,
+        null,
+        output,
+        null,
+        null,
+        null,
+        null,
+        0,
+        0,
+        false,
+        verdict,
+        List.of(),
+        false,
+        placement.slot(index).rank());
   }
 }

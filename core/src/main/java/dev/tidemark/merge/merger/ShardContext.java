@@ -17,8 +17,8 @@ final class ShardContext {
   final WindowStore windowStore;
   final SpillManager spills;
 
-  /** Tables whose lanes {@link Lanes} is to let go of. */
-  final Set<Placement.Id> forgotten = new HashSet<>();
+  /** The lanes that {@link Lanes} is to let go of. */
+  final Set<Placement.Slot> forgotten = new HashSet<>();
 
   final TableEvents events = new TableEvents(this);
 

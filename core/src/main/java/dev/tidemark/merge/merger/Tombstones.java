@@ -52,7 +52,7 @@ final class Tombstones {
               ? lane.table().early()
               : new Lane(new Capture(none, lane.placement, any, List.of()), lane.index));
     }
-    lane.shard.forgotten.add(lane.placement.id());
+    lane.shard.forgotten.add(lane.slot);
   }
 
   /** A lane that a late mark has made lacks the seqs, and must not replace the last report. */

@@ -66,7 +66,7 @@ public final class BlankShard {
     // A doubt must be in a report from the first, as the checkpoint may be lost again.
     for (Debt debt : debts) {
       if (debt.isDoubted() && (debt.last() == null || debt.last().settings() == null)) {
-        lanes.add(LaneProgress.ofDoubt(debt.capture().placement(), last.shard()));
+        lanes.add(LaneProgress.ofDoubt(debt.capture().placement(), debt.index()));
       }
     }
     store(

@@ -9,8 +9,9 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Tells each lane that Kafka has lost records of it, even one that the shard has forgotten. */
 final class HoleNotices {
@@ -21,7 +22,7 @@ final class HoleNotices {
     if (holes.equals(Holes.NONE)) {
       return;
     }
-    List<Placement> damaged = new ArrayList<>(started);
+    Set<Placement> damaged = new LinkedHashSet<>(started);
     damaged.removeIf(table -> !holes.tables().contains(table.table().toString()));
     for (Lane ended : log.forgotten()) {
       Placement table = ended.capture().placement();
@@ -30,7 +31,7 @@ final class HoleNotices {
         merger.recall(ended);
         damaged.add(table);
       }
-      if (holes.inEarly() && !merger.has(table)) {
+      if (holes.inEarly() && !merger.has(table, ended.index())) {
         announceLostEarly(ended, last, log.output());
       }
     }

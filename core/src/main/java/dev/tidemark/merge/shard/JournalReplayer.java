@@ -211,12 +211,10 @@ final class JournalReplayer implements AutoCloseable {
     List<Staged> chunks = new ArrayList<>();
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Marked(long _, Mark.High high)) {
-        Staged staged = high.stagedFor(shard);
-        if (!staged.equals(Staged.NOTHING)) {
-          chunks.add(staged);
-        }
+        chunks.addAll(high.stagedFor(shard));
       }
     }
+    chunks.removeIf(Staged.NOTHING::equals);
     return chunks;
   }
 

@@ -364,8 +364,9 @@ public sealed interface Mark {
       boolean repair,
       boolean closes)
       implements ForTable {
-    public Staged stagedFor(int shard) {
-      return staged.get(placement.shards().indexOf(shard));
+    /** What each of this shard's lanes gets, in order. */
+    public List<Staged> stagedFor(int shard) {
+      return placement.lanesIn(shard).stream().map(staged::get).toList();
     }
   }
 

@@ -80,11 +80,15 @@ public record LaneProgress(
     return ended(last, why, gap, eventsTo == null ? pos : eventsTo, doubted || doubt);
   }
 
+  public Placement.Slot slot() {
+    return placement.slot(lane);
+  }
+
   /** For a lane of which nothing else is known. */
-  public static LaneProgress ofDoubt(Placement table, int shard) {
+  public static LaneProgress ofDoubt(Placement table, int lane) {
     return new LaneProgress(
         table,
-        table.shards().indexOf(shard),
+        lane,
         TableState.PENDING,
         0,
         0,

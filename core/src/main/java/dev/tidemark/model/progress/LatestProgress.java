@@ -15,7 +15,7 @@ public final class LatestProgress implements ProgressView {
   private final Map<Integer, Shard> shards = new HashMap<>();
   private final Set<Integer> skipped = new HashSet<>();
 
-  private record Shard(ShardProgress latest, Map<Placement.Id, LaneProgress> lanes) {}
+  private record Shard(ShardProgress latest, Map<Placement.Slot, LaneProgress> lanes) {}
 
   public synchronized void add(ShardProgress report) {
     Shard known = shards.get(report.shard());
@@ -26,7 +26,7 @@ public final class LatestProgress implements ProgressView {
       return;
     }
     for (LaneProgress lane : report.lanes()) {
-      known.lanes().put(lane.placement().id(), lane);
+      known.lanes().put(lane.slot(), lane);
     }
     shards.put(report.shard(), new Shard(report, known.lanes()));
   }
@@ -67,9 +67,9 @@ public final class LatestProgress implements ProgressView {
   @Override
   public synchronized List<LaneProgress> lanes(Placement placement) {
     List<LaneProgress> lanes = new ArrayList<>();
-    for (int shard : placement.shards()) {
-      Shard known = shards.get(shard);
-      LaneProgress lane = known == null ? null : known.lanes().get(placement.id());
+    for (int index = 0; index < placement.lanes(); index++) {
+      Shard known = shards.get(placement.shards().get(index));
+      LaneProgress lane = known == null ? null : known.lanes().get(placement.slot(index));
       if (lane != null) {
         lanes.add(lane);
       }

@@ -171,7 +171,6 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Integer> partitions,
       @Nullable LaneKey laneKey,
       Placement.@Nullable Tie tie,
       @Nullable Attachment droppedFrom) {
@@ -235,7 +234,6 @@ public final class ProgressJson {
           placement.version(),
           placement.baseSeq(),
           placement.family(),
-          placement.partitions(),
           placement.laneKey(),
           placement.tie(),
           lane.droppedFrom());
@@ -254,7 +252,7 @@ public final class ProgressJson {
               placement,
               baseSeq,
               family,
-              partitions == null ? List.of() : partitions,
+              0,
               laneKey,
               tie),
           lane,

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,18 @@ public final class RowHasher {
   /** Whether both give the same lane to each row that has no more than this many columns. */
   public boolean hasLanesOf(RowHasher other, int columns) {
     return laneCells(columns).equals(other.laneCells(columns));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RowHasher that
+        && axis.equals(that.axis)
+        && Objects.equals(lane, that.lane);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(axis, lane);
   }
 
   private Cells laneCells(int columns) {

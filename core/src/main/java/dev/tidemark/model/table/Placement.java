@@ -4,13 +4,16 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a table lives. Lane {@code n} is merged by shard {@code shards.get(n)}. A table that moves
- * gets the next version, whose lanes are new ones.
+ * Where a table lives. Lane {@code n} is merged by shard {@code shards.get(n)}. A shard may have
+ * several, unless the topic is shared. A table that moves gets the next version, whose lanes are
+ * new ones.
  *
  * @param shared whether {@code topic} holds many tables, in one partition per shard
  * @param parents the tables that it was a partition of when it was placed, the nearest first
@@ -18,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseSeq what its lanes count from, which those of earlier versions cannot reach
  * @param family whether it is a debezium leaf in its partitioned table's topic. Keys can pass
  *     between those, so all have the same shards and {@code laneKey}.
- * @param partitions each lane's partition of the topic; empty if that is its shard in a shared
- *     topic, and its index in any other
+ * @param firstRank zero unless it comes from {@link #only}
  * @param tie null if the table has this topic by its own name
  */
 public record Placement(
@@ -32,8 +34,7 @@ public record Placement(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int version,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Integer> partitions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int firstRank,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LaneKey laneKey,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tie tie) {
   /** More records than a lane emits between the last report and the mark that stops it. */
@@ -58,6 +59,17 @@ public record Placement(
     }
   }
 
+  /** A lane's identity within its shard, which has {@code rank} lower lanes of the placement. */
+  public record Slot(Id id, int rank) implements Comparable<Slot> {
+    private static final Comparator<Slot> ORDER =
+        Comparator.comparing(Slot::id).thenComparingInt(Slot::rank);
+
+    @Override
+    public int compareTo(Slot other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
   /** A table's first, outside any family. */
   public Placement(
       TableName table,
@@ -65,7 +77,7 @@ public record Placement(
       boolean shared,
       List<Integer> shards,
       List<TableName> parents) {
-    this(table, topic, shared, shards, parents, 0, 0, false, List.of(), null, null);
+    this(table, topic, shared, shards, parents, 0, 0, false, 0, null, null);
   }
 
   /** For a table that is no partition. */
@@ -87,22 +99,12 @@ public record Placement(
 
   public Placement withTopic(String other) {
     return new Placement(
-        table, other, shared, shards, parents, version, baseSeq, family, partitions, laneKey, tie);
+        table, other, shared, shards, parents, version, baseSeq, family, firstRank, laneKey, tie);
   }
 
   public Placement with(@Nullable Tie other) {
     return new Placement(
-        table,
-        topic,
-        shared,
-        shards,
-        parents,
-        version,
-        baseSeq,
-        family,
-        partitions,
-        laneKey,
-        other);
+        table, topic, shared, shards, parents, version, baseSeq, family, firstRank, laneKey, other);
   }
 
   /**
@@ -123,21 +125,30 @@ public record Placement(
 
   public Placement withVersion(int other, long base) {
     return new Placement(
-        table, topic, shared, shards, parents, other, base, family, partitions, laneKey, tie);
+        table, topic, shared, shards, parents, other, base, family, firstRank, laneKey, tie);
   }
 
   /** As a leaf of a family whose rows are dealt out like this. */
   public Placement inFamily(List<Integer> common, @Nullable LaneKey key) {
     return new Placement(
-        table, topic, shared, common, parents, version, baseSeq, true, List.of(), key, Tie.ROOT);
+        table, topic, shared, common, parents, version, baseSeq, true, 0, key, Tie.ROOT);
   }
 
   public int lanes() {
     return shards.size();
   }
 
-  /** As if the table had only the lane in this shard. */
-  public Placement only(int shard) {
+  /** The lanes that this shard has, in order. */
+  public List<Integer> lanesIn(int shard) {
+    return IntStream.range(0, lanes()).filter(lane -> shards.get(lane) == shard).boxed().toList();
+  }
+
+  public Slot slot(int lane) {
+    return new Slot(id(), rank(shards.get(lane), lane));
+  }
+
+  /** As if the table had only this lane, which is in this shard. It keeps its slot. */
+  public Placement only(int shard, int lane) {
     return new Placement(
         table,
         topic,
@@ -147,15 +158,16 @@ public record Placement(
         version,
         baseSeq,
         family,
-        List.of(),
+        rank(shard, lane),
         laneKey,
         tie);
   }
 
+  private int rank(int shard, int lane) {
+    return firstRank + Collections.frequency(shards.subList(0, Math.min(lane, lanes())), shard);
+  }
+
   public int partition(int lane) {
-    if (!partitions.isEmpty()) {
-      return partitions.get(lane);
-    }
     return shared ? shards.get(lane) : lane;
   }
 }

@@ -39,7 +39,10 @@ class GenerationTest {
 
     assertThat(generation.repair(PLACEMENT, progress)).isEmpty();
     assertThat(
-            new Generation(2, POS, true).repair(PLACEMENT.only(1), progress).orElseThrow().lanes())
+            new Generation(2, POS, true)
+                .repair(PLACEMENT.only(1, 1), progress)
+                .orElseThrow()
+                .lanes())
         .containsExactly(new Repair.Records(1, 1, 9, true));
   }
 

@@ -18,7 +18,7 @@ class ForgivenDebtTest {
 
   @Test
   void aNamesakeThatComesBeforeTheAnswerCountsFromTheBase(@TempDir Path spills) {
-    Debt debt = new Debt(KEPT, null, new Abandoned(1, null, false, 0), Verdict.VANISHED);
+    Debt debt = new Debt(KEPT, 0, null, new Abandoned(1, null, false, 0), Verdict.VANISHED);
     var shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
     shard.mark(Mark.Retire.ofMove(KEPT.placement(), true, false));
     assertThat(shard.lane().error()).endsWith("--keep-rows");

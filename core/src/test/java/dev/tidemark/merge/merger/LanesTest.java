@@ -18,17 +18,17 @@ class LanesTest {
 
   @Test
   void aRetractionGoesToThePartitionThatHasTheRows() {
-    lanes.of(TABLE).setTable(Samples.capture(TABLE, Format.DEBEZIUM));
+    lanes.of(TABLE, 2).setTable(Samples.capture(TABLE, Format.DEBEZIUM));
 
-    assertThat(partition(lanes.of(TABLE.only(4)).table().early())).isEqualTo(2);
+    assertThat(partition(lanes.of(TABLE.only(4, 2), 0).table().early())).isEqualTo(2);
   }
 
   @Test
   void alsoIfAnEarlierOneCameBeforeTheTablesStart() {
-    lanes.of(TABLE.only(4));
-    lanes.of(TABLE).setTable(Samples.capture(TABLE, Format.DEBEZIUM));
+    lanes.of(TABLE.only(4, 2), 0);
+    lanes.of(TABLE, 2).setTable(Samples.capture(TABLE, Format.DEBEZIUM));
 
-    assertThat(partition(lanes.of(TABLE.only(4)).table().early())).isEqualTo(2);
+    assertThat(partition(lanes.of(TABLE.only(4, 2), 0).table().early())).isEqualTo(2);
   }
 
   private static int partition(Lane lane) {

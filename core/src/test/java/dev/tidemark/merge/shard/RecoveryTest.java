@@ -131,7 +131,7 @@ class RecoveryTest {
 
   @Test
   void aRetractionThatOutlivesItsLaneDoesNotPlaceTheTable() {
-    shard.mark(new Mark.Low(TWO_LANES.only(0), 1, 1, Range.ALL));
+    shard.mark(new Mark.Low(TWO_LANES.only(0, 0), 1, 1, Range.ALL));
     table.start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
     shard.settle();
 

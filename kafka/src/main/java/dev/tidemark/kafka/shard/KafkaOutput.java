@@ -43,7 +43,7 @@ final class KafkaOutput implements Output {
   private final Set<OutputSplitter> holding = new HashSet<>();
 
   /** Also read by the sender's thread, when a topic has gone missing. */
-  private final Map<TableName, Writer> writers = new ConcurrentHashMap<>();
+  private final Map<Place, Writer> writers = new ConcurrentHashMap<>();
 
   private final UnstoredChunks unstored = new UnstoredChunks();
 
@@ -53,6 +53,12 @@ final class KafkaOutput implements Output {
   private boolean muted;
   private long schemasOffset;
   private long schemaRecords;
+
+  private record Place(TableName table, int partition) {
+    Place(Lane lane) {
+      this(lane.capture().name(), lane.capture().placement().partition(lane.index()));
+    }
+  }
 
   private record Writer(
       Lane lane, Headers.Fixed headers, OutputSplitter splitter, Codec earlyCodec) {}
@@ -118,7 +124,7 @@ final class KafkaOutput implements Output {
       // The table may have moved, and the writer of its new lane may be holding rows.
       Placement.Id ended = lane.capture().placement().id();
       writers.computeIfPresent(
-          lane.capture().name(),
+          new Place(lane),
           (_, writer) -> writer.lane().capture().placement().id().equals(ended) ? null : writer);
     }
     schemaRecords++;
@@ -210,7 +216,7 @@ final class KafkaOutput implements Output {
 
   /** Cheap while the merger keeps its objects, as records compare by reference first. */
   private Writer writer(Lane lane) {
-    Writer known = writers.get(lane.capture().name());
+    Writer known = writers.get(new Place(lane));
     if (known != null) {
       if (known.lane().equals(lane)) {
         return known;
@@ -232,7 +238,7 @@ final class KafkaOutput implements Output {
                     !packs || bytes < PACKED_BYTES,
                     batch -> piece.accept(batch.about(headers))));
     Writer writer = new Writer(lane, headers, splitter, Codecs.early(capture.shape()));
-    writers.put(capture.name(), writer);
+    writers.put(new Place(lane), writer);
     return writer;
   }
 }

@@ -246,12 +246,12 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public List<Lane> forgotten() {
-    Map<Placement.Id, Lane> found = new LinkedHashMap<>();
+    Map<Placement.Slot, Lane> found = new LinkedHashMap<>();
     readOwn(
         Topic.SCHEMAS,
         value ->
             SchemaJson.ended(Slice.of(value))
-                .ifPresent(lane -> found.put(lane.capture().placement().id(), lane)));
+                .ifPresent(lane -> found.put(lane.capture().placement().slot(lane.index()), lane)));
     return List.copyOf(found.values());
   }
 
@@ -378,8 +378,7 @@ public final class KafkaShardLog implements ShardLog {
       partitions.add(partition(topic));
     }
     for (Placement placement : tables) {
-      int lane = placement.shards().indexOf(shard);
-      if (lane >= 0) {
+      for (int lane : placement.lanesIn(shard)) {
         partitions.add(new TopicPartition(placement.topic(), placement.partition(lane)));
       }
     }
