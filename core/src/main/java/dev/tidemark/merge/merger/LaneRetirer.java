@@ -103,6 +103,15 @@ final class LaneRetirer {
 
   /** For rows that are not known to equal their table. Returns whether the lane has stopped. */
   private static boolean asks(LaneState lane, Mark.Retire retire) {
+    if (retire.moves()
+        && !retire.detached()
+        && !retire.rejoins()
+        && lane.verdict() == Verdict.DETACHED
+        && !lane.output.keepsOnDrop()) {
+      // The config has given the topic up, and nobody has asked to keep these rows.
+      return false;
+    }
+
     // The mark speaks of the table that was last started, whose rows may be gone already.
     boolean emptied =
         lane.output.rows() == Rows.NONE && lane.output.isStarted() && !isOfItsTable(lane);
