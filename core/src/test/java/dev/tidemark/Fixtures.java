@@ -138,7 +138,8 @@ public final class Fixtures {
         null,
         null,
         false,
-        false);
+        false,
+        null);
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

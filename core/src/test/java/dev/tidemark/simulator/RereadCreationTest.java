@@ -179,6 +179,7 @@ class RereadCreationTest {
         host.name,
         journal,
         new SimulatedPipeline(broker, host),
+        new SimulatedPipeline(broker, host),
         placer(host),
         spills,
         Relay.SPLIT_BYTES);

@@ -128,6 +128,7 @@ class RestartInANewHistoryTest {
               host.name,
               new SimulatedJournalWriter(broker, host),
               new SimulatedPipeline(broker, host),
+              new SimulatedPipeline(broker, host),
               (_, _) -> Map.of(),
               spills,
               Relay.SPLIT_BYTES)) {

@@ -39,6 +39,7 @@ class ShortcutsTest {
         "given.seqBase() + 2_000_000); } else"),
     START_BEFORE_THE_FAMILYS_DELETES(
         "cluster/coordinator/tables/FamilyBarrier", "owed.departed()", "false"),
+    ROUTE_BY_THE_NEW_ROW("follow/relay/Router", "shard != from &&", ""),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",

@@ -247,6 +247,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
             self(),
             journal,
             pipeline,
+            pipeline,
             new NewTablePlacer(setup.config(), pipeline, known.placed()),
             spills,
             setup.splitBytes());

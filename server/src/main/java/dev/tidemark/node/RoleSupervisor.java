@@ -207,6 +207,7 @@ final class RoleSupervisor {
             self,
             pipeline.journalWriter(),
             pipeline.catalog(),
+            pipeline.progressSoFar(),
             new NewTablePlacer(config, pipeline.catalog(), pipeline.shardCounts().placed()),
             config.node().spillDirectory(),
             Relay.SPLIT_BYTES);

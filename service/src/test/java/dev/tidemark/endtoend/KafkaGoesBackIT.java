@@ -125,6 +125,7 @@ class KafkaGoesBackIT {
               "lone",
               pipeline.journalWriter(),
               catalog,
+              pipeline.progressSoFar(),
               placer,
               rig.directory(),
               Relay.SPLIT_BYTES)) {
@@ -162,6 +163,7 @@ class KafkaGoesBackIT {
               "lone",
               pipeline.journalWriter(),
               catalog,
+              pipeline.progressSoFar(),
               placer,
               rig.directory(),
               Relay.SPLIT_BYTES)) {

@@ -6,6 +6,7 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class Batcher {
   private final Feed[] feeds;
   private final List<Feed> inTransaction = new ArrayList<>();
 
+  private final BitSet spared = new BitSet();
   private long floor;
   private long journaledPos;
   private @Nullable Feed latest;
@@ -36,6 +38,9 @@ final class Batcher {
     Batch.Lineage lineage;
     Cursor from;
     boolean open;
+
+    /** The latest commit of which it was spared every entry, if none has had one for it since. */
+    Entry.@Nullable Begin spared;
 
     Feed(int shard, Batch.Lineage lineage, long start) {
       this.lineage = lineage;
@@ -133,11 +138,24 @@ final class Batcher {
     return feed.builder;
   }
 
+  /**
+   * Another relay may give the shard an entry of this transaction. A merger compares two runs of
+   * the source by its last transaction, so a batch must end in the same one either way.
+   */
+  void spare(int shard) {
+    spared.set(shard);
+  }
+
   void commit() {
+    for (int shard = spared.nextSetBit(0); shard >= 0; shard = spared.nextSetBit(shard + 1)) {
+      feeds[shard].spared = transaction;
+    }
+    spared.clear();
     committedPos = transaction.pos();
     committedStamp = transaction.stamp();
     for (Feed feed : inTransaction) {
       feed.open = false;
+      feed.spared = null;
       feed.builder.commit();
       if (feed.builder.bytes() >= BATCH_BYTES) {
         send(feed, Cursor.after(committedPos), committedStamp);
@@ -150,6 +168,12 @@ final class Batcher {
   void flush(boolean all) {
     for (Feed feed : feeds) {
       if (!feed.open && (feed.builder.bytes() > 0 || (all && feed.from.pos() < committedPos))) {
+        Entry.Begin last = feed.spared;
+        if (last != null) {
+          feed.builder.begin(last.pos(), last.txid(), last.commitMicros());
+          feed.builder.commit();
+          feed.spared = null;
+        }
         send(feed, Cursor.after(committedPos), committedStamp);
       }
     }

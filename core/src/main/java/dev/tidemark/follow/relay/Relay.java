@@ -3,6 +3,7 @@ package dev.tidemark.follow.relay;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
@@ -34,7 +35,8 @@ public final class Relay implements AutoCloseable {
   private final Catalog catalog;
   private final int epoch;
   private final Batcher batcher;
-  private final LogListener router;
+  private final Router router;
+  private final LogListener listener;
   private final Deque<Round> rounds = new ArrayDeque<>();
 
   private long flushedPos;
@@ -47,6 +49,7 @@ public final class Relay implements AutoCloseable {
   /**
    * Takes over the journal writer, and closes it also if the start fails.
    *
+   * @param progress must not wait
    * @param splitBytes transactions are split over batches of this size
    */
   public Relay(
@@ -54,6 +57,7 @@ public final class Relay implements AutoCloseable {
       String owner,
       JournalWriter journal,
       Catalog catalog,
+      ProgressView progress,
       NewTableFilter admission,
       Path spillDirectory,
       int splitBytes) {
@@ -98,9 +102,16 @@ public final class Relay implements AutoCloseable {
       List<Catalog.Route> routes = catalog.routes();
       // A batch may be nearly full when a change is added.
       long maxChangeBytes = journal.maxBatchBytes() - splitBytes * 5L / 4;
+      // Until a shard has gone beyond what earlier relays wrote, it may compare their batches with
+      // ours.
+      long headPos = lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow();
+      Deals deals = new Deals(progress, epoch, Math.max(start, headPos + 1));
       router =
+          new Router(
+              batcher, tail.gates()::passes, journal.shards(), routes, deals, maxChangeBytes);
+      listener =
           new NewTables(
-              new Router(batcher, tail.gates()::passes, journal.shards(), routes, maxChangeBytes),
+              router,
               admission,
               tail::requireLatest,
               lineages.stream().mapToLong(Relay::sharedPos).toArray());
@@ -140,7 +151,8 @@ public final class Relay implements AutoCloseable {
   public void step(long nowMillis) {
     outbox.pump();
     boolean busy = batcher.committedPos() > flushedPos || outbox.isHolding();
-    tail.poll(router, busy ? 1 : IDLE_WAIT_MILLIS);
+    router.review(nowMillis);
+    tail.poll(listener, busy ? 1 : IDLE_WAIT_MILLIS);
     long pos = batcher.committedPos();
     boolean tell = pos > roundPos && nowMillis >= toldMillis + TELL_MILLIS;
     if (tell || nowMillis >= flushedMillis + FLUSH_MILLIS) {

@@ -18,8 +18,10 @@ final class Router implements LogListener {
   private final Predicate<Mark> gates;
 
   private final Routes routes = new Routes();
+  private final Deals deals;
   private final int[] allShards;
   private final long maxChangeBytes;
+  private long pos;
   private long number;
   private boolean starts;
 
@@ -28,18 +30,26 @@ final class Router implements LogListener {
       Predicate<Mark> gates,
       int shards,
       List<Catalog.Route> known,
+      Deals deals,
       long maxChangeBytes) {
+    this.deals = deals;
     this.maxChangeBytes = maxChangeBytes;
     this.batcher = batcher;
     this.gates = gates;
 
     this.allShards = IntStream.range(0, shards).toArray();
     known.forEach(route -> routes.add(route.relation(), route.placement()));
+    known.forEach(route -> deals.doubt(route.relation(), 0));
+  }
+
+  void review(long nowMillis) {
+    deals.review(routes, batcher.committedPos(), nowMillis);
   }
 
   @Override
   public void begin(long pos, long txid, long commitMicros) {
     batcher.begin(new Entry.Begin(pos, txid, commitMicros));
+    this.pos = pos;
     number = 0;
   }
 
@@ -50,8 +60,14 @@ final class Router implements LogListener {
     boolean fits =
         (before == null ? 0L : before.length()) + (after == null ? 0 : after.length())
             <= maxChangeBytes;
+    Deal deal = deals.of(relation);
+    deal = deal != null && fits && deal.holdsFor(layout) ? deal : null;
+    int from = deal == null ? -1 : deal.ownerOf(before);
+    int to = deal == null ? -1 : deal.ownerOf(after);
     for (int shard : routes.of(relation)) {
-      if (fits) {
+      if (deal != null && shard != from && shard != to && !deal.needsAll(shard)) {
+        batcher.spare(shard);
+      } else if (fits) {
         batcher.builder(shard, number).row(number, relation, layout, before, after);
       } else {
         // A merger takes a change in a layout that it does not know for a gap, and repairs the
@@ -72,6 +88,7 @@ final class Router implements LogListener {
   @Override
   public void altered(long relation, Description now, boolean imagesChanged) {
     number++;
+    deals.doubt(relation, pos);
     boolean dropped = now instanceof Description.Dropped;
     for (int shard : relation == UNKNOWN_RELATION ? allShards : routes.of(relation, now)) {
       batcher.builder(shard, number).altered(number, relation, now, imagesChanged);
@@ -85,6 +102,12 @@ final class Router implements LogListener {
   public void mark(Slice bytes) {
     number++;
     Mark mark = Mark.decode(bytes);
+    // Also if only another relay passes it on.
+    if (mark instanceof Mark.Start start) {
+      deals.doubt(start.relation(), pos);
+    } else if (mark instanceof Mark.Created created) {
+      deals.doubt(created.capture().shape().relation(), pos);
+    }
     if (!gates.test(mark)) {
       return;
     }

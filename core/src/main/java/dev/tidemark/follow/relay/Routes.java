@@ -6,6 +6,8 @@ import dev.tidemark.source.Description;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** The shards that get each relation's changes. A route lasts as long as its relation. */
@@ -13,6 +15,7 @@ final class Routes {
   private static final int[] NONE = {};
 
   private final Map<Long, int[]> shardsByRelation = new HashMap<>();
+  private final Map<Long, Set<Placement.Id>> placements = new HashMap<>();
   private final Map<TableName, int[]> shardsByName = new HashMap<>();
 
   /**
@@ -26,6 +29,9 @@ final class Routes {
         Optional.of(placement.table()),
         (old, now) -> old.equals(now) ? old : Optional.empty());
     shardsByRelation.put(relation, union(of(relation), lanes(placement)));
+    if (relation != 0) {
+      placements.computeIfAbsent(relation, _ -> new TreeSet<>()).add(placement.id());
+    }
     shardsByName.put(placement.table(), lanes(placement));
   }
 
@@ -47,6 +53,12 @@ final class Routes {
   void remove(long relation) {
     shardsByRelation.remove(relation);
     names.remove(relation);
+    placements.remove(relation);
+  }
+
+  /** Those whose lanes may follow it. */
+  Set<Placement.Id> placements(long relation) {
+    return placements.getOrDefault(relation, Set.of());
   }
 
   int[] of(long relation) {
@@ -63,6 +75,6 @@ final class Routes {
   }
 
   static int[] lanes(Placement placement) {
-    return placement.shards().stream().mapToInt(Integer::intValue).toArray();
+    return placement.shards().stream().mapToInt(Integer::intValue).distinct().toArray();
   }
 }

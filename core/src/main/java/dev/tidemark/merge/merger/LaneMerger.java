@@ -8,6 +8,7 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -26,6 +27,16 @@ final class LaneMerger {
   record Row(Entry.Row entry, HashedImage before, HashedImage after) {
     Row(Entry.Row entry) {
       this(entry, new HashedImage(entry.before()), new HashedImage(entry.after()));
+    }
+
+    /** A relay need not pass on a change that does not, so that must have no effect. */
+    boolean concerns(LaneState lane) {
+      RowHasher hasher = lane.table().hasher();
+      return lane.placement.lanes() == 1
+          || entry.layout() != lane.table().capture().shape().layout()
+          || !lane.isKnownToBeAttached()
+          || before.belongsTo(lane, hasher)
+          || after.belongsTo(lane, hasher);
     }
   }
 

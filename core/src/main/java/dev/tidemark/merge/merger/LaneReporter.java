@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Shape;
 import org.jspecify.annotations.Nullable;
 
 /** Says how far a lane has come, as the progress topic shows it. */
@@ -57,7 +58,19 @@ final class LaneReporter {
         null,
         droppedFrom(lane),
         lane.output.isDoubted(),
-        lane.cutOff().isPresent());
+        lane.cutOff().isPresent(),
+        intake(lane));
+  }
+
+  private static LaneProgress.@Nullable Intake intake(LaneState lane) {
+    if (lane.placement.lanes() == 1 || !lane.hasTable()) {
+      return null;
+    }
+    Shape shape = lane.table().capture().shape();
+    return lane.follows(shape.relation()) && lane.isKnownToBeAttached()
+        ? new LaneProgress.Intake(
+            shape.relation(), shape.layout(), lane.table().hasher().laneCells())
+        : null;
   }
 
   private static @Nullable Attachment droppedFrom(LaneState lane) {

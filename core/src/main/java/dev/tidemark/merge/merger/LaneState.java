@@ -358,6 +358,11 @@ final class LaneState {
         && (!follows(relation) || (attachedTo != 0 && shard.pos() > attachedTo));
   }
 
+  /** If not, any change may freeze it. */
+  boolean isKnownToBeAttached() {
+    return placement.tie() == null || attachedTo == 0;
+  }
+
   /** Call before a change or a truncate, which is then early if the table {@link #mayHaveLeft}. */
   void holdIfUnconfirmed(long relation) {
     if (mayHaveLeft(relation) && mirrorsItsTable()) {

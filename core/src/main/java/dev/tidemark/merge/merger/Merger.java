@@ -274,13 +274,15 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   }
 
   private void row(Entry.Row row) {
-    changes++;
     LaneMerger.Row hashed = new LaneMerger.Row(row);
+    boolean merged = false;
     for (LaneState lane : lanes.of(row.relation())) {
-      if (lane.follows(row.relation())) {
+      if (lane.follows(row.relation()) && hashed.concerns(lane)) {
         apply(lane, same -> LaneMerger.row(same, hashed));
+        merged = true;
       }
     }
+    changes += merged ? 1 : 0;
   }
 
   /** Some table may have taken any name that is free, whether that has a lane or not. */

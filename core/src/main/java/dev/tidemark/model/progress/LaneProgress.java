@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  *     names parents that came and went before any start. Null if there were none.
  * @param doubted whether a sink may hold keys of records that Kafka has lost
  * @param finishing whether it emits a stored copy that takes no more changes, and then stands still
+ * @param intake null unless it is one of several lanes, and heeds only the changes of its own rows
  */
 public record LaneProgress(
     Placement placement,
@@ -73,7 +75,8 @@ public record LaneProgress(
     @Nullable Parked parked,
     @Nullable Attachment droppedFrom,
     boolean doubted,
-    boolean finishing) {
+    boolean finishing,
+    @Nullable Intake intake) {
 
   /** In this state and with this error, and with no word of what came after {@code pos}. */
   public LaneProgress cutOff(long pos, TableState last, String why, boolean doubt) {
@@ -117,7 +120,8 @@ public record LaneProgress(
         null,
         null,
         true,
-        false);
+        false,
+        null);
   }
 
   /** For a lane that has ended. */
@@ -162,7 +166,8 @@ public record LaneProgress(
         null,
         droppedFrom,
         doubt,
-        false);
+        false,
+        null);
   }
 
   /**
@@ -204,7 +209,8 @@ public record LaneProgress(
         new Parked(bytes, state),
         droppedFrom,
         doubted,
-        finishing);
+        finishing,
+        intake);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */
@@ -266,6 +272,9 @@ public record LaneProgress(
   public boolean keepsOnDrop() {
     return settings != null && settings.keepOnDrop();
   }
+
+  /** The lane follows this relation in this layout, and these cells say which rows are its own. */
+  public record Intake(long relation, int layout, RowHasher.Cells cells) {}
 
   /** The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}. */
   public record Frozen(long lastSeq, Digest digest) {}

@@ -173,7 +173,8 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
       @Nullable LaneKey laneKey,
       Placement.@Nullable Tie tie,
-      @Nullable Attachment droppedFrom) {
+      @Nullable Attachment droppedFrom,
+      LaneProgress.@Nullable Intake intake) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -236,7 +237,8 @@ public final class ProgressJson {
           placement.family(),
           placement.laneKey(),
           placement.tie(),
-          lane.droppedFrom());
+          lane.droppedFrom(),
+          lane.intake());
     }
 
     LaneProgress toModel() {
@@ -299,7 +301,8 @@ public final class ProgressJson {
           parked == null ? null : new LaneProgress.Parked(parked.bytes(), parked.state()),
           droppedFrom,
           doubted,
-          finishing);
+          finishing,
+          intake);
     }
   }
 }

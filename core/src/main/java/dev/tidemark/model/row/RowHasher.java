@@ -2,6 +2,7 @@ package dev.tidemark.model.row;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class RowHasher {
   private final @Nullable Cells lane;
 
   /** What is hashed of a row. Columns are named by their places in its image. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "of")
   public sealed interface Cells {
     long hash(Slice image);
 
@@ -127,8 +129,12 @@ public final class RowHasher {
     return Objects.hash(axis, lane);
   }
 
+  public Cells laneCells() {
+    return lane == null ? axis : lane;
+  }
+
   private Cells laneCells(int columns) {
-    Cells cells = lane == null ? axis : lane;
+    Cells cells = laneCells();
     return cells instanceof Part(List<Integer> places)
         ? Cells.ofImage(places.stream().filter(place -> place < columns).toList(), columns)
         : cells;

@@ -8,6 +8,7 @@ import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Samples;
@@ -130,6 +131,7 @@ class OutboxTest {
               _ -> true,
               2,
               List.of(),
+              new Deals(new LatestProgress(), 1, 0),
               Long.MAX_VALUE);
       List<Mark> marks =
           List.of(new Mark.PauseAll(false), Fixtures.start(capture, 1, 0, false, 0, 0));

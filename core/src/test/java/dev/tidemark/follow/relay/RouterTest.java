@@ -10,6 +10,7 @@ import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -79,7 +80,14 @@ class RouterTest implements JournalWriter {
       Batcher batcher =
           new Batcher(outbox, List.of(lineage, lineage, lineage), 0, 1 << 20, () -> {});
       List<Route> routes = List.of(new Route(RELATION, FORMER), new Route(RELATION + 1, TAKEN));
-      Router router = new Router(batcher, _ -> true, shards(), routes, Long.MAX_VALUE);
+      Router router =
+          new Router(
+              batcher,
+              _ -> true,
+              shards(),
+              routes,
+              new Deals(new LatestProgress(), 1, 0),
+              Long.MAX_VALUE);
       router.begin(10, 5, 0);
       entry.accept(router);
       router.commit();

@@ -1,0 +1,212 @@
+package dev.tidemark.follow.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.Fixtures;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.merge.merger.MemoryWindowStore;
+import dev.tidemark.merge.merger.Merger;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.model.progress.LatestProgress;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.MutedOutput;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A relay feeds real mergers. Each change must be one event, however often it is journaled. */
+class DealsTest implements JournalWriter {
+  private static final int ROWS = 60;
+  private static final Placement TABLE = Samples.placement("p", "t", 0, 1, 2, 0, 1);
+  private static final Capture BY_ID = Samples.capture(TABLE, Format.JSON);
+  private static final Capture BY_NOTE =
+      Samples.capture(TABLE, BY_ID.settings(), BY_ID.shape().columns(), List.of(1));
+  private static final long RELATION = BY_ID.shape().relation();
+
+  private final List<Merger> mergers = new ArrayList<>();
+  private final LatestProgress progress = new LatestProgress();
+  private final long[] lastTransactions = new long[shards()];
+  private Router router;
+  private Batcher batcher;
+  private long pos = 10;
+  private long appends;
+  private int journaled;
+
+  @TempDir Path spills;
+
+  @BeforeEach
+  void startTheTable() {
+    for (int shard = 0; shard < shards(); shard++) {
+      mergers.add(
+          new Merger(
+              shard,
+              MergerState.EMPTY,
+              _ -> Optional.empty(),
+              new MemoryWindowStore(),
+              new MutedOutput(),
+              1 << 20,
+              spills));
+    }
+    beginRelay();
+    start(BY_ID, 0);
+  }
+
+  @Test
+  void aShardGetsEveryChangeUntilItHasReportedTheStart() {
+    assertThat(insert()).isEqualTo(3 * ROWS);
+    report(0, 1);
+    assertThat(insert()).isStrictlyBetween(ROWS, 2 * ROWS);
+    report(2);
+    assertThat(insert()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aStartThatTheLanesIgnoreDoesNotMisleadIt() {
+    start(BY_NOTE, 0);
+    report(0, 1, 2);
+
+    assertThat(insert()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aNewKeyTakesEffectAtOnce() {
+    report(0, 1, 2);
+    start(BY_NOTE, pos);
+    report();
+    assertThat(insert()).isEqualTo(3 * ROWS);
+
+    report(0, 1, 2);
+    commit(() -> router.altered(RELATION, new Description.Usable(BY_ID.shape()), false));
+    report();
+    assertThat(insert()).isEqualTo(3 * ROWS);
+    report(0, 1, 2);
+    assertThat(insert()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aNewRelayTrustsNoReportFromBeforeItsLog() {
+    report(0, 1, 2);
+    start(BY_NOTE, pos);
+    beginRelay();
+    report();
+    assertThat(insert()).isEqualTo(3 * ROWS);
+
+    report(0, 1, 2);
+    assertThat(insert()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aChangeInAnotherLayoutStopsEveryLane() {
+    report(0, 1, 2);
+    commit(() -> router.change(RELATION, 1, null, Samples.image("1")));
+    report(0, 1, 2);
+
+    assertThat(progress.lanes(TABLE)).hasSize(5).allMatch(lane -> lane.intake() == null);
+  }
+
+  @Test
+  void everyShardEndsInTheSameTransactionAndOneCountsItsChange() {
+    report(0, 1, 2);
+    commit(() -> router.change(RELATION, BY_ID.shape().layout(), null, Samples.image("1")));
+
+    assertThat(lastTransactions).containsOnly(pos);
+    assertThat(mergers.stream().mapToLong(one -> one.report(pos, false).changes()).sum()).isOne();
+  }
+
+  /** Returns how many entries the rows took in the journal. */
+  private int insert() {
+    long emitted = emitted();
+    journaled = 0;
+    commit(() ->
+        Samples.images(ROWS)
+            .forEach(row -> router.change(RELATION, BY_ID.shape().layout(), null, row)));
+    assertThat(emitted() - emitted).isEqualTo(ROWS);
+    return journaled;
+  }
+
+  private long emitted() {
+    return mergers.stream().mapToLong(Merger::emitted).sum();
+  }
+
+  private void beginRelay() {
+    var lineages = Collections.nCopies(shards(), Fixtures.lineage(0, 2, 3, 4, 5));
+    batcher = new Batcher(new Outbox(this, spills), lineages, pos, 1 << 20, () -> {});
+    List<Route> routes = List.of(new Route(RELATION, TABLE));
+    router =
+        new Router(
+            batcher, _ -> true, shards(), routes, new Deals(progress, 0, pos), Long.MAX_VALUE);
+  }
+
+  private void start(Capture capture, long basis) {
+    commit(() -> router.mark(Slice.of(Fixtures.start(capture, 0, basis, false, 0, 0).encode())));
+  }
+
+  private void commit(Runnable entries) {
+    pos++;
+    router.begin(pos, pos, 0);
+    entries.run();
+    router.commit();
+    batcher.flush(true);
+  }
+
+  private void report(int... shards) {
+    commit(() -> {});
+    for (int shard : shards) {
+      progress.add(ProgressJson.decode(ProgressJson.encode(mergers.get(shard).report(pos, true))));
+    }
+    router.review(1000 * pos);
+  }
+
+  @Override
+  public void append(int shard, byte[] batch) {
+    appends++;
+    for (Entry entry : BatchParser.parse(Slice.of(batch)).entries()) {
+      mergers.get(shard).accept(entry);
+      journaled += entry instanceof Entry.Row ? 1 : 0;
+      if (entry instanceof Entry.Begin begin) {
+        lastTransactions[shard] = begin.pos();
+      }
+    }
+  }
+
+  @Override
+  public int shards() {
+    return 3;
+  }
+
+  @Override
+  public long durable() {
+    return appends;
+  }
+
+  @Override
+  public Stream<Slice> newestFirst(int shard) {
+    return Stream.empty();
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return false;
+  }
+
+  @Override
+  public void awaitDurable() {}
+
+  @Override
+  public void close() {}
+}
