@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A pipeline's configuration, with every default filled in.
@@ -96,6 +97,12 @@ public record Config(
       return properties.getOrDefault("topic.cleanup.policy", "").contains("compact");
     }
 
+    /** Whether the topics of tables are to have a retention. */
+    public boolean expires() {
+      return Stream.of("topic.retention.ms", "topic.retention.bytes")
+          .anyMatch(key -> !properties.getOrDefault(key, "-1").startsWith("-"));
+    }
+
     /** Leaves out the properties' values, which may hold passwords. */
     @Override
     public String toString() {
@@ -120,6 +127,7 @@ public record Config(
    */
   public record Node(Path spillDirectory, InetSocketAddress listen) {}
 
+  /** A section of the file. {@code partitions} is zero if it is left to the table's size. */
   public record Table(
       Optional<String> chunkColumn,
       Format format,

@@ -38,6 +38,7 @@ final class ConfigParser {
           "name", "must be 1 to 40 letters, digits, - or _, starting with a letter or a digit");
     }
     int shards = root.integer("shards", 8, 1, 1024);
+    boolean shardsAreSet = root.keys().contains("shards");
     Config.Source source = source(root.section("source"));
     Config.Output output = output(root.section("output"));
     Config.Kafka kafka = kafka(root.section("kafka"));
@@ -51,7 +52,7 @@ final class ConfigParser {
             "must name a table or a pattern with its schema, in quotes: [tables.\"public.orders\"]");
       }
       Section section = sections.section(table);
-      tables.put(table, table(section, source, kafka, output, shards));
+      tables.put(table, table(section, source, kafka, output, shardsAreSet ? shards : 1024));
       if (section.keys().contains("exclude_columns")) {
         exclusions.put(table, sorted(section.texts("exclude_columns", List.of())));
       }
@@ -60,7 +61,7 @@ final class ConfigParser {
     return new Config(
         name,
         shards,
-        root.keys().contains("shards"),
+        shardsAreSet,
         root.choice("on_lost_history", "stop", "restart").equals("restart"),
         source,
         kafka,
@@ -236,7 +237,7 @@ final class ConfigParser {
     return new Config.Table(
         chunkColumn,
         format,
-        section.integer("partitions", 1, 1, shards),
+        own.contains("partitions") ? section.integer("partitions", 1, 1, shards) : 0,
         own.contains("on_schema_change")
             ? stopsOnSchemaChange(section)
             : source.stopOnSchemaChange(),

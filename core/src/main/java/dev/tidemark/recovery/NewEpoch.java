@@ -252,7 +252,8 @@ public final class NewEpoch {
                 last.map(bound -> bound.history().seqBase()).orElse(0L),
                 true,
                 meanwhile,
-                Shards.of(remains.preparedShards())));
+                Shards.of(remains.preparedShards()),
+                last.filter(bound -> bound.history().sized()).isPresent()));
     if (last.isPresent()) {
       new Turn(catalog, last.get()).bind(next);
     } else {

@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parents the tables that it is a partition of, the nearest first
  * @param refusal why it cannot be followed, and the remedy
+ * @param bytes its rough size; zero if that is not known
  */
-public record Arrival(Shape shape, List<TableName> parents, Past past, @Nullable String refusal) {
+public record Arrival(
+    Shape shape, List<TableName> parents, Past past, @Nullable String refusal, long bytes) {
+  public Arrival(Shape shape, List<TableName> parents, Past past, @Nullable String refusal) {
+    this(shape, parents, past, refusal, 0);
+  }
 
   /** What the table has been through before. */
   public enum Past {

@@ -218,7 +218,7 @@ class ConfigTest {
           [kafka]   | max_connections = 2;[kafka]      | source.max_connections must be a whole number from 7
           [kafka]   | [output];format = 'jsno';[kafka] | output.format must be one of json, debezium, arrow; did you mean json?
           [kafka]   | [tables.public.a];[kafka]        | tables.public must name a table or a pattern with its schema
-          [kafka]   | [tables.'a.b'];partitions = 9;[kafka]        | tables."a.b".partitions must be a whole number from 1 to 8
+          [kafka]   | [tables.'a.b'];partitions = 0;[kafka]        | tables."a.b".partitions must be a whole number from 1 to 1024
           [kafka]   | [tables.'a.b'];exclude_column = [];[kafka]   | unknown key tables."a.b".exclude_column; did you mean exclude_columns?
           """)
   void namesTheMistakeAndNoPassword(String right, String wrong, String message) {

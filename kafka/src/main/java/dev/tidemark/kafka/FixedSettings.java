@@ -56,7 +56,9 @@ public final class FixedSettings {
       int partitions = config.table(table.table()).partitions();
       if (Widening.isAskedFor(config, table)) {
         widening(config, record, pipeline).ifPresent(problems::add);
-      } else if (partitions < table.lanes() && isCaptured(pipeline.progress().lanes(table))) {
+      } else if (partitions > 0
+          && partitions < table.lanes()
+          && isCaptured(pipeline.progress().lanes(table))) {
         problems.add(
             new Problem(
                 "%s has partitions = %d, which cannot be lowered; the config means %d"

@@ -124,7 +124,6 @@ public record Bench(
     StringBuilder toml =
         new StringBuilder(
             """
-            shards = %6$s
             [source]
             url = %2$s
             include = ["public.%1$s*"]
@@ -139,12 +138,16 @@ public record Bench(
                     new JsonMapper().writeValueAsString(url),
                     scenario.number("connections"),
                     scenario.text("format"),
-                    scenario.text("topics"),
-                    scenario.number("shards")));
-    for (Table table : data.bigTables()) {
-      toml.append(
-          "[tables.\"%s\"]\npartitions = %s\n"
-              .formatted(table.tableName(), scenario.number("partitions")));
+                    scenario.text("topics")));
+    if (scenario.number("shards") > 0) {
+      toml.insert(0, "shards = " + scenario.number("shards") + "\n");
+    }
+    if (scenario.number("partitions") > 0) {
+      for (Table table : data.bigTables()) {
+        toml.append(
+            "[tables.\"%s\"]\npartitions = %s\n"
+                .formatted(table.tableName(), scenario.number("partitions")));
+      }
     }
     if (scenario.number("chunk_mb") > 0) {
       toml.append("[copy]\nchunk_mb = " + scenario.number("chunk_mb") + "\n");

@@ -103,7 +103,7 @@ final class Measurement implements AutoCloseable {
       data.reveal();
       write();
       watch.await(
-          "the copy to begin", () -> watch.startedLanes() > data.tidewater().tables().size());
+          "the copy to begin", () -> watch.startedTables() > data.tidewater().tables().size());
     });
     Moment begin = begin();
     timeQuarters(begin);
@@ -124,7 +124,7 @@ final class Measurement implements AutoCloseable {
 
   private Figures start() {
     write();
-    startUpUntil("the first copy to begin", () -> watch.startedLanes() > 0);
+    startUpUntil("the first copy to begin", () -> watch.startedTables() > 0);
     Moment begin = begin();
     awaitAllLive();
     return end(begin, data.tidewater(), 0);
@@ -180,7 +180,8 @@ final class Measurement implements AutoCloseable {
     long startedMillis = System.currentTimeMillis();
     watch.await(
         "the nodes to settle",
-        () -> watch.passed(startedMillis) && watch.liveLanes() >= data.tidewater().tables().size());
+        () ->
+            watch.passed(startedMillis) && watch.liveTables() >= data.tidewater().tables().size());
   }
 
   /** The nodes may begin work before all of them have been heard, so they are started aside. */
@@ -210,10 +211,7 @@ final class Measurement implements AutoCloseable {
   }
 
   private boolean isAllLive() {
-    long lanes =
-        data.tidewater().tables().size()
-            + (long) data.bigTables().size() * scenario.number("partitions");
-    return watch.liveLanes() >= lanes;
+    return watch.liveTables() >= data.tidewater().tables().size() + data.bigTables().size();
   }
 
   private void warmUp() {

@@ -41,8 +41,8 @@ public record Scenario(String name, Map<String, String> settings) {
   private static final String DEFAULTS =
       "measure=copy tables=0 rows=5000000 layout=keyed shape=order tidewater_tables=0"
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
-          + " partitions=1 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=zstd brokers=1"
-          + " stock=off fetchers=1 shards=8 consumers=4 huge=0 command=verify";
+          + " partitions=0 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=zstd brokers=1"
+          + " stock=off fetchers=1 shards=0 consumers=4 huge=0 command=verify";
 
   private static final String TIDEWATER = "tidewater_tables=4000";
   private static final Map<String, String> NAMED = new LinkedHashMap<>();
@@ -52,6 +52,7 @@ public record Scenario(String name, Map<String, String> settings) {
     NAMED.put("copy-eight", "tables=8 rows=10000000");
     NAMED.put("copy-arrow", "tables=1 rows=10000000 format=arrow");
     NAMED.put("copy-debezium", "tables=1 format=debezium");
+    NAMED.put("copy-one-lane", "tables=1 partitions=1");
     NAMED.put("copy-lanes", "tables=1 partitions=8");
     NAMED.put("copy-loaded", "tables=1 rate=60000");
     NAMED.put("copy-eight-loaded", "tables=8 rows=10000000 rate=60000");

@@ -8,6 +8,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.time.Duration;
 import java.util.Set;
@@ -26,7 +27,6 @@ final class Watch implements AutoCloseable {
   private final ClusterWatch nodes;
   private final LocalCluster cluster;
   private final ProgressView progress;
-  private final int shards;
 
   Watch(Config config, LocalCluster cluster) {
     this.cluster = cluster;
@@ -34,16 +34,16 @@ final class Watch implements AutoCloseable {
     pipeline.create();
     nodes = ClusterWatch.open(pipeline);
     progress = pipeline.progress();
-    shards = pipeline.shards();
   }
 
   Pipeline pipeline() {
     return pipeline;
   }
 
-  /** The lanes that are being copied or are live. */
-  long startedLanes() {
+  /** The tables that are being copied or are live. */
+  long startedTables() {
     return lanes()
+        .filter(lane -> lane.lane() == 0)
         .filter(lane -> lane.state() == TableState.COPYING || lane.state() == TableState.LIVE)
         .count();
   }
@@ -56,13 +56,30 @@ final class Watch implements AutoCloseable {
         .sum();
   }
 
-  long liveLanes() {
-    return lanes().filter(lane -> lane.state() == TableState.LIVE).count();
+  long liveTables() {
+    return lanes()
+        .filter(lane -> lane.lane() == 0 && lane.state() == TableState.LIVE)
+        .map(LaneProgress::placement)
+        .filter(table -> table.lanes() == 1 || isLive(table))
+        .count();
+  }
+
+  private boolean isLive(Placement table) {
+    return progress.lanes(table).stream().filter(lane -> lane.state() == TableState.LIVE).count()
+        == table.lanes();
+  }
+
+  /** A new pipeline may grow, which a look at the catalog makes this process take in. */
+  private int shards() {
+    if (progress.shard(0).filter(report -> report.shardCount() > pipeline.shards()).isPresent()) {
+      var _ = pipeline.binding();
+    }
+    return pipeline.shards();
   }
 
   /** Whether every shard has emitted all that was committed up to this time of day. */
   boolean passed(long epochMillis) {
-    return IntStream.range(0, shards)
+    return IntStream.range(0, shards())
         .allMatch(shard ->
             progress.shard(shard).map(ShardProgress::commitMicros).orElse(0L) > epochMillis * 1000);
   }
@@ -113,7 +130,7 @@ final class Watch implements AutoCloseable {
   }
 
   private Stream<LaneProgress> lanes() {
-    return IntStream.range(0, shards)
+    return IntStream.range(0, shards())
         .boxed()
         .flatMap(shard -> progress.shard(shard).stream())
         .flatMap(report -> report.lanes().stream());

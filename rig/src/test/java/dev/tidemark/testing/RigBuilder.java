@@ -38,6 +38,11 @@ public final class RigBuilder {
     return this;
   }
 
+  public RigBuilder unset(String key) {
+    settings.remove(key);
+    return this;
+  }
+
   static String toml(Object value) {
     return switch (value) {
       case String text -> '"' + text + '"';

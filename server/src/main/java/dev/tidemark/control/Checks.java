@@ -12,6 +12,7 @@ import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin.Problem;
@@ -23,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -131,7 +133,7 @@ public final class Checks {
       uncompacted(config, included).ifPresent(problems::add);
       ExpiryRisk.of(
               config,
-              included,
+              asStored(pipeline, included),
               table -> pipeline.expires(table, config.settings(table.table()).compact()))
           .ifPresent(problems::add);
       problems.addAll(pipeline.check(included, table -> config.settings(table).compact()));
@@ -145,6 +147,14 @@ public final class Checks {
       return List.of(
           new Problem(UpgradeNeededException.CAUSE, UpgradeNeededException.REMEDY, true));
     }
+  }
+
+  private static List<Placement> asStored(Pipeline pipeline, List<Placement> tables) {
+    Map<TableName, TableRecord> stored =
+        pipeline.binding().isPresent() ? pipeline.catalog().tables() : Map.of();
+    return tables.stream()
+        .map(table -> stored.getOrDefault(table.table(), TableRecord.of(table, false)).placement())
+        .toList();
   }
 
   /** Only a note if the wish for compaction holds for some other table. */

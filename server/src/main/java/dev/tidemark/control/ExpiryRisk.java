@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Names the debezium tables that could not be emptied downstream. Their deletes are made from their
@@ -21,10 +20,7 @@ final class ExpiryRisk {
   /** {@code expires} tells whether a table's topic exists, and has a retention of its own. */
   static Optional<SourceAdmin.Problem> of(
       Config config, List<Placement> included, Predicate<Placement> expires) {
-    boolean everyTopic =
-        Stream.of("topic.retention.ms", "topic.retention.bytes")
-            .map(key -> config.kafka().properties().getOrDefault(key, "-1"))
-            .anyMatch(limit -> !limit.startsWith("-"));
+    boolean everyTopic = config.kafka().expires();
     Map<String, Boolean> byTopic = new HashMap<>();
     List<Placement> atRisk =
         included.stream()
@@ -46,6 +42,8 @@ final class ExpiryRisk {
   private static boolean takesNoTruncate(Config config, Placement table) {
     Settings settings = config.settings(table.table());
     return !settings.format().hasTruncate()
-        && (table.shared() || settings.compact() || config.table(table.table()).partitions() > 1);
+        && (table.shared()
+            || settings.compact()
+            || Math.max(table.lanes(), config.table(table.table()).partitions()) > 1);
   }
 }

@@ -107,7 +107,7 @@ public record Forecast(Config config, List<Listing> tables, int topics, BrokerCa
   }
 
   private double secondsAlone(Listing table) {
-    return table.bytes() / laneRate() / config.table(table.name()).partitions();
+    return table.bytes() / laneRate() / Math.max(1, config.table(table.name()).partitions());
   }
 
   private double laneRate() {

@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.cluster.coordinator.Brake;
+import dev.tidemark.cluster.coordinator.FirstShards;
 import dev.tidemark.cluster.coordinator.Growth;
 import dev.tidemark.cluster.coordinator.Heartbeats;
 import dev.tidemark.cluster.coordinator.IdleDetector;
@@ -42,6 +43,7 @@ final class CoordinatorRoles {
   private final Brake brake;
   private final Restarter restarter;
   private final Growth growth;
+  private final FirstShards firstShards;
   private volatile boolean opened;
 
   CoordinatorRoles(
@@ -50,6 +52,7 @@ final class CoordinatorRoles {
     this.config = config;
     restarter = new Restarter(config);
     growth = new Growth(config, self, pipeline, pipeline::prepareShards);
+    firstShards = new FirstShards(config, pipeline.catalog(), growth::want);
     this.pipeline = pipeline;
     this.gate = gate;
     this.coordinatorState = coordinatorState;
@@ -114,14 +117,10 @@ final class CoordinatorRoles {
       ReleaseRepeater releases =
           new ReleaseRepeater(session, config, pipeline.catalog(), pipeline.progress());
       KafkaTableTopics topics = new KafkaTableTopics(pipeline);
+      int shards = pipeline.shardCounts().placed();
       TableReconciler keeper =
           new TableReconciler(
-              session,
-              config,
-              pipeline.shardCounts().placed(),
-              pipeline.catalog(),
-              pipeline.progress(),
-              topics);
+              session, config, shards, pipeline.catalog(), pipeline.progress(), topics);
       topics.beginReviews();
       return new Run(
           nowMillis -> {
@@ -131,7 +130,9 @@ final class CoordinatorRoles {
               growth.step(session, nowMillis);
               releases.step(nowMillis);
 
-              keeper.step(nowMillis, this::awaitWriters);
+              if (firstShards.allow(shards, session, nowMillis)) {
+                keeper.step(nowMillis, this::awaitWriters);
+              }
             } finally {
               coordinatorState.setTablesStepMillis(Long.MAX_VALUE);
             }

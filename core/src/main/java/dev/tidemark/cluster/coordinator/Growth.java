@@ -36,7 +36,7 @@ public final class Growth {
 
   private record Beginning(Catalog.Binding binding, List<Long> journalEnds, Entry.Begin mark) {}
 
-  private final int wanted;
+  private int wanted;
   private final String owner;
   private final Remains pipeline;
   private final IntConsumer prepare;
@@ -49,6 +49,12 @@ public final class Growth {
     this.owner = owner;
     this.pipeline = pipeline;
     this.prepare = prepare;
+  }
+
+  /** In place of a number in the config. */
+  public void want(int shards) {
+    wanted = shards;
+    nextMillis = Long.MIN_VALUE;
   }
 
   public void step(Session session, long nowMillis) {

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -131,6 +132,11 @@ public interface Catalog extends GateStore {
     return routes.stream()
         .map(one -> new Route(one.relation(), requireNonNull(tables.get(one.table())).placement()))
         .toList();
+  }
+
+  /** Empty unless Kafka has a topic of this name. */
+  default OptionalInt partitionsOf(String topic) {
+    return OptionalInt.empty();
   }
 
   /** For each table that had several names in an earlier history, those names; the latest last. */

@@ -1,6 +1,8 @@
 package dev.tidemark.follow.journal;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,23 +11,34 @@ import org.jspecify.annotations.Nullable;
  * @param seqBase above every seq from before the latest loss; zero if there has been none
  * @param isNew whether no entry has been journaled in this epoch, so that none can have been lost
  * @param shards null while they are as many as the topics were made for
+ * @param sized whether tables get partitions by their size. The consumers of a pipeline that began
+ *     before 0.6.0 may count on one.
  */
 public record History(
     long seqBase,
     boolean isNew,
     @Nullable Halt halt,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shards shards) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shards shards,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean sized) {
   public static final History UNBROKEN = new History(0, false, null, null);
 
+  /** Of a pipeline that begins now. */
+  public static final History FIRST = new History(0, true, null, null, true);
+
+  public History(long seqBase, boolean isNew, @Nullable Halt halt, @Nullable Shards shards) {
+    this(seqBase, isNew, halt, shards, false);
+  }
+
   public History with(@Nullable Halt other) {
-    return new History(seqBase, isNew, other, shards);
+    return new History(seqBase, isNew, other, shards, sized);
   }
 
   public History with(long base, boolean isNewNow) {
-    return new History(base, isNewNow, halt, shards);
+    return new History(base, isNewNow, halt, shards, sized);
   }
 
   public History withShards(Shards others) {
-    return new History(seqBase, isNew, halt, others);
+    return new History(seqBase, isNew, halt, others, sized);
   }
 }

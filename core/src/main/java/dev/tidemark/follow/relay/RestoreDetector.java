@@ -255,7 +255,7 @@ final class RestoreDetector {
   /** No entry has been journaled in the present epoch, if there is one, so this costs nothing. */
   private Catalog.Binding beginEpoch(String address, LogTail tail) {
     heads.replaceAll(_ -> Head.NONE);
-    History history = bound.map(Catalog.Binding::history).orElse(History.UNBROKEN);
+    History history = bound.map(Catalog.Binding::history).orElse(History.FIRST);
     return bind(
         new Catalog.Binding(
             address,

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -75,6 +76,13 @@ public final class KafkaCatalog implements Catalog {
     synchronized (this) {
       return reader.state().binding().orElseThrow();
     }
+  }
+
+  @Override
+  public OptionalInt partitionsOf(String topic) {
+    return topics.maker().visible(List.of(topic)).values().stream()
+        .mapToInt(found -> found.partitions().size())
+        .findFirst();
   }
 
   @Override

@@ -21,7 +21,7 @@ final class ProgressWatch implements AutoCloseable {
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final String topic;
-  private final int shards;
+  private int shards;
   private final LatestProgress latest = new LatestProgress();
 
   /**
@@ -49,7 +49,8 @@ final class ProgressWatch implements AutoCloseable {
 
   /** Reads for a tenth of a second. Throws if a table has failed. */
   Sample next() {
-    if (consumer.assignment().isEmpty()) {
+    shards = Math.max(shards, latest.shard(0).map(ShardProgress::shardCount).orElse(0));
+    if (consumer.assignment().size() < shards) {
       consumer.assign(
           IntStream.range(0, shards).mapToObj(shard -> new TopicPartition(topic, shard)).toList());
     }

@@ -78,7 +78,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
         catalog.add(
             included.stream()
                 .map(one ->
-                    place(one.name(), parents.getOrDefault(one.relation(), List.of()), families))
+                    place(one.name(), parents.getOrDefault(one.relation(), List.of()), 0, families))
                 .map(placement -> new Route(0, placement))
                 .toList(),
             false,
@@ -114,7 +114,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     catalog.add(
         tables.stream()
             .filter(table -> config.includes(table.name()))
-            .map(table -> new Route(0, place(table.name(), table.parents(), families)))
+            .map(table -> new Route(0, place(table.name(), table.parents(), 0, families)))
             .toList());
   }
 
@@ -172,13 +172,13 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   private Route route(Arrival table, Families families, boolean followed) {
     Shape shape = table.shape();
     return new Route(
-        followed ? shape.relation() : 0, place(shape.name(), table.parents(), families));
+        followed ? shape.relation() : 0,
+        place(shape.name(), table.parents(), table.bytes(), families));
   }
 
-  /** A new table has no size to go by, so its name picks the shards. */
-  private Placement place(TableName name, List<TableName> parents, Families families) {
-    // The config may be ahead of the pipeline's shards. The table then gets the rest later.
-    int lanes = Math.min(shards, config.table(name).partitions());
+  /** The load of the shards is not known here, so the name picks them. */
+  private Placement place(TableName name, List<TableName> parents, long bytes, Families families) {
+    int lanes = Sizing.of(config, shards, List.of(), catalog).lanes(name, parents, bytes);
     return families.place(name, parents, ShardChooser.byName(name.toString(), lanes, shards));
   }
 }

@@ -59,10 +59,8 @@ final class Placements {
     read.values().forEach(this::remember);
   }
 
-  /** Whether the pipeline has had no table but those whose arrivals the relay has just placed. */
   boolean isNew() {
-    return records.values().stream()
-        .noneMatch(one -> one.first() || one.admission() != null || one.tombstone() != null);
+    return Sizing.isNew(records());
   }
 
   /** Whether the pipeline found this name when it was new, and has never forgotten it. */
@@ -137,10 +135,10 @@ final class Placements {
     homeless.sort(
         Comparator.comparing(table -> !Families.isLeaf(config, table.name(), table.parents())));
     Families families = new Families(config, shards, records());
+    Sizing sizing = Sizing.of(config, shards, tables, catalog);
     List<Route> added = new ArrayList<>();
     for (Listing table : homeless) {
-      List<Integer> lanes =
-          placer.place(table, Math.min(shards, config.table(table.name()).partitions()));
+      List<Integer> lanes = placer.place(table, sizing.lanes(table));
       Placement placement = families.place(table.name(), table.parents(), lanes);
       added.add(new Route(routed.test(table.name()) ? table.relation() : 0, placement));
     }

@@ -44,7 +44,8 @@ public final class Widening {
    * restarted.
    */
   static boolean isUnknownTo(Config config, Placement table) {
-    return table.version() > 0 && config.table(table.table()).partitions() < table.lanes();
+    return table.version() > 0
+        && Math.max(1, config.table(table.table()).partitions()) < table.lanes();
   }
 
   /** Why the table cannot be emptied and copied again in the topic that it has. */

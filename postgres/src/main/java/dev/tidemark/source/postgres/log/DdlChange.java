@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * TriggerMessage}.
  *
  * @param definition null if the table was dropped, or the cause is unknown
+ * @param bytes the size of a table that arrives; else zero
  */
-record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
+record DdlChange(long relation, Cause cause, @Nullable Definition definition, long bytes) {
 
   enum Cause {
     /** Nothing is known to have touched stored values, though a new column may have a default. */
@@ -74,7 +75,7 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
       if (past != null) {
         String refusal = now instanceof Description.Refused refused ? refused.reason() : null;
         listener.arrived(
-            new Arrival(definition.shape(denied), definition.parents(), past, refusal));
+            new Arrival(definition.shape(denied), definition.parents(), past, refusal, bytes));
       } else {
         int prior = definition.captured(denied).size() - added(definition, denied).size();
         listener.altered(

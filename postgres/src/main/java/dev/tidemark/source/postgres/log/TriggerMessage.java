@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param names by relation, without the schema
  * @param parents of a new partition, in a message whose definition has none
  * @param attachments in place of the definition's, if there are several tables
+ * @param bytes by relation, for tables that arrive with rows
  */
 record TriggerMessage(
     long relation,
@@ -25,7 +26,8 @@ record TriggerMessage(
     @Nullable Definition definition,
     @Nullable Map<Long, String> names,
     @Nullable List<TableName> parents,
-    @Nullable Map<Long, Attachment> attachments) {
+    @Nullable Map<Long, Attachment> attachments,
+    @Nullable Map<Long, Long> bytes) {
 
   static TriggerMessage parse(Slice json) {
     return Payloads.parse(json, TriggerMessage.class);
@@ -33,9 +35,12 @@ record TriggerMessage(
 
   List<DdlChange> alterations() {
     if (relations == null) {
-      return List.of(new DdlChange(relation, cause, definition));
+      return List.of(new DdlChange(relation, cause, definition, 0));
     }
-    return relations.stream().map(each -> new DdlChange(each, cause, definitionOf(each))).toList();
+    Map<Long, Long> sizes = bytes == null ? Map.of() : bytes;
+    return relations.stream()
+        .map(each -> new DdlChange(each, cause, definitionOf(each), sizes.getOrDefault(each, 0L)))
+        .toList();
   }
 
   private @Nullable Definition definitionOf(long table) {

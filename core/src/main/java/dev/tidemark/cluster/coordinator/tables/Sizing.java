@@ -1,0 +1,153 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.source.Session.Listing;
+import java.util.Collection;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses from the data's size what the config leaves unset. So many partitions should be busy at
+ * once during a copy, and a table gets its share of them, so that all tables can end together.
+ * Nodes may see different sizes, as the catalog's first word on a table stands.
+ */
+public final class Sizing {
+  private static final int LEAST_SHARDS = 8;
+  private static final int MOST_SHARDS = 128;
+  private static final long BYTES_PER_SHARD = 8_000_000_000L;
+  private static final int BUSY_PARTITIONS_PER_SHARD = 2;
+  private static final long LEAST_PARTITION_BYTES = 128_000_000;
+
+  /** Each leaf of a family has a lane for each partition. */
+  private static final int MOST_FAMILY_LANES = 4096;
+
+  private final Config config;
+  private final int shards;
+  private final ToIntFunction<String> mostPartitions;
+  private final long totalBytes;
+  private final Map<String, LongSummaryStatistics> familyBytes;
+
+  /**
+   * For one look at the tables.
+   *
+   * @param included empty if they are not known; the shards then tell roughly how much there is
+   * @param mostPartitions how many a topic of this name may be given
+   */
+  public Sizing(
+      Config config,
+      int shards,
+      Collection<Listing> included,
+      ToIntFunction<String> mostPartitions) {
+    this.config = config;
+    this.shards = shards;
+    this.mostPartitions = mostPartitions;
+    totalBytes =
+        included.isEmpty() && shards > LEAST_SHARDS ? shards * BYTES_PER_SHARD : bytes(included);
+    familyBytes =
+        included.stream()
+            .filter(table -> Families.isLeaf(config, table.name(), table.parents()))
+            .collect(
+                Collectors.groupingBy(
+                    table -> meant(table.name(), table.parents()).topic(),
+                    Collectors.summarizingLong(Listing::bytes)));
+  }
+
+  /** A topic that exists may be all that its owner allows, or that its consumers read. */
+  static Sizing of(Config config, int shards, Collection<Listing> included, Catalog catalog) {
+    return new Sizing(
+        config,
+        shards,
+        included,
+        topic -> appliesTo(catalog) ? catalog.partitionsOf(topic).orElse(Integer.MAX_VALUE) : 1);
+  }
+
+  /** Whether the pipeline's shards are still to be chosen. */
+  public static boolean isDue(Catalog catalog) {
+    return appliesTo(catalog) && isNew(catalog.tables().values());
+  }
+
+  /** Whether the pipeline has had no table but those whose arrivals the relay has just placed. */
+  static boolean isNew(Collection<TableRecord> tables) {
+    return tables.stream()
+        .noneMatch(one -> one.first() || one.admission() != null || one.tombstone() != null);
+  }
+
+  private static boolean appliesTo(Catalog catalog) {
+    return catalog.binding().map(bound -> bound.history().sized()).orElse(true);
+  }
+
+  /** Those of a new pipeline with these tables. */
+  public static int shards(Config config, Collection<Listing> included) {
+    return config.shardsAreSet() ? config.shards() : shardsFor(bytes(included));
+  }
+
+  private static int shardsFor(long bytes) {
+    int needed = Math.clamp(Math.ceilDiv(bytes, BYTES_PER_SHARD), LEAST_SHARDS, MOST_SHARDS);
+    return Integer.highestOneBit(2 * needed - 1);
+  }
+
+  public int lanes(Listing table) {
+    return lanes(table.name(), table.parents(), table.bytes());
+  }
+
+  int lanes(TableName table, List<TableName> parents, long bytes) {
+    int asked = config.table(table).partitions();
+    // The config may be ahead of the pipeline's shards. The table then gets the rest later.
+    return Math.min(shards, asked > 0 ? asked : bySize(meant(table, parents), bytes));
+  }
+
+  private int bySize(Placement table, long bytes) {
+    int wanted = isTied(table) ? ofFamily(table.topic()) : share(bytes);
+    return wanted == 1 || needsTruncate(table)
+        ? 1
+        : Math.min(wanted, mostPartitions.applyAsInt(table.topic()));
+  }
+
+  /** Whether it shares its topic with tables between which a key may pass. */
+  private boolean isTied(Placement table) {
+    return table.shared()
+        && !config.table(table.table()).format().hasTruncate()
+        && config.topics().hasTemplate(table);
+  }
+
+  /** A power of two, so that two nodes which place its first leaves at once seldom differ. */
+  private int ofFamily(String topic) {
+    LongSummaryStatistics leaves = familyBytes.get(topic);
+    return leaves == null
+        ? 1
+        : Integer.highestOneBit(
+            Math.clamp(MOST_FAMILY_LANES / leaves.getCount(), 1, share(leaves.getSum())));
+  }
+
+  /** Once its records have expired, only a debezium topic of one partition can be emptied. */
+  private boolean needsTruncate(Placement table) {
+    Settings settings = config.settings(table.table());
+    return config.kafka().expires()
+        && !settings.format().hasTruncate()
+        && !settings.compact()
+        && !table.shared();
+  }
+
+  private int share(long bytes) {
+    long total = Math.max(1, Math.max(totalBytes, bytes));
+    int busy = BUSY_PARTITIONS_PER_SHARD * Math.clamp(shards, shardsFor(total), MOST_SHARDS);
+    long due = (long) Math.ceil((double) busy * bytes / total);
+    return Math.clamp(Math.min(due, bytes / LEAST_PARTITION_BYTES), 1, busy);
+  }
+
+  private Placement meant(TableName table, List<TableName> parents) {
+    return config.topics().place(table, parents, List.of());
+  }
+
+  private static long bytes(Collection<Listing> tables) {
+    return tables.stream().mapToLong(Listing::bytes).sum();
+  }
+}

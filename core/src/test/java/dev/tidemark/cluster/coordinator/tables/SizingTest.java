@@ -1,0 +1,96 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Session.Listing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SizingTest {
+  private static final long MB = 1_000_000;
+  private static final long GB = 1000 * MB;
+  private static final TableName ROOT = new TableName("public", "root");
+
+  @ParameterizedTest
+  @CsvSource({"0, 8", "60, 8", "100, 16", "400, 64", "30000, 128"})
+  void shardsFollowTheDatabaseUnlessTheyAreSet(long gigabytes, int shards) {
+    List<Listing> tables = List.of(table("t", gigabytes * GB));
+
+    assertThat(Sizing.shards(config(""), tables)).isEqualTo(shards);
+    assertThat(Sizing.shards(config("shards = 3"), tables)).isEqualTo(3);
+  }
+
+  @Test
+  void aGiantGetsItsShareAndThousandsOfOthersKeepOne() {
+    List<Listing> tables = new ArrayList<>(List.of(table("giant", 6000 * GB)));
+    IntStream.range(0, 4000).forEach(index -> tables.add(table("t" + index, 6 * GB)));
+
+    assertThat(lanes("", tables).stream().distinct()).containsExactly(52, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          250 | 1 | output.format = "json"
+          700 | 5 | output.format = "debezium"
+          700 | 5 | output.topics = "shared"
+          700 | 1 | tables."public.t".partitions = 1
+            0 | 3 | tables."public.t".partitions = 3
+          700 | 5 | kafka.properties."topic.retention.ms" = "9"
+          700 | 1 | kafka.properties."topic.retention.ms" = "9";output.format = "debezium"
+          700 | 1 | tables."public.t*" = { topic = "all", format = "debezium" }
+          """)
+  void oneTable(long megabytes, int lanes, String settings) {
+    assertThat(lanes(settings, List.of(table("t", megabytes * MB)))).containsExactly(lanes);
+  }
+
+  @Test
+  void theLeavesOfAFamilyAreSizedByTheirRoot() {
+    List<Listing> leaves =
+        IntStream.range(0, 9).mapToObj(index -> table("t" + index, index * 20 * MB, ROOT)).toList();
+
+    assertThat(lanes("output = { topic = \"{root}\", format = \"debezium\" }", leaves))
+        .containsOnly(4);
+  }
+
+  @Test
+  void aTopicThatExistsGetsNoMorePartitions() {
+    Listing table = table("t", 4 * GB);
+
+    assertThat(new Sizing(config(""), 8, List.of(table), _ -> 2).lanes(table)).isEqualTo(2);
+  }
+
+  @Test
+  void aTableThatArrivesAloneIsWeighedAgainstWhatTheShardsStandFor() {
+    Listing table = table("t", GB);
+
+    assertThat(new Sizing(config(""), 8, List.of(), _ -> 1000).lanes(table)).isEqualTo(7);
+    assertThat(new Sizing(config(""), 128, List.of(), _ -> 1000).lanes(table)).isOne();
+  }
+
+  private static List<Integer> lanes(String settings, List<Listing> tables) {
+    Config config = config(settings);
+    Sizing sizing = new Sizing(config, Sizing.shards(config, tables), tables, _ -> 1000);
+    return tables.stream().map(sizing::lanes).toList();
+  }
+
+  private static Listing table(String name, long bytes, TableName... parents) {
+    return new Listing(
+        new TableName("public", name), 1, bytes, 0, 0, false, List.of(parents), Attachment.NONE);
+  }
+
+  private static Config config(String settings) {
+    return Config.parse(
+        ("name = 'p';source.url = 'store://h:1';kafka.bootstrap = 'h:2';" + settings)
+            .replace(';', '\n'));
+  }
+}
