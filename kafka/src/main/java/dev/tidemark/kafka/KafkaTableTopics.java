@@ -60,6 +60,7 @@ public final class KafkaTableTopics implements TableTopics, AutoCloseable {
     skippedReviews = 0;
     try {
       tables.review();
+      tables.enlargeSomeIndexes();
     } catch (PipelineException e) {
       LOG.debug("The topics were not reviewed", e);
     }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -103,6 +104,22 @@ class SizeLimitsIT {
 
       assertThat(indexedBytes(tables.get(0).topic())).isGreaterThanOrEqualTo(1 << 30);
       assertThat(get(tables.get(1).topic(), INDEX_BYTES)).isEqualTo(256 << 10);
+    }
+  }
+
+  @Test
+  void soDoThoseOfTopicsMadeInBulkOnceAnyCoordinatorHasReviewedThem() {
+    List<Placement> tables =
+        IntStream.range(0, 50).mapToObj(table -> placement("bulk", "t" + table, 0)).toList();
+    try (Pipeline pipeline = Observe.create(broker.bootstrap(), "bulk", Map.of())) {
+      ByHand.createTopics(pipeline, tables);
+    }
+    assertThat(tables).allMatch(table -> get(table.topic(), INDEX_BYTES) < 64 << 10);
+
+    try (Pipeline successor = Observe.create(broker.bootstrap(), "bulk", Map.of());
+        KafkaTableTopics topics = new KafkaTableTopics(successor)) {
+      topics.beginReviews();
+      await(() -> tables.stream().allMatch(table -> indexedBytes(table.topic()) >= 1 << 30));
     }
   }
 

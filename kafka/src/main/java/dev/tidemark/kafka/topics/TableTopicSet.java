@@ -49,6 +49,7 @@ public final class TableTopicSet {
   private final ForeignTopicCheck foreignTopicCheck;
   private final OtherPipelines otherPipelines;
   private final TopicAdopter adopter;
+  private final FirstIndexes firstIndexes;
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
 
   public TableTopicSet(Clients clients, Topics topics, KafkaCatalog catalog) {
@@ -58,6 +59,7 @@ public final class TableTopicSet {
     foreignTopicCheck = new ForeignTopicCheck(clients);
     otherPipelines = new OtherPipelines(clients, topics);
     adopter = new TopicAdopter(clients, topics);
+    firstIndexes = new FirstIndexes(clients, topics);
   }
 
   /** Why the topic must not be written to, as of the last look at it. */
@@ -77,9 +79,13 @@ public final class TableTopicSet {
     placements.forEach(one -> topicBytes.put(one.topic(), bytes.getOrDefault(one.table(), 0L)));
     List<Node> brokers = new ArrayList<>(topics.brokers());
     Collections.shuffle(brokers);
+    List<NewTopic> tuned = new ArrayList<>(ReplicaPlacement.choose(wanted, topicBytes, brokers));
+    Set<String> placed = Set.copyOf(TopicMaker.names(tuned));
+    tuned.addAll(
+        firstIndexes.shrink(wanted.stream().filter(one -> !placed.contains(one.name())).toList()));
     // Some hosted Kafkas let no client choose brokers. What is refused here is asked for as usual.
     Map<String, Uuid> led =
-        topics.maker().create(ReplicaPlacement.choose(wanted, topicBytes, brokers)).created();
+        topics.maker().create(tuned).created();
     TopicMaker.Outcome outcome =
         topics.maker().create(wanted.stream().filter(one -> !led.containsKey(one.name())).toList());
     outcome.created().putAll(led);
@@ -149,6 +155,11 @@ public final class TableTopicSet {
   public void review() {
     topics.review();
     review(placements());
+  }
+
+  /** Call it now and then, as {@link FirstIndexes} explains. */
+  public void enlargeSomeIndexes() {
+    firstIndexes.enlargeSome(ownedTopics().keySet());
   }
 
   /**

@@ -20,6 +20,12 @@ final class TopicSettings {
    */
   static final int MESSAGE_BYTES = 96 << 20;
 
+  /**
+   * An entry of 12 bytes for each 4 KiB fills this only with the whole of a 1 GiB segment. The stock
+   * 10 MB are mapped twice for each partition, which thousands of topics cannot afford.
+   */
+  static final String INDEX_BYTES = String.valueOf(3 << 20);
+
   private static final int STOCK_MESSAGE_BYTES = 1 << 20;
 
   private TopicSettings() {}
@@ -34,9 +40,7 @@ final class TopicSettings {
     settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
     settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
     settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
-    // An entry of 12 bytes for each 4 KiB fills this only with the whole of a 1 GiB segment. The
-    // stock 10 MB are mapped twice for each partition, which thousands of topics cannot afford.
-    settings.put(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, String.valueOf(3 << 20));
+    settings.put(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, INDEX_BYTES);
     settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, replicas < REPLICAS ? "1" : "2");
     if (replicas < REPLICAS) {
       // One replica may be all there is, so only the disk can vouch for a write.
