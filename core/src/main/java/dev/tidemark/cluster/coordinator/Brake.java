@@ -44,6 +44,11 @@ public final class Brake {
   private static final double CUT = 0.72;
   private static final double DEEP_CUT = 0.5;
   private static final double FASTEST_GROWTH = 0.03;
+
+  /** Until the first cut, the rate doubles in three rounds. That cut must undo the overshoot. */
+  private static final double FIRST_GROWTH = 0.26;
+
+  private static final double FIRST_CUT = 0.6;
   private static final double PEAK_MEMORY = 0.985;
 
   /**
@@ -110,12 +115,10 @@ public final class Brake {
 
   /**
    * Starting thousands of tables loads the source too, and goes on through control periods, so it
-   * would pass for the source's own strain. Beside writers, the copy leaves its room to that, and
-   * then learns the usual anew.
+   * would pass for the source's own strain. So the usual is learnt anew once that is over.
    */
   void makeRoom(long nowMillis) {
     if (besideWriters(nowMillis)) {
-      allowedRate = LEAST_RATE;
       staleMillis = nowMillis + SETTLE_MILLIS;
     }
   }
@@ -180,12 +183,19 @@ public final class Brake {
   /** A cap far above what is read has not been put to the test, so it goes no higher. */
   private void grow(long nowMillis) {
     if (!strain.rising() && nowMillis - relievedMillis >= AT_ONCE_MILLIS) {
-      double growth = Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
+      double growth =
+          isHarmless()
+              ? FIRST_GROWTH
+              : Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
       allowedRate = Math.min(allowedRate * (1 + growth), Math.max(FIRST_RATE, 2 * peakRate));
       if (besideWriters(nowMillis) && nowMillis - holdMillis < HOLD_MILLIS) {
         allowedRate = Math.min(allowedRate, heldRate);
       }
     }
+  }
+
+  private boolean isHarmless() {
+    return holdMillis == NEVER;
   }
 
   /** Takes strain that ended when the copy stopped. */
@@ -205,7 +215,7 @@ public final class Brake {
       if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
         LOG.info("copying from {} slows down, as it strains that server", server);
       }
-      allow(quickReturns > 1 ? DEEP_CUT : CUT);
+      allow(isHarmless() && besideWriters(nowMillis) ? FIRST_CUT : quickReturns > 1 ? DEEP_CUT : CUT);
       roundsSinceCut = 0;
       heldRate = allowedRate;
       // If each cut began the hold anew, needless ones would add up and never be undone.

@@ -63,10 +63,10 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
-  void aSourceThatCopesIsReadAtFullSpeedWithinAMinute() {
+  void aSourceThatCopesIsReadAtFullSpeedWithinSeconds() {
     writeMillis = _ -> 2;
     assertThat(copy(2).skip(10).max().orElseThrow()).isLessThanOrEqualTo(8);
-    assertThat(copy(58).max()).hasValue(FULL);
+    assertThat(copy(10).max()).hasValue(FULL);
     assertThat(mean(copy(300))).isGreaterThan(0.9 * FULL);
   }
 
@@ -102,14 +102,14 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
-  void theCopyMakesRoomForTablesToStartOnlyBesideWriters() {
+  void theUsualIsLearntAnewAfterTablesHaveStartedOnlyBesideWriters() {
     brake.makeRoom(nowMillis);
     assertThat(copy(5).min()).hasValue(FULL);
     writeMillis = _ -> 2;
     copy(60);
     brake.makeRoom(nowMillis);
-    assertThat(copy(1).min().orElseThrow()).isLessThanOrEqualTo(5);
-    assertThat(copy(60).max()).hasValue(FULL);
+    assertThat(copy(2).min()).hasValue(1);
+    assertThat(copy(5).max()).hasValue(FULL);
   }
 
   @RepeatedTest(SEEDS)
