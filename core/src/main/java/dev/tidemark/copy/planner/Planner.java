@@ -31,7 +31,7 @@ public final class Planner implements Planning {
   /** Bounds what is staged, and so how long live changes can wait behind chunks. */
   private static final int MAX_TASKS_PER_LANE = 32;
 
-  private static final int MAX_TINY_TASKS = 32;
+  private static final int MAX_TINY_TASKS = 256;
 
   private static final long PASS_MILLIS = 20;
 

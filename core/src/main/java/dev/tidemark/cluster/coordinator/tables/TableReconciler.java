@@ -34,7 +34,10 @@ import java.util.stream.IntStream;
 public final class TableReconciler implements AutoCloseable {
   public static final long INTERVAL_MILLIS = 200;
   private static final long LIST_MILLIS = 1000;
-  private static final int BATCH_TABLES = 200;
+  private static final int BATCH_TABLES = 250;
+
+  /** Of many tables, so many of the largest are started before any other is looked at. */
+  private static final int FIRST_TABLES = 25;
 
   /** A look goes through every table, so with thousands it comes less often than the steps. */
   private static final int TABLES_PER_MILLI = 4;
@@ -307,14 +310,18 @@ public final class TableReconciler implements AutoCloseable {
     if (pendingTables.isEmpty() || binding.isEmpty() || binding.get().history().isNew()) {
       return;
     }
-    for (int from = 0; from < pendingTables.size(); from += BATCH_TABLES) {
+    int to = pendingTables.size() > BATCH_TABLES ? FIRST_TABLES : BATCH_TABLES;
+    for (int from = 0; from < pendingTables.size(); from = to, to += BATCH_TABLES) {
       if (from > 0) {
         betweenBatches.run();
       }
       List<PendingTable> batch =
-          pendingTables.subList(from, Math.min(pendingTables.size(), from + BATCH_TABLES));
+          pendingTables.subList(from, Math.min(pendingTables.size(), to));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
       decisionWriter.file(choose(batch, sight, binding.get()), nowMillis);
+      if (from == 0) {
+        decisionWriter.finish(nowMillis);
+      }
     }
     decisionWriter.finish(nowMillis);
   }

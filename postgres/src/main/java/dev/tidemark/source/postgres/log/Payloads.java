@@ -2,14 +2,33 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.postgres.catalog.Definition;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses messages' JSON. A null that its type does not allow must never get into the journal. */
 final class Payloads {
+  /** Looking them up takes several times as long as parsing a message. */
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return Arrays.stream(type.getRecordComponents()).map(Field::of).toList();
+        }
+      };
+
+  private record Field(Method accessor, boolean nullable) {
+    static Field of(RecordComponent field) {
+      Method accessor = field.getAccessor();
+      accessor.setAccessible(true);
+      return new Field(accessor, field.getAnnotatedType().isAnnotationPresent(Nullable.class));
+    }
+  }
+
   private Payloads() {}
 
   static <T> T parse(Slice json, Class<T> type) {
@@ -27,17 +46,16 @@ final class Payloads {
       case Map<?, ?> map -> isWhole(map.values());
       case Collection<?> items -> items.stream().allMatch(Payloads::isWhole);
       case Record whole ->
-          Arrays.stream(whole.getClass().getRecordComponents()).allMatch(one -> has(whole, one));
+          FIELDS.get(whole.getClass()).stream().allMatch(one -> has(whole, one));
       default -> true;
     };
   }
 
-  private static boolean has(Record whole, RecordComponent field) {
+  private static boolean has(Record whole, Field field) {
     try {
-      field.getAccessor().setAccessible(true);
-      Object value = field.getAccessor().invoke(whole);
+      Object value = field.accessor().invoke(whole);
       return isWhole(value)
-          || (value == null && field.getAnnotatedType().isAnnotationPresent(Nullable.class));
+          || (value == null && field.nullable());
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
