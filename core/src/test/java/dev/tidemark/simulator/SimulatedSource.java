@@ -147,6 +147,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
           database.log.tailMap(delivered, false).values().stream().limit(20).toList();
       database.world.sleep(database.world.latency());
       for (Database.Commit commit : arrived) {
+        gates.logged(arrived.getLast().pos() + 1);
         gates.begin(commit.pos());
         List<Consumer<LogListener>> entries =
             commit.entries().stream()

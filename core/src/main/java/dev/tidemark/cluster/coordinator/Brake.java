@@ -215,7 +215,8 @@ public final class Brake {
       if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
         LOG.info("copying from {} slows down, as it strains that server", server);
       }
-      allow(isHarmless() && besideWriters(nowMillis) ? FIRST_CUT : quickReturns > 1 ? DEEP_CUT : CUT);
+      allow(
+          isHarmless() && besideWriters(nowMillis) ? FIRST_CUT : quickReturns > 1 ? DEEP_CUT : CUT);
       roundsSinceCut = 0;
       heldRate = allowedRate;
       // If each cut began the hold anew, needless ones would add up and never be undone.

@@ -44,6 +44,11 @@ public final class LogGates {
   private long pastPos;
   private long journaledPos;
   private long confirmedPos;
+  private long loggedPos;
+
+  /** What has been read of the catalog was read after every commit below this. */
+  private long readAfterPos;
+
   private long revision;
   private boolean skims;
   private boolean followsGap;
@@ -156,6 +161,11 @@ public final class LogGates {
     confirmedPos = upToPos;
   }
 
+  /** The source has logged everything below this by now. */
+  public void logged(long belowPos) {
+    loggedPos = belowPos;
+  }
+
   /** Rises whenever an earlier answer of {@link #rows} may no longer hold. */
   public long revision() {
     return revision;
@@ -200,6 +210,9 @@ public final class LogGates {
   public Passage define(TableColumns table, Occasion occasion) {
     if (skims) {
       return Passage.refused(Objections.unseen(table.name()));
+    }
+    if (occasion == Occasion.Logged.ALTERATION && !table.lacksGrant() && isKnownToHaveNoGates()) {
+      return Passage.WHOLE;
     }
     GateTransaction open = changes();
     Gate old = rules().view().gate(table.relation());
@@ -297,6 +310,18 @@ public final class LogGates {
             cell -> old.cell(cell.id()).filter(was -> was.denied() != cell.denied()).isPresent());
   }
 
+  /**
+   * Publishing thousands of tables takes hundreds of transactions. A relay that read the catalog
+   * for each would fall minutes behind, so one read serves for all that were committed before it.
+   */
+  private boolean isKnownToHaveNoGates() {
+    return changes == null
+        && pos < readAfterPos
+        && !rules().excludesAny()
+        && rules().view().isEmpty()
+        && rules().view().histories().isEmpty();
+  }
+
   private GateTransaction changes() {
     if (changes == null) {
       reload();
@@ -361,6 +386,7 @@ public final class LogGates {
   private void reload() {
     rules = null;
     routed = null;
+    readAfterPos = loggedPos;
     revision++;
   }
 }

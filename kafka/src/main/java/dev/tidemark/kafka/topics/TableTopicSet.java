@@ -84,8 +84,7 @@ public final class TableTopicSet {
     tuned.addAll(
         firstIndexes.shrink(wanted.stream().filter(one -> !placed.contains(one.name())).toList()));
     // Some hosted Kafkas let no client choose brokers. What is refused here is asked for as usual.
-    Map<String, Uuid> led =
-        topics.maker().create(tuned).created();
+    Map<String, Uuid> led = topics.maker().create(tuned).created();
     TopicMaker.Outcome outcome =
         topics.maker().create(wanted.stream().filter(one -> !led.containsKey(one.name())).toList());
     outcome.created().putAll(led);

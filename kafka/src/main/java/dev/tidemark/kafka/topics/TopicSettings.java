@@ -21,8 +21,8 @@ final class TopicSettings {
   static final int MESSAGE_BYTES = 96 << 20;
 
   /**
-   * An entry of 12 bytes for each 4 KiB fills this only with the whole of a 1 GiB segment. The stock
-   * 10 MB are mapped twice for each partition, which thousands of topics cannot afford.
+   * An entry of 12 bytes for each 4 KiB fills this only with the whole of a 1 GiB segment. The
+   * stock 10 MB are mapped twice for each partition, which thousands of topics cannot afford.
    */
   static final String INDEX_BYTES = String.valueOf(3 << 20);
 

@@ -315,8 +315,7 @@ public final class TableReconciler implements AutoCloseable {
       if (from > 0) {
         betweenBatches.run();
       }
-      List<PendingTable> batch =
-          pendingTables.subList(from, Math.min(pendingTables.size(), to));
+      List<PendingTable> batch = pendingTables.subList(from, Math.min(pendingTables.size(), to));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
       decisionWriter.file(choose(batch, sight, binding.get()), nowMillis);
       if (from == 0) {

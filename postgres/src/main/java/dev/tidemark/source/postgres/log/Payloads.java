@@ -45,8 +45,7 @@ final class Payloads {
       case Object[] items -> isWhole(Arrays.asList(items));
       case Map<?, ?> map -> isWhole(map.values());
       case Collection<?> items -> items.stream().allMatch(Payloads::isWhole);
-      case Record whole ->
-          FIELDS.get(whole.getClass()).stream().allMatch(one -> has(whole, one));
+      case Record whole -> FIELDS.get(whole.getClass()).stream().allMatch(one -> has(whole, one));
       default -> true;
     };
   }
@@ -54,8 +53,7 @@ final class Payloads {
   private static boolean has(Record whole, Field field) {
     try {
       Object value = field.accessor().invoke(whole);
-      return isWhole(value)
-          || (value == null && field.nullable());
+      return isWhole(value) || (value == null && field.nullable());
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }

@@ -60,6 +60,7 @@ final class RightsWatch implements AutoCloseable {
     }
     hash = now.hash;
     vouchedPos = now.pos;
+    gates.logged(now.pos);
   }
 
   @Override
