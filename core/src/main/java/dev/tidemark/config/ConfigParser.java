@@ -38,7 +38,7 @@ final class ConfigParser {
           "name", "must be 1 to 40 letters, digits, - or _, starting with a letter or a digit");
     }
     int shards = root.integer("shards", 8, 1, 1024);
-    boolean shardsAreSet = root.keys().contains("shards");
+
     Config.Source source = source(root.section("source"));
     Config.Output output = output(root.section("output"));
     Config.Kafka kafka = kafka(root.section("kafka"));
@@ -52,7 +52,7 @@ final class ConfigParser {
             "must name a table or a pattern with its schema, in quotes: [tables.\"public.orders\"]");
       }
       Section section = sections.section(table);
-      tables.put(table, table(section, source, kafka, output, shardsAreSet ? shards : 1024));
+      tables.put(table, table(section, source, kafka, output));
       if (section.keys().contains("exclude_columns")) {
         exclusions.put(table, sorted(section.texts("exclude_columns", List.of())));
       }
@@ -61,7 +61,7 @@ final class ConfigParser {
     return new Config(
         name,
         shards,
-        shardsAreSet,
+        root.keys().contains("shards"),
         root.choice("on_lost_history", "stop", "restart").equals("restart"),
         source,
         kafka,
@@ -73,7 +73,7 @@ final class ConfigParser {
         node(root.section("node"), folder),
         Collections.unmodifiableMap(tables),
         new TablePatterns(List.copyOf(tables.keySet())),
-        table(Section.EMPTY, source, kafka, output, shards),
+        table(Section.EMPTY, source, kafka, output),
         Collections.unmodifiableMap(exclusions),
         new TablePatterns(List.copyOf(exclusions.keySet())),
         tables.keySet().stream()
@@ -212,7 +212,7 @@ final class ConfigParser {
   }
 
   private static Config.Table table(
-      Section section, Config.Source source, Config.Kafka kafka, Config.Output output, int shards) {
+      Section section, Config.Source source, Config.Kafka kafka, Config.Output output) {
     section.allowing(
         "chunk_column",
         "exclude_columns",
@@ -237,7 +237,7 @@ final class ConfigParser {
     return new Config.Table(
         chunkColumn,
         format,
-        own.contains("partitions") ? section.integer("partitions", 1, 1, shards) : 0,
+        own.contains("partitions") ? section.integer("partitions", 1, 1, 1024) : 0,
         own.contains("on_schema_change")
             ? stopsOnSchemaChange(section)
             : source.stopOnSchemaChange(),

@@ -29,6 +29,12 @@ public record TopicNaming(
         .with(Tie.ASIDE);
   }
 
+  /** Whether some tables may have to share a topic, and so its one partition for each shard. */
+  public boolean mayShare() {
+    return Stream.concat(Stream.of(fallback), templates.values().stream())
+        .anyMatch(template -> !template.text().contains("{table}"));
+  }
+
   /** The section that gives a table its topic while it is no partition. */
   public Optional<String> sectionOf(TableName table) {
     return templates.section(table, List.of());

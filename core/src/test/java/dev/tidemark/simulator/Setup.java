@@ -44,7 +44,9 @@ record Setup(
     for (int count = manyTiny ? 6 : 1 + world.random.nextInt(3); count > 0; count--) {
       names.add(new TableName("public", "t" + count));
       if (world.chance(0.3)) {
-        toml.append("[tables.\"%s\"]\npartitions = %d\n".formatted(names.getLast(), shards));
+        toml.append(
+            "[tables.\"%s\"]\npartitions = %d\n"
+                .formatted(names.getLast(), shards + extraLanes(world)));
       }
     }
     toml.append("[tables.\"public.*\"]\n");
@@ -71,11 +73,17 @@ record Setup(
         keepsOnDrop);
   }
 
+  /** Beyond one for each shard. */
+  private static int extraLanes(World world) {
+    return world.pick(List.of(0, 0, 1, 3));
+  }
+
   /** For {@link PartitionTrees}. It names no tables, as those come and go. */
   static Setup drawFamilies(World world) {
     int shards = 1 + world.random.nextInt(3);
     boolean debezium = world.chance(0.7);
     boolean keeps = world.chance(0.4);
+    // The leaves share their topic, which has one partition for each shard.
     int lanes = 1 + world.random.nextInt(shards);
     String patterns =
         """

@@ -37,8 +37,10 @@ class TableOrderIT {
   void theClientTheCheckerAndTailFindOneOrder(String topics) {
     RigBuilder builder =
         Rig.on(TestSource.Kind.POSTGRES).nodes(2).set("shards", 3).set("output.topics", topics);
+    // In a topic of its own, a table has up to three lanes in a shard.
+    int lanes = topics.equals("shared") ? 3 : 7;
     for (String table : TABLES) {
-      builder.set(key(table, "format"), table.substring(3)).set(key(table, "partitions"), 3);
+      builder.set(key(table, "format"), table.substring(3)).set(key(table, "partitions"), lanes);
     }
     try (Rig rig = builder.build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();

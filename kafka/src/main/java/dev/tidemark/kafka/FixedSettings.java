@@ -34,10 +34,10 @@ public final class FixedSettings {
     config
         .tables()
         .forEach((name, table) -> {
-          if (table.partitions() > shards) {
+          if (table.partitions() > shards && config.topics().mayShare()) {
             problems.add(
                 new Problem(
-                    "%s has partitions = %d, but each needs a shard and the pipeline has %d"
+                    "%s has partitions = %d, but where tables can share a topic each needs a shard, and the pipeline has %d"
                         .formatted(name, table.partitions(), shards),
                     "lower it, or raise shards"));
           }

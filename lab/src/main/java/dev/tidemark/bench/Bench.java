@@ -40,7 +40,9 @@ public record Bench(
   private static final Duration CHECK_TIMEOUT = Duration.ofMinutes(10);
 
   public Result run(Scenario scenario, long seed) {
-    try (Testbed testbed = new Testbed(parent, "bench")) {
+    try (NodeCores cores =
+            NodeCores.reserve(scenario.number("nodes"), scenario.number("node_cores"));
+        Testbed testbed = new Testbed(parent, "bench")) {
       log.accept("setting up in " + testbed.directory());
       SourceServer server = testbed.start(source);
       Data data = new Data(Database.at(server.url()), scenario, seed);
@@ -61,7 +63,7 @@ public record Bench(
         data.settle();
       }
       log.accept("measuring");
-      Measurement.Figures figures = measure(scenario, testbed, config, server, data);
+      Measurement.Figures figures = measure(scenario, testbed, config, server, data, cores);
       log.accept("checking the output");
       Verdict verdict;
       try (Checker checker =
@@ -78,7 +80,12 @@ public record Bench(
   }
 
   private Measurement.Figures measure(
-      Scenario scenario, Testbed testbed, Config config, SourceServer server, Data data) {
+      Scenario scenario,
+      Testbed testbed,
+      Config config,
+      SourceServer server,
+      Data data,
+      NodeCores cores) {
     LocalCluster cluster = testbed.cluster();
     Runnable startNodes =
         () -> {
@@ -86,7 +93,8 @@ public record Bench(
               testbed.configFile(),
               scenario.number("nodes"),
               scenario.number("heap_mb"),
-              jvmOptions);
+              cores.jvmOptions(jvmOptions));
+          cores.confine(cluster.nodes());
           if (scenario.text("flush").equals("none")) {
             stopSyncingStaging(config);
           }

@@ -203,8 +203,8 @@ class ShardLogIT extends OnOneBroker {
     assertThat(first.getFirst()).isEqualTo(Staged.NOTHING);
     try (ShardLog log = pipeline.openShard(0, "a")) {
       StagingReader staging = log.staging();
-      staging.expect(first.get(1));
-      staging.expect(second);
+      staging.expect(List.of(first.get(1)));
+      staging.expect(List.of(second));
       assertThat(staging.fetch(second)).contains(rows.subList(0, 1));
       assertThat(staging.fetch(first.get(1))).contains(rows);
       assertThat(staging.fetch(new Staged(0, second.hash()))).isEmpty();

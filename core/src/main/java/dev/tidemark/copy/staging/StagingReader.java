@@ -7,8 +7,8 @@ import java.util.Optional;
 
 /** A merger's side of staging, for one shard. A passing failure throws. */
 public interface StagingReader {
-  /** Says that a chunk will be fetched soon. */
-  default void expect(Staged staged) {}
+  /** Says that the shard's parts of a chunk will be fetched soon. */
+  default void expect(List<Staged> parts) {}
 
   /** Empty if the chunk is gone for good or damaged. */
   Optional<List<Segment>> fetch(Staged staged);

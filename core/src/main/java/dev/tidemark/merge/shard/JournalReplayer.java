@@ -202,19 +202,20 @@ final class JournalReplayer implements AutoCloseable {
   }
 
   private boolean announceChunks(Batch batch) {
-    List<Staged> chunks = phase == Phase.REFILL ? List.of() : chunksOf(batch);
+    List<List<Staged>> chunks = phase == Phase.REFILL ? List.of() : chunksOf(batch);
     chunks.forEach(log.staging()::expect);
     return !chunks.isEmpty();
   }
 
-  private List<Staged> chunksOf(Batch batch) {
-    List<Staged> chunks = new ArrayList<>();
+  private List<List<Staged>> chunksOf(Batch batch) {
+    List<List<Staged>> chunks = new ArrayList<>();
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Marked(long _, Mark.High high)) {
-        chunks.addAll(high.stagedFor(shard));
+        chunks.add(
+            high.stagedFor(shard).stream().filter(part -> !part.equals(Staged.NOTHING)).toList());
       }
     }
-    chunks.removeIf(Staged.NOTHING::equals);
+    chunks.removeIf(List::isEmpty);
     return chunks;
   }
 

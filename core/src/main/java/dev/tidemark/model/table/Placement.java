@@ -70,14 +70,25 @@ public record Placement(
     }
   }
 
-  /** A table's first, outside any family. */
+  /** A table's first, outside any family. A shared topic has room for one lane in each shard. */
   public Placement(
       TableName table,
       String topic,
       boolean shared,
       List<Integer> shards,
       List<TableName> parents) {
-    this(table, topic, shared, shards, parents, 0, 0, false, 0, null, null);
+    this(
+        table,
+        topic,
+        shared,
+        shared ? shards.stream().distinct().toList() : shards,
+        parents,
+        0,
+        0,
+        false,
+        0,
+        null,
+        null);
   }
 
   /** For a table that is no partition. */

@@ -1,11 +1,14 @@
 package dev.tidemark.kafka.staging;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.Segment;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Fetches and opens one shard's expected chunks on other threads, as far as memory allows. */
 public final class Prefetcher implements StagingReader, AutoCloseable {
@@ -25,7 +29,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
 
   private sealed interface Ahead {}
 
-  private record Loaded(Optional<List<Segment>> rows) implements Ahead {}
+  private record Loaded(Map<Staged, Optional<List<Segment>>> parts) implements Ahead {}
 
   /** It has a row that may be in memory only while its shard holds the {@link LargeRowLock}. */
   private record TooLarge() implements Ahead {}
@@ -33,8 +37,12 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
   private final Function<Staged, Optional<List<Segment>>> load;
   private final Executor threads;
   private final Semaphore permits;
-  private final Set<Staged> waiting = new LinkedHashSet<>();
-  private final Map<Staged, CompletableFuture<Ahead>> started = new LinkedHashMap<>();
+  private final Set<List<Staged>> waiting = new LinkedHashSet<>();
+  private final Map<List<Staged>, CompletableFuture<Ahead>> started = new LinkedHashMap<>();
+
+  /** What is left of the chunk that is being merged. */
+  private final Map<Staged, Optional<List<Segment>>> opened = new HashMap<>();
+
   private long usedNanos;
 
   public Prefetcher(
@@ -45,34 +53,42 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
   }
 
   @Override
-  public void expect(Staged staged) {
-    if (!staged.equals(Staged.NOTHING)
-        && !started.containsKey(staged)
-        && waiting.size() < MAX_EXPECTED) {
-      waiting.add(staged);
+  public void expect(List<Staged> parts) {
+    if (!started.containsKey(parts) && waiting.size() < MAX_EXPECTED) {
+      waiting.add(parts);
       startSome();
     }
   }
 
   @Override
   public Optional<List<Segment>> fetch(Staged staged) {
-    // Chunks are fetched in the order in which they were expected, so earlier ones were ignored.
-    boolean known = started.containsKey(staged) || waiting.contains(staged);
+    LargeRowLock.release();
+    if (!opened.containsKey(staged)) {
+      opened.clear();
+      Stream.concat(started.keySet().stream(), waiting.stream())
+          .filter(parts -> parts.contains(staged))
+          .findFirst()
+          .ifPresent(this::open);
+    }
+    return opened.containsKey(staged) ? requireNonNull(opened.remove(staged)) : load.apply(staged);
+  }
+
+  /** Chunks are fetched in the order in which they were expected, so earlier ones were ignored. */
+  private void open(List<Staged> parts) {
     CompletableFuture<Ahead> ahead = null;
-    while (known && ahead == null && !started.isEmpty()) {
-      Staged first = started.keySet().iterator().next();
-      ahead = first.equals(staged) ? started.get(first) : null;
+    while (ahead == null && !started.isEmpty()) {
+      List<Staged> first = started.keySet().iterator().next();
+      ahead = first.equals(parts) ? started.get(first) : null;
       started.remove(first);
       permits.release();
     }
-    while (waiting.contains(staged)) {
+    while (waiting.contains(parts)) {
       waiting.remove(waiting.iterator().next());
     }
     startSome();
-    LargeRowLock.release();
-    return ahead != null && Futures.await("fetch a staged chunk", ahead) instanceof Loaded(var rows)
-        ? rows
-        : load.apply(staged);
+    if (ahead != null && Futures.await("fetch a staged chunk", ahead) instanceof Loaded loaded) {
+      opened.putAll(loaded.parts());
+    }
   }
 
   /** Gives back the memory of chunks that the merger turned out not to want. */
@@ -87,11 +103,15 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
     permits.release(started.size());
     started.clear();
     waiting.clear();
+    opened.clear();
   }
 
-  private Ahead loadAhead(Staged staged) {
-    Optional<List<Segment>> rows = load.apply(staged);
-    return rows.stream()
+  /** The parts share a record, which only the first has to fetch. */
+  private Ahead loadAhead(List<Staged> parts) {
+    Map<Staged, Optional<List<Segment>>> rows = new HashMap<>();
+    parts.forEach(part -> rows.put(part, load.apply(part)));
+    return rows.values().stream()
+            .flatMap(Optional::stream)
             .flatMap(List::stream)
             .anyMatch(one -> LargeRowLock.isLarge(one.rows().length()))
         ? new TooLarge()
@@ -101,7 +121,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
   private void startSome() {
     usedNanos = System.nanoTime();
     while (!waiting.isEmpty() && started.size() < MAX_AHEAD && permits.tryAcquire()) {
-      Staged next = waiting.iterator().next();
+      List<Staged> next = waiting.iterator().next();
       waiting.remove(next);
       started.put(
           next,

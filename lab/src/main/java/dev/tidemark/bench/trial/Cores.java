@@ -12,12 +12,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Some of this machine's cores, to which {@code taskset} can hold a process. */
-record Cores(List<Integer> numbers) {
+public record Cores(List<Integer> numbers) {
   /** A thread that ends just as its turn comes makes {@code taskset} give up. */
   private static final int ATTEMPTS = 5;
 
   /** Those that this process may use. */
-  static Cores allowed() {
+  public static Cores allowed() {
     String answer = taskset(ProcessHandle.current(), "--pid").strip();
     BigInteger mask = new BigInteger(answer.substring(answer.lastIndexOf(' ') + 1), 16);
     return new Cores(IntStream.range(0, mask.bitLength()).filter(mask::testBit).boxed().toList());
@@ -36,7 +36,7 @@ record Cores(List<Integer> numbers) {
   }
 
   /** Its later threads and children inherit that. */
-  void confine(ProcessHandle process) {
+  public void confine(ProcessHandle process) {
     taskset(process, "--all-tasks", "--cpu-list", "--pid", list());
   }
 

@@ -143,7 +143,7 @@ record MovePlanner(
   private List<Integer> ownShards(Placement placed) {
     int asked = config.table(placed.table()).partitions();
     // A leaf's lanes were chosen for its whole family.
-    int lanes = asked > 0 ? Math.min(shards, asked) : placed.family() ? 1 : placed.lanes();
+    int lanes = asked > 0 ? asked : placed.family() ? 1 : placed.lanes();
     return lanes == placed.lanes()
         ? placed.shards()
         : ShardChooser.byName(placed.table().toString(), lanes, shards);

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
  * with few neighbours.
  */
 final class ShardChooser {
+  /** So many keep a few nodes busy, whatever the other tables do. */
+  private static final int LEAST_SPREAD = 8;
+
   private final double[] shardWeights;
   private final double totalBytes;
   private final double totalWrites;
@@ -33,7 +36,7 @@ final class ShardChooser {
     }
   }
 
-  /** Distinct shards that every node would choose. */
+  /** A shard for each lane, as every node would choose them. */
   static List<Integer> byName(String name, int lanes, int shards) {
     int first = Math.floorMod(name.hashCode(), shards);
     return IntStream.range(0, lanes).mapToObj(lane -> (first + lane) % shards).toList();
@@ -43,14 +46,22 @@ final class ShardChooser {
     return table.bytes() / totalBytes + table.writes() / totalWrites + 1 / totalTables;
   }
 
-  /** Distinct shards, one for each lane. */
+  /**
+   * A shard for each lane. Each further shard costs every chunk a write and a mark, so a table has
+   * no more than its share of them.
+   */
   List<Integer> place(Listing table, int lanes) {
-    List<Integer> shards =
+    int share =
+        Math.max(LEAST_SPREAD, (int) Math.ceil(shardWeights.length * (table.bytes() / totalBytes)));
+    int lanesEach = Math.max(1, lanes / share);
+    List<Integer> lightest =
         IntStream.range(0, shardWeights.length)
             .boxed()
             .sorted(Comparator.comparingDouble(shard -> shardWeights[shard]))
-            .limit(lanes)
+            .limit(Math.ceilDiv(lanes, lanesEach))
             .toList();
+    List<Integer> shards =
+        IntStream.range(0, lanes).mapToObj(lane -> lightest.get(lane % lightest.size())).toList();
     add(table, shards);
     return shards;
   }

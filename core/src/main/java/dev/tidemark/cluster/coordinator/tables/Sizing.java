@@ -100,8 +100,10 @@ public final class Sizing {
 
   int lanes(TableName table, List<TableName> parents, long bytes) {
     int asked = config.table(table).partitions();
+    Placement meant = meant(table, parents);
+    int wanted = asked > 0 ? asked : bySize(meant, bytes);
     // The config may be ahead of the pipeline's shards. The table then gets the rest later.
-    return Math.min(shards, asked > 0 ? asked : bySize(meant(table, parents), bytes));
+    return meant.shared() ? Math.min(shards, wanted) : wanted;
   }
 
   private int bySize(Placement table, long bytes) {
@@ -140,7 +142,9 @@ public final class Sizing {
     long total = Math.max(1, Math.max(totalBytes, bytes));
     int busy = BUSY_PARTITIONS_PER_SHARD * Math.clamp(shards, shardsFor(total), MOST_SHARDS);
     long due = (long) Math.ceil((double) busy * bytes / total);
-    return Math.clamp(Math.min(due, bytes / LEAST_PARTITION_BYTES), 1, busy);
+    int lanes = Math.clamp(Math.min(due, bytes / LEAST_PARTITION_BYTES), 1, busy);
+    // The shard with the most lanes sets the pace, so all get as many.
+    return lanes > shards ? lanes - lanes % shards : lanes;
   }
 
   private Placement meant(TableName table, List<TableName> parents) {

@@ -67,7 +67,7 @@ public final class Widening {
     Placement placed = record.placement();
     int wanted = config.table(table.name()).partitions();
     if (!isAskedFor(config, placed)
-        || wanted > shards
+        || (wanted > shards && (placed.shared() || config.topics().mayShare()))
         || (config.shardsAreSet() && config.shards() > shards)
         || !table.parents().equals(record.parents())) {
       return Optional.empty();
