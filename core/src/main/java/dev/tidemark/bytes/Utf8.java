@@ -2,17 +2,16 @@ package dev.tidemark.bytes;
 
 /** Checks text without decoding it. */
 public final class Utf8 {
+  private static final long TOP_BITS = 0x8080808080808080L;
+
   private Utf8() {}
 
   /** As strict as the JDK's decoder, which also refuses overlong forms and surrogates. */
   public static boolean isValid(Slice text) {
     byte[] bytes = text.array();
     int end = text.end();
-    for (int index = text.offset(); index < end; ) {
+    for (int index = skipAscii(bytes, text.offset(), end); index < end; index = skipAscii(bytes, index, end)) {
       int first = bytes[index++];
-      if (first >= 0) {
-        continue;
-      }
       int more = Integer.numberOfLeadingZeros(~first << 24) - 1;
       if (more < 1 || more > 3 || more > end - index) {
         return false;
@@ -29,6 +28,21 @@ public final class Utf8 {
       }
     }
     return true;
+  }
+
+  public static boolean isAscii(Slice text) {
+    return skipAscii(text.array(), text.offset(), text.end()) == text.end();
+  }
+
+  private static int skipAscii(byte[] bytes, int from, int end) {
+    int index = from;
+    while (index <= end - Long.BYTES && ((long) ByteWriter.LONG.get(bytes, index) & TOP_BITS) == 0) {
+      index += Long.BYTES;
+    }
+    while (index < end && bytes[index] >= 0) {
+      index++;
+    }
+    return index;
   }
 
   /** How many bytes follow the first; negative if the code is no character. */

@@ -72,8 +72,7 @@ final class RoleSupervisor {
                 pipeline.emitted(config.node().spillDirectory()),
                 new SecureRandom()),
             new Limits(
-                Math.min(config.copy().chunkBytes(), pipeline.largestChunkBytes()),
-                budgets.readerBytes(),
+                config.copy().chunkBytes(), pipeline.largestChunkBytes(), budgets.readerBytes(),
                 config.node().spillDirectory()),
             config.copy().addedLagMillis());
     takeoverWarmUp = new TakeoverWarmUp(self, pipeline, budgets, config.node().spillDirectory());

@@ -82,7 +82,7 @@ final class ChunkStager {
   /** Returns the hash at which the bucket ends. */
   private long fill(LaneSegments lanes, Chunk wanted) {
     // The slack keeps a read that is a little above its aim in one piece.
-    long roomBytes = context.limits().chunkBytes() * 3 / 2;
+    long roomBytes = context.chunkLimits().chunkBytes() * 3 / 2;
     long lastHash = -1;
     for (; hasRow && rows.hash() < wanted.toHash(); hasRow = rows.next()) {
       long hash = rows.hash();

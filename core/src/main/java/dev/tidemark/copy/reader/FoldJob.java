@@ -21,7 +21,7 @@ final class FoldJob implements Job {
   FoldJob(JobContext context, Work.Fold work) {
     this.context = context;
     this.work = work;
-    multiset = context.limits().newTally(context.capture());
+    multiset = context.chunkLimits().newTally(context.capture());
   }
 
   @Override

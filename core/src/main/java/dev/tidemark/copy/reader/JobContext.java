@@ -1,5 +1,6 @@
 package dev.tidemark.copy.reader;
 
+import java.util.Set;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -39,6 +40,16 @@ record JobContext(
             && read.repair().lanes().size() == 1
         ? capture().placement().only(localTask.shard(), read.repair().lanes().getFirst().lane())
         : capture().placement();
+  }
+
+  /** About how much of the table was left to copy when the task was issued. */
+  long leftBytes() {
+    return localTask.task().leftBytes() * placement().lanes();
+  }
+
+  /** The limits for the chunks that this task offers. */
+  Limits chunkLimits() {
+    return limits.dividedAmong(Set.copyOf(placement().shards()).size(), leftBytes());
   }
 
   long generation() {

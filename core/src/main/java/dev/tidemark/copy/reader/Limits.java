@@ -8,11 +8,29 @@ import java.nio.file.Path;
  * The sizes that reading keeps to.
  *
  * @param chunkBytes the size to aim for
+ * @param largestChunkBytes the most that Kafka lets a chunk aim for
  * @param budgetBytes the heap that may hold rows
  */
-public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
+public record Limits(long chunkBytes, long largestChunkBytes, long budgetBytes, Path spillDirectory) {
   /** Below this, the marks around a chunk cost more than its rows. */
   private static final long SMALL_CHUNK_BYTES = 256 << 10;
+
+  /** Beyond this a chunk's snapshot is held for long, and its marks cost little already. */
+  private static final int MOST_WIDENING = 4;
+
+  /** Chunks shrink again toward a table's end, so that its readers finish together. */
+  private static final int CHUNKS_LEFT = 16;
+
+  /** Enough for one chunk to be read while another is staged. */
+  private static final int ROOMY_CHUNKS = 10;
+
+  public Limits {
+    chunkBytes = Math.min(chunkBytes, largestChunkBytes);
+  }
+
+  public Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
+    this(chunkBytes, Long.MAX_VALUE, budgetBytes, spillDirectory);
+  }
 
   /**
    * One reader's share. A chunk is held as a multiset, as segments and as the record that is
@@ -22,12 +40,22 @@ public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
     long share =
         Math.max(
             budgetBytes / Math.max(1, readerCount), 4 * Math.min(chunkBytes, SMALL_CHUNK_BYTES));
-    return new Limits(Math.min(chunkBytes, share / 4), share, spillDirectory);
+    return new Limits(Math.min(chunkBytes, share / 4), largestChunkBytes, share, spillDirectory);
+  }
+
+  /**
+   * For a chunk that is divided among this many shards. Each of them pays for its marks and for a
+   * staged record, so the chunk grows with their number, as far as memory allows.
+   */
+  Limits dividedAmong(int shards, long leftBytes) {
+    long most = Math.min(leftBytes / CHUNKS_LEFT, budgetBytes / ROOMY_CHUNKS);
+    long bytes = Math.clamp(most, chunkBytes, chunkBytes * Math.min(shards, MOST_WIDENING));
+    return new Limits(bytes, largestChunkBytes, budgetBytes, spillDirectory);
   }
 
   /** Whether the next read may fill its multiset while these rows are still being staged. */
   boolean hasRoomBeside(RowMultiset multiset) {
-    return budgetBytes >= 10 * chunkBytes
+    return budgetBytes >= ROOMY_CHUNKS * chunkBytes
         && !multiset.spilled()
         && multiset.memoryBytes() <= 2 * chunkBytes;
   }

@@ -57,7 +57,7 @@ final class ReadJob implements Job {
     if (repair != null && !(work.whole() && range.equals(Range.ALL))) {
       throw new IllegalArgumentException("a repair reads the whole table");
     }
-    multiset = context.limits().newTally(context.capture());
+    multiset = context.chunkLimits().newTally(context.capture());
     subtractor =
         new OutputSubtractor(
             context,
@@ -120,7 +120,7 @@ final class ReadJob implements Job {
     snapshot = context.session().snapshot(context.capture().shape());
     if (!work.whole()) {
       long rows =
-          Math.max(1, context.limits().chunkBytes() / (work.rowBytes() + ROW_OVERHEAD_BYTES));
+          Math.max(1, context.chunkLimits().chunkBytes() / (work.rowBytes() + ROW_OVERHEAD_BYTES));
       Optional<List<String>> bound =
           snapshot.boundAfter(context.capture().chunkColumns(), range, rows);
       if (bound.isPresent()) {
@@ -151,7 +151,7 @@ final class ReadJob implements Job {
   private TaskRunner.Step pack(long nowMillis) {
     if (work.whole()
         || nowMillis - readMillis > BRIEF_MILLIS
-        || !context.limits().hasRoomBeside(multiset)) {
+        || !context.chunkLimits().hasRoomBeside(multiset)) {
       chunkStager = offer();
       return next(Stage.OFFER);
     }

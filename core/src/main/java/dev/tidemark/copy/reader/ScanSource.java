@@ -80,7 +80,7 @@ final class ScanSource implements AutoCloseable {
       requireNonNull(shared).readPiece(opened.extent(), piece, pieces, images);
       return;
     }
-    long tableBytes = context.localTask().task().leftBytes() * context.placement().lanes();
+    long tableBytes = context.leftBytes();
     long snapshotBytes = CHUNKS_PER_SNAPSHOT * context.limits().chunkBytes();
     int parts = Math.clamp(tableBytes / pieces / snapshotBytes, 1, Integer.MAX_VALUE / pieces);
     for (int part = 0; part < parts; part++) {

@@ -16,7 +16,8 @@ final class RawCharacters {
   private RawCharacters() {}
 
   static boolean occurIn(@Nullable Slice image) {
-    if (image == null) {
+    // The length of a short cell passes for ASCII too, so most rows need not be taken apart.
+    if (image == null || Utf8.isAscii(image)) {
       return false;
     }
     for (ByteReader in = new ByteReader(image); in.hasMore(); ) {

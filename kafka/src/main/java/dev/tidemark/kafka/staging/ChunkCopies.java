@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.staging;
 
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -60,17 +61,21 @@ final class ChunkCopies {
     topic = topics.names().chunks();
   }
 
-  /** Empty unless two brokers have stored the batch. Any copy that was stored is trimmed later. */
-  List<Staged.Copy> write(int shard, EncodedBatch batch) {
+  /**
+   * Takes a batch for each of some shards, and returns the copies of those that two brokers have
+   * stored. Any other copy that was stored is trimmed later.
+   */
+  Map<Integer, List<Staged.Copy>> write(Map<Integer, EncodedBatch> batches) {
     if (!open) {
-      if (declinedBytes.addAndGet(batch.bytes().remaining()) >= TRY_AFTER_BYTES
-          && opening.compareAndSet(false, true)) {
+      long bytes = batches.values().stream().mapToLong(batch -> batch.bytes().remaining()).sum();
+      if (declinedBytes.addAndGet(bytes) >= TRY_AFTER_BYTES && opening.compareAndSet(false, true)) {
         Thread.ofPlatform().name("chunk-topic").daemon().start(this::prepare);
       }
-      return List.of();
+      return Map.of();
     }
-    List<Staged.Copy> copies = brokerClients.use(brokerClient -> write(brokerClient, shard, batch));
-    if (copies.isEmpty()) {
+    Map<Integer, List<Staged.Copy>> copies =
+        brokerClients.use(brokerClient -> write(brokerClient, batches));
+    if (copies.size() < batches.size()) {
       open = false;
     }
     return copies;
@@ -110,21 +115,39 @@ final class ChunkCopies {
   }
 
   /** A client may not have heard of the topic yet, or of a broker's loss, so it tries twice. */
-  private List<Staged.Copy> write(BrokerClient brokerClient, int shard, EncodedBatch batch) {
-    for (int attempt = 0; attempt < 2; attempt++) {
-      Map<TopicPartition, Node> pair = pair(brokerClient, shard);
-      Map<TopicPartition, Long> offsets = SingleRequests.produce(brokerClient, pair, batch);
-      if (offsets.size() == 2) {
-        List<Staged.Copy> copies = new ArrayList<>();
-        offsets.forEach((where, offset) -> copies.add(new Staged.Copy(where.partition(), offset)));
-        // A merger reads the first copy in the list, so shuffling spreads its reads over the
-        // brokers.
-        Collections.shuffle(copies);
-        return List.copyOf(copies);
+  private Map<Integer, List<Staged.Copy>> write(
+      BrokerClient brokerClient, Map<Integer, EncodedBatch> batches) {
+    Map<Integer, List<Staged.Copy>> copies = new HashMap<>();
+    Map<Integer, EncodedBatch> left = new HashMap<>(batches);
+    for (int attempt = 0; attempt < 2 && !left.isEmpty(); attempt++) {
+      copies.putAll(writeOnce(brokerClient, left));
+      left.keySet().removeAll(copies.keySet());
+      if (!left.isEmpty()) {
+        brokerClient.refresh();
       }
-      brokerClient.refresh();
     }
-    return List.of();
+    return copies;
+  }
+
+  /** All shards share one request to each broker. */
+  private Map<Integer, List<Staged.Copy>> writeOnce(
+      BrokerClient brokerClient, Map<Integer, EncodedBatch> batches) {
+    Map<Node, Map<TopicPartition, MemoryRecords>> requests = new HashMap<>();
+    batches.forEach((shard, batch) -> {
+      MemoryRecords sealed = batch.seal();
+      pair(brokerClient, shard)
+          .forEach((at, leader) -> requests.computeIfAbsent(leader, _ -> new HashMap<>()).put(at, sealed));
+    });
+    Map<Integer, List<Staged.Copy>> copies = new HashMap<>();
+    SingleRequests.produce(brokerClient, requests)
+        .forEach((at, offset) ->
+            copies
+                .computeIfAbsent(at.partition() / PARTITIONS_PER_SHARD, _ -> new ArrayList<>())
+                .add(new Staged.Copy(at.partition(), offset)));
+    copies.values().removeIf(stored -> stored.size() < 2);
+    // A merger reads the first copy in the list, so shuffling spreads its reads over the brokers.
+    copies.values().forEach(Collections::shuffle);
+    return copies;
   }
 
   /** Two of the shard's partitions on different brokers, and racks if it can be; or else none. */

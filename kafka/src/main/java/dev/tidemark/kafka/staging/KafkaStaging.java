@@ -45,7 +45,7 @@ public final class KafkaStaging implements StagingWriter {
   private final Bundles bundles = new Bundles();
   private final Map<Integer, Semaphore> writes = new ConcurrentHashMap<>();
   private final RecentChunks recent =
-      new RecentChunks(Runtime.getRuntime().maxMemory() / 64, System::nanoTime);
+      new RecentChunks(Runtime.getRuntime().maxMemory() / 32, System::nanoTime);
   private final ChunkCopies copies;
   private final BrokerClientPool brokerClients;
   private final Topics topics;
@@ -119,12 +119,15 @@ public final class KafkaStaging implements StagingWriter {
   private Map<TopicPartition, Staged> store(Map<TopicPartition, EncodedBatch> batches) {
     Map<TopicPartition, Staged> records = new HashMap<>();
     Map<TopicPartition, EncodedBatch> left = new HashMap<>();
+    Map<Integer, EncodedBatch> byShard = new HashMap<>();
+    batches.forEach((partition, batch) -> byShard.put(partition.partition(), batch));
+    Map<Integer, List<Staged.Copy>> copied = copies.write(byShard);
     batches.forEach((partition, batch) -> {
-      List<Staged.Copy> written = copies.write(partition.partition(), batch);
-      if (written.isEmpty()) {
+      List<Staged.Copy> written = copied.get(partition.partition());
+      if (written == null) {
         left.put(partition, batch);
       } else {
-        records.put(partition, new Staged(-1, 0, written));
+        records.put(partition, new Staged(-1, 0, List.copyOf(written)));
       }
     });
     if (!left.isEmpty()) {

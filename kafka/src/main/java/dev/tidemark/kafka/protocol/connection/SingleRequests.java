@@ -29,23 +29,21 @@ public final class SingleRequests {
 
   private SingleRequests() {}
 
-  /** Sends the batch to these partitions' leaders, which all differ. Returns what they stored. */
+  /** Sends each leader one request with its partitions' batches. Returns what they stored. */
   public static Map<TopicPartition, Long> produce(
-      BrokerClient brokerClient, Map<TopicPartition, Node> leaders, EncodedBatch batch) {
-    MemoryRecords sealed = batch.seal();
+      BrokerClient brokerClient, Map<Node, Map<TopicPartition, MemoryRecords>> batches) {
     Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-    leaders.forEach(
-        (at, leader) -> requests.put(leader, Appends.request(Map.of(at, sealed), null)));
-    var answers = brokerClient.call(requests);
+    batches.forEach((leader, own) -> requests.put(leader, Appends.request(own, null)));
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    leaders.forEach((partition, leader) -> {
-      if (answers.get(leader) instanceof ProduceResponse answer) {
-        var result = answer.data().responses().iterator().next().partitionResponses().getFirst();
-        if (result.errorCode() == Errors.NONE.code()) {
-          offsets.put(partition, result.baseOffset());
+    for (var answer : brokerClient.call(requests).values()) {
+      for (var topic : ((ProduceResponse) answer).data().responses()) {
+        for (var result : topic.partitionResponses()) {
+          if (result.errorCode() == Errors.NONE.code()) {
+            offsets.put(new TopicPartition(topic.name(), result.index()), result.baseOffset());
+          }
         }
       }
-    });
+    }
     return offsets;
   }
 
