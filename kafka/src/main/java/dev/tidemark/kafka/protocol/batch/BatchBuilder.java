@@ -171,7 +171,10 @@ public final class BatchBuilder implements RecordSink {
   private void compress(Slice bytes) {
     // Left to itself the stream grows by a tenth at a time, and copies everything each time.
     if (batch.remaining() < Math.min(bytes.length(), FLUSH_BYTES)) {
-      batch.ensureRemaining(Math.max(expectedBytes - batch.position(), batch.position() / 2));
+      // Rows usually shrink to a third. There is no room to guess wrong about a large one.
+      boolean shrinks = !compression.equals(Compression.NONE) && bytes.length() < 2 * FLUSH_BYTES;
+      int guess = shrinks ? expectedBytes / 3 + FLUSH_BYTES : expectedBytes;
+      batch.ensureRemaining(Math.max(guess - batch.position(), batch.position() / 2));
     }
     try {
       compressor.write(bytes.array(), bytes.offset(), bytes.length());
