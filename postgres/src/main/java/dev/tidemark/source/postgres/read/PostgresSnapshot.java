@@ -42,7 +42,7 @@ public final class PostgresSnapshot implements Snapshot {
   private final boolean seesPlaces;
   private Token token;
   private @Nullable Runnable standbyProof;
-  private boolean preferIndexes;
+  private boolean preferIndexes = true;
   private boolean closed;
 
   PostgresSnapshot(
@@ -211,10 +211,14 @@ public final class PostgresSnapshot implements Snapshot {
   /** With stale statistics, the planner might scan or sort the whole table for every chunk. */
   private void preferIndexes(boolean prefer) {
     if (prefer != preferIndexes) {
-      database.execute(
-          "SET LOCAL enable_seqscan = %s; SET LOCAL enable_sort = %1$s".formatted(!prefer));
+      database.execute(plannerSettings(prefer));
       preferIndexes = prefer;
     }
+  }
+
+  /** A snapshot begins by preferring them. */
+  static String plannerSettings(boolean preferIndexes) {
+    return "SET LOCAL enable_seqscan = %s; SET LOCAL enable_sort = %1$s".formatted(!preferIndexes);
   }
 
   private static boolean isIndexed(Shape shape, List<Integer> columns) {

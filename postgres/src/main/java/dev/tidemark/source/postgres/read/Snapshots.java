@@ -55,14 +55,7 @@ public record Snapshots(
               + lock.formatted(Names.quote(shape.name()), adopt)
               + ";"
               + BEFORE_CATALOG);
-      record Found(Token token, @Nullable String definition, boolean rowSecurity) {}
-      Found found =
-          database.row(
-              names.sql(
-                  "SELECT pg_current_snapshot()::text, @name@.describe(oid),"
-                      + " row_security_active(oid) FROM (SELECT ?::oid) t (oid)"),
-              row -> new Found(parseToken(row.getString(1)), row.getString(2), row.getBoolean(3)),
-              shape.relation());
+      Found found = find(shape);
       Definition definition =
           found.definition() == null ? null : Definition.parse(found.definition());
       if (definition == null) {
@@ -80,10 +73,10 @@ public record Snapshots(
       if (definition.describe(denied, options) instanceof Description.Refused refused) {
         throw new TableException(refused.reason());
       }
-      boolean seesPlaces = admit(definition, denied);
-      database.execute(AFTER_CATALOG);
+      admit(definition, denied, found);
+      database.execute(AFTER_CATALOG + PostgresSnapshot.plannerSettings(true));
       return new PostgresSnapshot(
-          database, copier, shape, now, definition.captured(denied), found.token(), seesPlaces);
+          database, copier, shape, now, definition.captured(denied), found.token(), found.seesPlaces());
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
       if (ServerErrors.state(e).equals("42501") && unlockable.add(shape.relation())) {
@@ -100,39 +93,54 @@ public record Snapshots(
     }
   }
 
+  private record Found(
+      Token token,
+      @Nullable String definition,
+      boolean rowSecurity,
+      boolean sameFile,
+      boolean seesPlaces,
+      List<String> withheld) {}
+
+  private Found find(Shape shape) {
+    return database.row(
+        names.sql(
+            """
+            SELECT pg_current_snapshot()::text, @name@.describe(id), row_security_active(id),
+              relfilenode = pg_relation_filenode(to_regclass(format('%%I.%%I', ?, ?))),
+              has_column_privilege(c.oid, 'ctid', 'SELECT'), %s AS withheld
+            FROM (SELECT ?::oid) wanted (id) LEFT JOIN pg_class c ON c.oid = id
+            """
+                .formatted(Inventory.WITHHELD_COLUMNS)),
+        row ->
+            new Found(
+                parseToken(row.getString(1)),
+                row.getString(2),
+                row.getBoolean(3),
+                row.getBoolean(4),
+                row.getBoolean(5),
+                Inventory.texts(row, "withheld")),
+        shape.name().schema(),
+        shape.name().table(),
+        shape.relation());
+  }
+
   /**
    * Without {@code LOCK}, a query has locked the table just after it took the snapshot. The
-   * functions here see the catalog as it is now, so they tell whether the table was rewritten or
+   * functions in {@link #find} see the catalog as it is now, so they tell whether the table was rewritten or
    * replaced in between. Other DDL in that moment is logged before the high mark, and voids the
    * chunk there.
-   *
-   * <p>Returns whether the role may select {@code ctid}.
    */
-  private boolean admit(Definition definition, Set<String> denied) {
-    record Rights(boolean sameFile, boolean seesPlaces, List<String> withheld) {}
-    Rights rights =
-        database.row(
-            """
-            SELECT relfilenode = pg_relation_filenode(to_regclass(format('%%I.%%I', ?, ?))),
-              has_column_privilege(oid, 'ctid', 'SELECT'), %s AS withheld
-            FROM pg_class c WHERE oid = ?::oid
-            """
-                .formatted(Inventory.WITHHELD_COLUMNS),
-            row ->
-                new Rights(row.getBoolean(1), row.getBoolean(2), Inventory.texts(row, "withheld")),
-            definition.schema(),
-            definition.table(),
-            definition.relation());
-    if (!rights.sameFile()) {
+  private void admit(Definition definition, Set<String> denied, Found found) {
+    if (!found.sameFile()) {
       throw new SourceException(definition.name() + " was rewritten as its read began");
     }
-    List<String> withheld = definition.capturedAmong(rights.withheld(), denied);
+    List<String> withheld = definition.capturedAmong(found.withheld(), denied);
     if (!withheld.isEmpty()) {
       String role = database.text("SELECT current_user");
       throw new TableException(
           CaptureProblems.withheld(definition.name(), role, withheld).orElseThrow().sentence());
     }
-    return rights.seesPlaces();
+    
   }
 
   /** Parses {@code xmin:xmax:running,running}. */
