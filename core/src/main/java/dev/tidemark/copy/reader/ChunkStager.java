@@ -1,5 +1,7 @@
 package dev.tidemark.copy.reader;
 
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
@@ -11,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stages a read's sorted rows and offers them in high marks. Rows that exceed a chunk's size are
+ * Stages a read's rows and offers them in high marks. Rows that exceed a chunk's size are
  * cut into buckets at hash boundaries, and the buckets tile the chunks that were asked for.
  */
 final class ChunkStager {
@@ -26,6 +28,8 @@ final class ChunkStager {
 
   private final JobContext context;
   private final Terms terms;
+  private final long roomBytes;
+  private final boolean sorted;
   private final RowCursor rows;
   private final Deque<Chunk> left;
   private final Deque<Long> unmerged = new ArrayDeque<>();
@@ -33,10 +37,13 @@ final class ChunkStager {
   private Mark.@Nullable High staged;
 
   /** Stages the first bucket. Only {@link #step} uses the session. */
-  ChunkStager(JobContext context, Terms terms, RowCursor rows, List<Chunk> chunks) {
+  ChunkStager(JobContext context, Terms terms, RowMultiset read, List<Chunk> chunks) {
     this.context = context;
     this.terms = terms;
-    this.rows = rows;
+    // The slack keeps a read that is a little above its aim in one piece.
+    roomBytes = context.chunkLimits().chunkBytes() * 3 / 2;
+    sorted = needsSorting(read, chunks.getFirst());
+    rows = sorted ? read.sorted() : read.unsorted();
     left = new ArrayDeque<>(chunks);
     hasRow = rows.next();
     staged = stageNext();
@@ -79,10 +86,23 @@ final class ChunkStager {
         left.isEmpty());
   }
 
+  /**
+   * A range of keyed rows has no equal ones to sum, and compresses best in its index's order. So it
+   * is sorted only if it has to be cut by hash.
+   */
+  private boolean needsSorting(RowMultiset read, Chunk first) {
+    return context.capture().shape().key().isEmpty()
+        || first.range().equals(Range.ALL)
+        || !first.equals(Chunk.of(first.range()))
+        || read.spilled()
+        || read.memoryBytes() > roomBytes;
+  }
+
   /** Returns the hash at which the bucket ends. */
   private long fill(LaneSegments lanes, Chunk wanted) {
-    // The slack keeps a read that is a little above its aim in one piece.
-    long roomBytes = context.chunkLimits().chunkBytes() * 3 / 2;
+    for (; hasRow && !sorted; hasRow = rows.next()) {
+      lanes.addUnordered(rows);
+    }
     long lastHash = -1;
     for (; hasRow && rows.hash() < wanted.toHash(); hasRow = rows.next()) {
       long hash = rows.hash();

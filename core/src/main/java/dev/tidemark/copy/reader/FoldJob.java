@@ -36,7 +36,7 @@ final class FoldJob implements Job {
     if (chunkStager == null) {
       long read = context.openWindow(id -> new Mark.Fold(context.placement(), id, scan.read()));
       ChunkStager.Terms terms = new ChunkStager.Terms(read, scan.token(), scan.repair());
-      chunkStager = new ChunkStager(context, terms, multiset.sorted(), work.chunks());
+      chunkStager = new ChunkStager(context, terms, multiset, work.chunks());
       return TaskRunner.Step.BUSY;
     }
     return chunkStager.step();

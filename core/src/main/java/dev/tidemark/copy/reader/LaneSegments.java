@@ -8,7 +8,7 @@ import dev.tidemark.model.table.Capture;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Deals a chunk's sorted rows out to its lanes. */
+/** Deals a chunk's rows out to its lanes. */
 final class LaneSegments {
   private final List<List<Segment>> lanes = new ArrayList<>();
   private final Segment.Builder[] builders;
@@ -28,9 +28,17 @@ final class LaneSegments {
 
   /** Adds the row that the cursor is at. */
   void add(RowCursor row) {
-    long hash = row.hash();
+    add(row, row.hash());
+  }
+
+  /** For all of a chunk's rows, or none. */
+  void addUnordered(RowCursor row) {
+    add(row, Segment.UNORDERED);
+  }
+
+  private void add(RowCursor row, long place) {
     Slice image = row.image();
-    builders[hasher.lane(image, hash, builders.length)].add(hash, image, row.count());
+    builders[hasher.lane(image, row.hash(), builders.length)].add(place, image, row.count());
     bytes += (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * (counts ? 1 : Math.abs(row.count()));
   }
 

@@ -173,7 +173,7 @@ final class ReadJob implements Job {
             .map(part -> new Chunk(range, part.fromHash(), part.toHash()))
             .toList();
     ChunkStager.Terms terms = new ChunkStager.Terms(read, requireNonNull(token), repair != null);
-    return new ChunkStager(context, terms, multiset.sorted(), chunks);
+    return new ChunkStager(context, terms, multiset, chunks);
   }
 
   private TaskRunner.Step next(Stage following) {

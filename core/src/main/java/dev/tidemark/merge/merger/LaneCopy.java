@@ -273,6 +273,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
       windows.fold(high, axis.within(high.chunk().range()), unseen);
       if (windows.isByKey(high.read())) {
         new KeyReconciler(capture, unseen.sorted(), sink).run(staged);
+      } else if (UnorderedReconciler.appliesTo(staged)) {
+        new UnorderedReconciler(hasher, unseen, sink).run(staged);
       } else {
         new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
       }

@@ -109,7 +109,11 @@ final class Arena {
 
   RowCursor sorted() {
     sort();
-    return new Sorted();
+    return unsorted();
+  }
+
+  RowCursor unsorted() {
+    return new Entries();
   }
 
   /** Moves the entries that still count to a new arena, freeing this one's pages on the way. */
@@ -221,7 +225,7 @@ final class Arena {
     return new Slice(page, offset + IMAGE_AT, length(page, offset));
   }
 
-  private final class Sorted implements RowCursor {
+  private final class Entries implements RowCursor {
     private int next;
     private byte[] page = new byte[0];
     private int offset;

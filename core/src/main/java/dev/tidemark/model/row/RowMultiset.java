@@ -64,6 +64,14 @@ public final class RowMultiset implements AutoCloseable {
     return merged(runs);
   }
 
+  /** In no certain order, and equal rows may come apart. For one that has not spilled. */
+  public RowCursor unsorted() {
+    if (spilled()) {
+      throw new IllegalStateException("spilled rows can only be read in order");
+    }
+    return arena.unsorted();
+  }
+
   /** The heap that the rows take now. */
   public long memoryBytes() {
     return arena.bytes();

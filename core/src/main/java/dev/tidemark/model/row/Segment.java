@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /**
- * A short run of counted rows in {@link RowCursor} order: the unit in which copied rows travel. It
+ * A short run of counted rows: the unit in which copied rows travel. It
  * carries its own totals, so a merger passes on a segment that no change touches without reading
  * it. Its bytes never change, so any thread may hold it.
  *
@@ -17,11 +17,14 @@ import java.util.function.ObjLongConsumer;
  *
  * @param entries the number of distinct rows; never zero
  * @param copies the sum of the counts' absolute values
- * @param lastHash the hash of the last row
+ * @param lastHash the hash of the last row, or {@link #UNORDERED}
  */
 public record Segment(Slice rows, int entries, long copies, Digest digest, long lastHash) {
   /** A segment ends with the row that takes it to this size. Part of the stored format. */
   public static final int TARGET_BYTES = 256 << 10;
+
+  /** The rows of its chunk come as they were read, and not in {@link RowCursor} order. */
+  public static final long UNORDERED = -1;
 
   public boolean hasNegativeCounts() {
     return copies != digest.rows();
