@@ -10,7 +10,9 @@ public final class Utf8 {
   public static boolean isValid(Slice text) {
     byte[] bytes = text.array();
     int end = text.end();
-    for (int index = skipAscii(bytes, text.offset(), end); index < end; index = skipAscii(bytes, index, end)) {
+    for (int index = skipAscii(bytes, text.offset(), end);
+        index < end;
+        index = skipAscii(bytes, index, end)) {
       int first = bytes[index++];
       int more = Integer.numberOfLeadingZeros(~first << 24) - 1;
       if (more < 1 || more > 3 || more > end - index) {
@@ -36,7 +38,8 @@ public final class Utf8 {
 
   private static int skipAscii(byte[] bytes, int from, int end) {
     int index = from;
-    while (index <= end - Long.BYTES && ((long) ByteWriter.LONG.get(bytes, index) & TOP_BITS) == 0) {
+    while (index <= end - Long.BYTES
+        && ((long) ByteWriter.LONG.get(bytes, index) & TOP_BITS) == 0) {
       index += Long.BYTES;
     }
     while (index < end && bytes[index] >= 0) {

@@ -72,7 +72,9 @@ final class RoleSupervisor {
                 pipeline.emitted(config.node().spillDirectory()),
                 new SecureRandom()),
             new Limits(
-                config.copy().chunkBytes(), pipeline.largestChunkBytes(), budgets.readerBytes(),
+                config.copy().chunkBytes(),
+                pipeline.largestChunkBytes(),
+                budgets.readerBytes(),
                 config.node().spillDirectory()),
             config.copy().addedLagMillis());
     takeoverWarmUp = new TakeoverWarmUp(self, pipeline, budgets, config.node().spillDirectory());

@@ -94,6 +94,23 @@ class ChunkCopiesIT {
   }
 
   @Test
+  void eachShardOfAChunkGetsTwoCopiesOfItsOwnRows() {
+    stageUntil(one -> !one.copies().isEmpty());
+    Placement wide = Samples.placement(name, "wide", 1, 0, 1);
+    List<List<Segment>> lanes = List.of(ROWS.subList(0, 1), ROWS.subList(1, 2), ROWS.subList(2, 3));
+    List<Staged> staged = reader.stagingWriter().stage(wide, lanes);
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      int shard = wide.shards().get(lane);
+      List<Staged.Copy> copies = staged.get(lane).copies();
+      assertThat(copies).allMatch(copy -> copy.partition() / 3 == shard);
+      assertThat(copies.stream().map(this::brokerOf)).hasSize(2).doesNotHaveDuplicates();
+      try (ShardLog log = merger.mirrorShard(shard)) {
+        assertThat(log.staging().fetch(staged.get(lane))).contains(lanes.get(lane));
+      }
+    }
+  }
+
+  @Test
   @Tag("long")
   void aBrokerThatIsDownCostsNoChunk() {
     Staged before = stageUntil(one -> !one.copies().isEmpty());

@@ -1,11 +1,11 @@
 package dev.tidemark.copy.reader;
 
-import dev.tidemark.model.chunk.Range;
-import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.RowCursor;
+import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stages a read's rows and offers them in high marks. Rows that exceed a chunk's size are
- * cut into buckets at hash boundaries, and the buckets tile the chunks that were asked for.
+ * Stages a read's rows and offers them in high marks. Rows that exceed a chunk's size are cut into
+ * buckets at hash boundaries, and the buckets tile the chunks that were asked for.
  */
 final class ChunkStager {
   /** The read that the marks belong to. */

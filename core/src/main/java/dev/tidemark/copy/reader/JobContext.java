@@ -1,6 +1,5 @@
 package dev.tidemark.copy.reader;
 
-import java.util.Set;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -8,6 +7,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;

@@ -11,7 +11,8 @@ import java.nio.file.Path;
  * @param largestChunkBytes the most that Kafka lets a chunk aim for
  * @param budgetBytes the heap that may hold rows
  */
-public record Limits(long chunkBytes, long largestChunkBytes, long budgetBytes, Path spillDirectory) {
+public record Limits(
+    long chunkBytes, long largestChunkBytes, long budgetBytes, Path spillDirectory) {
   /** Below this, the marks around a chunk cost more than its rows. */
   private static final long SMALL_CHUNK_BYTES = 256 << 10;
 

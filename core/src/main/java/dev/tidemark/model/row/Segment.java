@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /**
- * A short run of counted rows: the unit in which copied rows travel. It
- * carries its own totals, so a merger passes on a segment that no change touches without reading
- * it. Its bytes never change, so any thread may hold it.
+ * A short run of counted rows: the unit in which copied rows travel. It carries its own totals, so
+ * a merger passes on a segment that no change touches without reading it. Its bytes never change,
+ * so any thread may hold it.
  *
  * <pre>
  * rows = (signed varint count | varint length | image)*

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.staging;
 
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -27,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,7 +136,8 @@ final class ChunkCopies {
     batches.forEach((shard, batch) -> {
       MemoryRecords sealed = batch.seal();
       pair(brokerClient, shard)
-          .forEach((at, leader) -> requests.computeIfAbsent(leader, _ -> new HashMap<>()).put(at, sealed));
+          .forEach((at, leader) ->
+              requests.computeIfAbsent(leader, _ -> new HashMap<>()).put(at, sealed));
     });
     Map<Integer, List<Staged.Copy>> copies = new HashMap<>();
     SingleRequests.produce(brokerClient, requests)

@@ -2,7 +2,6 @@ package dev.tidemark.kafka.protocol.connection;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

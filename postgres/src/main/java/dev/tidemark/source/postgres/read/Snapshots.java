@@ -76,7 +76,13 @@ public record Snapshots(
       admit(definition, denied, found);
       database.execute(AFTER_CATALOG + PostgresSnapshot.plannerSettings(true));
       return new PostgresSnapshot(
-          database, copier, shape, now, definition.captured(denied), found.token(), found.seesPlaces());
+          database,
+          copier,
+          shape,
+          now,
+          definition.captured(denied),
+          found.token(),
+          found.seesPlaces());
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
       if (ServerErrors.state(e).equals("42501") && unlockable.add(shape.relation())) {
@@ -126,9 +132,9 @@ public record Snapshots(
 
   /**
    * Without {@code LOCK}, a query has locked the table just after it took the snapshot. The
-   * functions in {@link #find} see the catalog as it is now, so they tell whether the table was rewritten or
-   * replaced in between. Other DDL in that moment is logged before the high mark, and voids the
-   * chunk there.
+   * functions in {@link #find} see the catalog as it is now, so they tell whether the table was
+   * rewritten or replaced in between. Other DDL in that moment is logged before the high mark, and
+   * voids the chunk there.
    */
   private void admit(Definition definition, Set<String> denied, Found found) {
     if (!found.sameFile()) {
@@ -140,7 +146,6 @@ public record Snapshots(
       throw new TableException(
           CaptureProblems.withheld(definition.name(), role, withheld).orElseThrow().sentence());
     }
-    
   }
 
   /** Parses {@code xmin:xmax:running,running}. */

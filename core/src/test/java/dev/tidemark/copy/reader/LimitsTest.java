@@ -1,0 +1,27 @@
+package dev.tidemark.copy.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LimitsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "1, 9000, 900, 900, 4",
+    "2, 9000, 900, 900, 8",
+    "64, 9000, 900, 900, 16",
+    "8, 160, 900, 900, 10",
+    "8, 0, 900, 900, 4",
+    "8, 9000, 6, 900, 6",
+    "8, 9000, 1, 900, 1",
+    "8, 9000, 900, 70, 7",
+    "8, 9000, 900, 16, 4"
+  })
+  void aChunkGrowsWithItsShardsAsFarAsTheTableKafkaAndMemoryAllow(
+      int shards, long left, long largest, long budget, long expected) {
+    Limits limits = new Limits(4, largest, budget, Path.of("unused"));
+    assertThat(limits.dividedAmong(shards, left).chunkBytes()).isEqualTo(expected);
+  }
+}
