@@ -27,8 +27,6 @@ public record ClusterView(
    * One live node.
    *
    * @param roles of {@code coordinator}, {@code relay}, {@code merger} and {@code reader}
-   * @param error why one of its roles is failing, if one is
-   * @param warning what its reads have found that an operator should know
    * @param http the URL of its status page, if it serves one
    */
   public record Member(
@@ -36,9 +34,17 @@ public record ClusterView(
       String host,
       long pid,
       List<String> roles,
-      @Nullable String error,
-      @Nullable String warning,
-      @Nullable String http) {}
+      NodeReport report,
+      @Nullable String http) {
+    /** Why one of its roles is failing, if one is. */
+    public @Nullable String error() {
+      return report.error();
+    }
+
+    public @Nullable String warning() {
+      return report.warning();
+    }
+  }
 
   public static ClusterView of(List<Beat> beats, Optional<ClusterState> clusterState) {
     Optional<Assignment> assignment = clusterState.map(ClusterState::assignment);
@@ -46,15 +52,7 @@ public record ClusterView(
     for (Beat beat : beats) {
       NodeIdentity who = beat.who();
       List<String> roles = assignment.map(roster -> roster.rolesOf(who.id())).orElse(List.of());
-      nodes.add(
-          new Member(
-              who.id(),
-              who.host(),
-              who.pid(),
-              roles,
-              beat.vitals().error(),
-              beat.vitals().warning(),
-              who.http()));
+      nodes.add(new Member(who.id(), who.host(), who.pid(), roles, beat.vitals(), who.http()));
     }
     return new ClusterView(
         List.copyOf(nodes),

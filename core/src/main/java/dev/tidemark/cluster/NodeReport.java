@@ -3,6 +3,7 @@ package dev.tidemark.cluster;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,11 @@ public record NodeReport(
     Fitness fitness,
     boolean cold,
     @Nullable String error,
-    @Nullable String warning) {
+    @Nullable String warning,
+    Effort effort) {
+  public NodeReport {
+    effort = Objects.requireNonNullElse(effort, Effort.NONE);
+  }
 
   /** Whether there is new trouble with the source, which should not wait for the next round. */
   boolean worsensFrom(NodeReport earlier) {

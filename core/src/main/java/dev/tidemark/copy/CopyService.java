@@ -85,6 +85,10 @@ public final class CopyService implements AutoCloseable {
     return pool.activeReads();
   }
 
+  public int busyThousandths() {
+    return pool.busyThousandths();
+  }
+
   public ReadCaps caps() {
     return pool.caps();
   }

@@ -42,7 +42,8 @@ class SignalFormatTest {
             NodeReport.Fitness.STUCK,
             false,
             "why",
-            null);
+            null,
+            Effort.NONE);
     check(
         new Beat(new NodeIdentity("a", "h", 9, null), 5, 6, ClusterMessage.Phase.LEAVING, vitals),
         """

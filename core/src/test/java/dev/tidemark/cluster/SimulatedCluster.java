@@ -152,7 +152,8 @@ final class SimulatedCluster {
           fitness,
           cold,
           null,
-          null);
+          null,
+          Effort.NONE);
     }
   }
 

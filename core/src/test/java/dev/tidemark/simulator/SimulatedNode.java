@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.CoordinatorState;
+import dev.tidemark.cluster.Effort;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.Membership;
 import dev.tidemark.cluster.NodeIdentity;
@@ -141,7 +142,8 @@ final class SimulatedNode implements Mailbox, TableTopics {
               NodeReport.Fitness.FIT,
               false,
               null,
-              null),
+              null,
+              Effort.NONE),
           world.now());
       long heard = network.lead.end();
       network.spoken.await(

@@ -8,6 +8,7 @@ import java.util.List;
 /** Prints {@code check}'s estimate of the first copy, with what would shorten it. */
 record ForecastReport(Terminal terminal, Forecast forecast) {
   private static final int NAMED_TABLES = 10;
+  private static final int NOTABLE_SECONDS = 10;
 
   void print() {
     terminal.say(
@@ -29,7 +30,9 @@ record ForecastReport(Terminal terminal, Forecast forecast) {
             .formatted(
                 Units.bytes(forecast.storedBytes()),
                 Units.count(forecast.kafka().replicas(), "replica")));
+    printLayout();
     printStragglers();
+    forecast.advice().ifPresent(this::printAdvice);
     if (!forecast.kafka().advice().isEmpty()) {
       line(
           "brokers",
@@ -52,19 +55,37 @@ record ForecastReport(Terminal terminal, Forecast forecast) {
     if (stragglers.size() > NAMED_TABLES) {
       line("last", "and " + (stragglers.size() - NAMED_TABLES) + " more");
     }
-    boolean moreShards = forecast.advisedShards() > forecast.config().shards();
-    if (moreShards || !stragglers.isEmpty()) {
+  }
+
+  private void printLayout() {
+    List<Forecast.Table> wide =
+        forecast.tables().stream().filter(table -> table.partitions() > 1).toList();
+    if (!wide.isEmpty()) {
       line(
-          "choose",
-          "%s it would take roughly %s"
+          "layout",
+          "%s, and several partitions for %s; %s gets %d"
               .formatted(
-                  !moreShards
-                      ? "with those partitions"
-                      : (stragglers.isEmpty() ? "with" : "with those partitions and")
-                          + " shards = "
-                          + forecast.advisedShards(),
-                  time(forecast.advisedSeconds())));
+                  Units.count(forecast.shards(), "shard"),
+                  Units.count(wide.size(), "table"),
+                  wide.getFirst().name(),
+                  wide.getFirst().partitions()));
     }
+    if (forecast.topicSeconds() >= NOTABLE_SECONDS) {
+      line(
+          "topics",
+          "making %s takes about %s of that; output.topics = \"shared\" needs one"
+              .formatted(Units.count(forecast.topics()), time(forecast.topicSeconds())));
+    }
+  }
+
+  private void printAdvice(Forecast.Advice advice) {
+    line(
+        "faster",
+        "roughly %s with %s, and %s on the nodes"
+            .formatted(
+                time(advice.seconds()),
+                String.join(", ", advice.remedies()),
+                Units.count(advice.cores(), "core")));
   }
 
   private void line(String label, String text) {

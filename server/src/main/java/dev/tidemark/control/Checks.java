@@ -215,7 +215,7 @@ public final class Checks {
     int topics = (int) placed(config, tables).stream().map(Placement::topic).distinct().count();
     return tables.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Forecast(config, tables, topics, kafka));
+        : Optional.of(Forecast.of(config, tables, topics, kafka));
   }
 
   /** Notes, and no problems: until consumers have read those records, they are right to stay. */

@@ -1,5 +1,7 @@
 package dev.tidemark.control;
+import java.util.stream.Stream;
 
+import dev.tidemark.cluster.coordinator.tables.Sizing;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.model.table.TableName;
@@ -7,44 +9,77 @@ import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.Source;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.function.LongFunction;
 
 /**
  * A rough estimate of the first copy, from the tables' sizes and the rates in docs/sizing.md. It
  * takes a table's bytes in the source for the bytes of its rows as text, and the source for idle.
+ *
+ * @param tables the largest first
  */
-public record Forecast(Config config, List<Listing> tables, int topics, BrokerCapacity kafka) {
+public record Forecast(
+    Config config, int shards, List<Table> tables, int topics, BrokerCapacity kafka) {
   private static final double MB = 1e6;
-  private static final double BROKER_RATE = 25 * MB;
+  private static final double SERVER_RATE = 230 * MB;
   private static final double READER_RATE = 40 * MB;
   private static final double CORE_RATE = 45 * MB;
+  private static final double REPLICATING_BROKER_RATE = 25 * MB;
+  private static final double LONE_BROKER_RATE = 250 * MB;
 
   /** Of one partition, and so of one shard. Thousands of topics slow each round of replication. */
   private static final double LANE_RATE = 47 * MB;
 
   private static final double CROWDED_LANE_RATE = 22 * MB;
   private static final int CROWD_TOPICS = 1000;
-  private static final double TOPICS_PER_SECOND = 250;
+  private static final double LONE_TOPICS_PER_SECOND = 250;
+  private static final double REPLICATED_TOPICS_PER_SECOND = 25;
   private static final double START_SECONDS = 7;
   private static final double STORED_SHARE = 0.48;
+  private static final double AIM_SECONDS = 4 * 3600;
 
-  /** A table that ends less than this after the others is not worth more partitions. */
+  /** No advice is worth following for less. */
   private static final double SLACK_SECONDS = 60;
 
-  /** What holds all tables together to this many bytes a second. */
-  public record Limit(String name, double rate) {}
+  /** A table, with the partitions that it would get. */
+  public record Table(TableName name, long bytes, int partitions) {}
+
+  /**
+   * One part of the installation, of which there are {@code units} that each carry {@code
+   * unitRate}.
+   *
+   * @param remedy how to have so many units
+   */
+  public record Limit(String name, double units, double unitRate, LongFunction<String> remedy) {
+    public double rate() {
+      return units * unitRate;
+    }
+  }
 
   /** A table that ends after the others, and the {@code partitions} with which it would not. */
   public record Straggler(TableName table, long bytes, double seconds, int partitions) {}
 
-  public long bytes() {
-    return tables.stream().mapToLong(Listing::bytes).sum();
+  /** All that must be raised for the copy to take this long, and the nodes' cores that it needs. */
+  public record Advice(List<String> remedies, int cores, double seconds) {}
+
+  static Forecast of(Config config, List<Listing> included, int topics, BrokerCapacity kafka) {
+    int shards = Sizing.shards(config, included);
+    Sizing sizing = new Sizing(config, shards, included, _ -> Integer.MAX_VALUE);
+    List<Table> tables =
+        included.stream()
+            .sorted(Comparator.comparingLong(Listing::bytes).reversed())
+            .map(table -> new Table(table.name(), table.bytes(), sizing.lanes(table)))
+            .toList();
+    return new Forecast(config, shards, tables, topics, kafka);
   }
 
+  public long bytes() {
+    return tables.stream().mapToLong(Table::bytes).sum();
+  }
+
+  /** What holds all tables together back. */
   public Limit limit() {
-    Limit shards = new Limit("the " + config.shards() + " shards", config.shards() * LANE_RATE);
-    Limit other = limitBesidesShards();
-    return shards.rate() < other.rate() ? shards : other;
+    return limits().stream().min(Comparator.comparingDouble(Limit::rate)).orElseThrow();
   }
 
   public double seconds() {
@@ -52,14 +87,13 @@ public record Forecast(Config config, List<Listing> tables, int topics, BrokerCa
     return setUpSeconds() + Math.max(bytes() / limit().rate(), slowest);
   }
 
-  /** With the {@link #stragglers}' partitions and {@link #advisedShards}. */
-  public double advisedSeconds() {
-    return setUpSeconds() + evenSeconds();
-  }
-
   /** What the nodes need together, for the copy to be no slower than this says. */
   public int cores() {
-    return (int) Math.ceil(limit().rate() / CORE_RATE);
+    return coresFor(limit().rate());
+  }
+
+  public double topicSeconds() {
+    return topics / (kafka.replicas() > 1 ? REPLICATED_TOPICS_PER_SECOND : LONE_TOPICS_PER_SECOND);
   }
 
   /** The output as {@code json}, on all replicas together. */
@@ -67,9 +101,31 @@ public record Forecast(Config config, List<Listing> tables, int topics, BrokerCa
     return (long) (bytes() * STORED_SHARE * kafka.replicas());
   }
 
+  /** How to copy in four hours, or at least twice as fast. Empty if that would gain little. */
+  public Optional<Advice> advice() {
+    double rate = Math.max(2 * limit().rate(), bytes() / AIM_SECONDS);
+    Stream<String> parts =
+        limits().stream()
+            .filter(limit -> limit.rate() < rate)
+            .map(limit -> limit.remedy().apply((long) Math.ceil(rate / limit.unitRate())));
+    List<Straggler> late = stragglersAt(rate);
+    String others = late.size() > 1 ? " (and more for " + (late.size() - 1) + " others)" : "";
+    Stream<String> partitions =
+        late.stream()
+            .limit(1)
+            .map(one -> "partitions = " + one.partitions() + " for " + one.table() + others);
+    List<String> remedies = Stream.concat(parts, partitions).toList();
+    return Optional.of(new Advice(remedies, coresFor(rate), setUpSeconds() + bytes() / rate))
+        .filter(advice -> advice.seconds() + SLACK_SECONDS < seconds());
+  }
+
   /** The last comes first. */
   public List<Straggler> stragglers() {
-    double even = evenSeconds();
+    return stragglersAt(limit().rate());
+  }
+
+  private List<Straggler> stragglersAt(double rate) {
+    double even = bytes() / rate;
     return tables.stream()
         .filter(table -> secondsAlone(table) > even + SLACK_SECONDS)
         .map(table ->
@@ -82,39 +138,47 @@ public record Forecast(Config config, List<Listing> tables, int topics, BrokerCa
         .toList();
   }
 
-  /** Enough to carry the rate, and to give each lane of a straggler a shard of its own. */
-  public int advisedShards() {
-    int lanes = stragglers().stream().mapToInt(Straggler::partitions).sum();
-    boolean tooFew = bytes() / limit().rate() > evenSeconds() + SLACK_SECONDS;
-    int forRate = tooFew ? (int) Math.ceil(limitBesidesShards().rate() / LANE_RATE) : 0;
-    return Math.max(config.shards(), Math.max(lanes, forRate));
+  private List<Limit> limits() {
+    Config.Source source = config.source();
+    double cap = source.maxReadBytesPerSecond() / (double) (1 << 20);
+    boolean replicated = kafka.replicas() > 1;
+    return List.of(
+        new Limit(
+            replicated ? "the brokers' replication" : "the broker",
+            replicated ? Math.max(3, kafka.brokers()) : LONE_BROKER_RATE / REPLICATING_BROKER_RATE,
+            REPLICATING_BROKER_RATE,
+            count -> count + " brokers"),
+        new Limit(
+            "the source",
+            Math.max(1, source.replicas().size()),
+            SERVER_RATE,
+            count -> count + " standbys in source.replicas"),
+        new Limit(
+            "source.max_connections",
+            Source.readerConnections(source.maxConnections()),
+            READER_RATE,
+            count -> "source.max_connections = " + (count + Source.RESERVED_CONNECTIONS)),
+        new Limit(
+            "source.max_read_mb_s",
+            cap > 0 ? cap : Double.POSITIVE_INFINITY,
+            1 << 20,
+            count -> "source.max_read_mb_s = " + count),
+        new Limit("the " + shards + " shards", shards, LANE_RATE, count -> "shards = " + count));
   }
 
-  /** The rates are of three replicas. Fewer brokers have fewer replicas to write. */
-  private Limit limitBesidesShards() {
-    long cap = config.source().maxReadBytesPerSecond();
-    int readers = Math.max(1, config.source().maxConnections() - Source.RESERVED_CONNECTIONS);
-    return Stream.of(
-            new Limit("the brokers", Math.max(3, kafka.brokers()) * BROKER_RATE),
-            new Limit("source.max_connections", readers * READER_RATE),
-            new Limit("source.max_read_mb_s", cap > 0 ? (double) cap : Double.MAX_VALUE))
-        .min(Comparator.comparingDouble(Limit::rate))
-        .orElseThrow();
+  private double setUpSeconds() {
+    return START_SECONDS + topicSeconds();
   }
 
-  private double evenSeconds() {
-    return bytes() / limitBesidesShards().rate();
+  private static int coresFor(double rate) {
+    return (int) Math.ceil(rate / CORE_RATE);
   }
 
-  private double secondsAlone(Listing table) {
-    return table.bytes() / laneRate() / Math.max(1, config.table(table.name()).partitions());
+  private double secondsAlone(Table table) {
+    return table.bytes() / laneRate() / table.partitions();
   }
 
   private double laneRate() {
     return topics >= CROWD_TOPICS ? CROWDED_LANE_RATE : LANE_RATE;
-  }
-
-  private double setUpSeconds() {
-    return START_SECONDS + topics / TOPICS_PER_SECOND;
   }
 }

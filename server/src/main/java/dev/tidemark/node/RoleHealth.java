@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import dev.tidemark.cluster.Effort;
 import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.ReadRate;
@@ -27,9 +28,11 @@ final class RoleHealth {
   private final CopyService reading;
   private final DiskHealth diskHealth;
   private final Pipeline pipeline;
+  private final CpuGauge cpuGauge = new CpuGauge();
 
   private Map<Integer, Integer> shardLoads = Map.of();
   private int relayLoad;
+  private int cpu;
   private long sampledMillis;
   private long rowsRead;
 
@@ -89,7 +92,8 @@ final class RoleHealth {
             .findFirst()
             .or(pipeline::trimRefusal)
             .orElse(null),
-        reading.lastingFailure().or(gates.health::warning).orElse(null));
+        reading.lastingFailure().or(gates.health::warning).orElse(null),
+        new Effort(cpu, reading.busyThousandths()));
   }
 
   /** Puts the error of the coordinator's last failing duty, if any, on its coordinator state. */
@@ -120,6 +124,7 @@ final class RoleHealth {
           .ifPresent(it -> loads.put(shard, it.coreUse().sample(intervalMillis)));
     }
     shardLoads = loads;
+    cpu = shards.isEmpty() && reading.busyThousandths() == 0 ? 0 : cpuGauge.sample();
     relayLoad =
         workers
             .worker(RoleSupervisor.RELAY)

@@ -17,6 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param changes a running count of the source changes that have been merged
  * @param epoch the highest that a shard has reported
  * @param halt why the pipeline, or a shard, stands still until an operator acts; else null
+ * @param copyLimit null unless a copy is under way
  * @param warnings what needs an operator, apart from the tables' and the nodes' own errors
  */
 public record Status(
@@ -28,6 +29,7 @@ public record Status(
     long changes,
     int epoch,
     @Nullable String halt,
+    @Nullable CopyLimit copyLimit,
     List<String> warnings,
     List<Table> tables,
     List<Node> nodes) {

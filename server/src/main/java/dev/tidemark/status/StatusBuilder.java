@@ -67,6 +67,11 @@ final class StatusBuilder {
 
   Status build(String name, Collection<Placement> placements, Optional<Halt> halt) {
     Long lagMillis = lagMillis(shards);
+    List<Status.Table> tables =
+        placements.stream()
+            .sorted(Comparator.comparing(Placement::table))
+            .flatMap(placement -> table(placement).stream())
+            .toList();
     return new Status(
         name,
         nowMillis,
@@ -76,13 +81,11 @@ final class StatusBuilder {
         shards.stream().flatMap(Optional::stream).mapToLong(ShardProgress::changes).sum(),
         shards.stream().flatMap(Optional::stream).mapToInt(ShardProgress::epoch).max().orElse(0),
         halt.map(Halt::sentence).orElse(null),
+        CopyLimit.of(tables, cluster).filter(_ -> halt.isEmpty()).orElse(null),
         Stream.concat(halt.map(Halt::sentence).stream(), warnings(lagMillis).stream())
             .filter(warning -> halt.isEmpty() || !warning.endsWith(": " + halt.get().sentence()))
             .toList(),
-        placements.stream()
-            .sorted(Comparator.comparing(Placement::table))
-            .flatMap(placement -> table(placement).stream())
-            .toList(),
+        tables,
         cluster.nodes().stream()
             .map(node ->
                 new Status.Node(

@@ -38,6 +38,9 @@ public final class StatusText {
     if (status.rowsLeft() > 0) {
       lines.add("copy " + progress(status.copiedRows(), status.rowsLeft(), rates.rowsPerSecond()));
     }
+    if (status.copyLimit() != null) {
+      lines.add(status.copyLimit().sentence());
+    }
     if (status.failover() != null) {
       lines.add(status.failover());
     }

@@ -81,6 +81,8 @@ function drawCards(status) {
   const tables = `${count(live)} of ${count(status.tables.length)} live`;
   card("copy", left ? percent(sum(status.tables, (table) => table.copied_rows), left) : tables, "copyRate", () =>
     left && now.copyRate ? `${count(now.copyRate)} rows/s, ${time((left / now.copyRate) * 1000)} left` : "");
+  const limit = status.copy_limit;
+  byId("copy-limit").textContent = limit ? `Bound by the ${limit.part}: ${limit.reason}; ${limit.remedy}` : "";
   card("lag", time(now.lag), "lag", (values, span) => `at most ${time(Math.max(...values))} ${span}`);
   card("changes", now.changeRate === null ? "–" : count(now.changeRate), "changeRate",
     (values, span) => `at most ${count(Math.max(...values))} ${span}`);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,27 +25,47 @@ class ForecastIT extends OnGuardedKafka {
   }
 
   @Test
-  void namesTheTableThatEndsLastUntilItsAdviceIsTaken() throws Exception {
+  void namesTheLimitAndATableWithTooFewPartitions() throws Exception {
     claim("giant", 900);
     claim("small", 100);
-    configure(ADMIN);
+    configureByDefault(ADMIN);
 
-    // 966 GB at 47 MB/s for the one partition, and 1,074 GB at 75 MB/s for the three brokers.
+    // 1,074 GB at 75 MB/s for the three brokers.
     assertThat(operator.ok("check"))
         .contains(
-            "First copy of 1000.0 GiB in 2 tables: roughly 5 h 42 min",
-            "bound by the brokers",
+            "First copy of 1000.0 GiB in 2 tables: roughly 3 h 58 min",
+            "bound by the brokers' replication",
             "about 1.4 TiB in Kafka as json, counting 3 replicas",
-            "public.giant (900.0 GiB) ends after 5 h 42 min; give it partitions = 2",
-            "with those partitions it would take roughly 3 h 58 min",
+            "128 shards, and several partitions for 2 tables; public.giant gets",
+            "roughly 119 min with 6 brokers, and 4 cores on the nodes",
             "replica.socket.receive.buffer.bytes=-1 and num.replica.fetchers=4")
-        .doesNotContain("public.small");
+        .doesNotContain("public.small", "ends after");
 
-    configure(NODE, "[tables.\"public.giant\"]", "partitions = 2");
+    configureByDefault(NODE, "[tables.\"public.giant\"]", "partitions = 1");
+
+    // 966 GB at 47 MB/s for the one partition.
+    assertThat(operator.ok("check"))
+        .contains(
+            "2 tables: roughly 5 h 42 min",
+            "public.giant (900.0 GiB) ends after 5 h 42 min; give it partitions = 2",
+            "with 6 brokers, partitions = 3 for public.giant")
+        .doesNotContain("replica.socket");
+  }
+
+  @Test
+  void countsTheMakingOfTopicsAndNamesAllThatFourHoursNeed() throws Exception {
+    claim("giant", 8000);
+    sql(
+        IntStream.range(0, 299)
+            .mapToObj(
+                "CREATE TABLE t%1$d (id int); ALTER TABLE t%1$d REPLICA IDENTITY FULL;"::formatted)
+            .collect(Collectors.joining()));
+    configureByDefault(ADMIN);
 
     assertThat(operator.ok("check"))
-        .contains("2 tables: roughly 3 h 58 min")
-        .doesNotContain("public.giant", "replica.socket");
+        .contains(
+            "making 300 takes about 12",
+            "with 24 brokers, 3 standbys in source.replicas, source.max_connections = 21, and 14 cores");
   }
 
   @Test
@@ -63,6 +85,11 @@ class ForecastIT extends OnGuardedKafka {
     up();
     operator.ok("status", "--wait-live=60");
     assertThat(operator.ok("check")).doesNotContain("First copy");
+  }
+
+  private void configureByDefault(String user, String... lines) throws Exception {
+    operator.configure(
+        kafka.config(name, postgres.url(name), user).replace("shards = 2", "") + String.join("\n", lines));
   }
 
   private void claim(String table, long gibibytes) throws SQLException {

@@ -11,6 +11,7 @@ import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.ClusterMessage.Phase;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.cluster.ClusterView.Member;
+import dev.tidemark.cluster.Effort;
 import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.cluster.NodeIdentity;
 import dev.tidemark.cluster.NodeReport;
@@ -60,7 +61,8 @@ class ClusterWatchIT extends OnOpenBroker implements ControlTopics.Listener {
               Fitness.FIT,
               false,
               null,
-              null));
+              null,
+              Effort.NONE));
 
   @Test
   void aNodeThatItsFirstThrottledBeatSilencesStillRuns() {

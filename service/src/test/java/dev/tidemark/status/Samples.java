@@ -3,6 +3,9 @@ package dev.tidemark.status;
 import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterView;
+import dev.tidemark.cluster.Effort;
+import dev.tidemark.cluster.NodeReport;
+import dev.tidemark.cluster.ReadRate;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -62,11 +65,33 @@ final class Samples {
 
   /** Node {@code a} is alive and merges shard 0. Shard 1 belongs to a node that has died. */
   static ClusterView cluster(long headroomBytes) {
+    return cluster(headroomBytes, report("none", Effort.NONE, 0, 9));
+  }
+
+  /** {@code cap} is what holds its reads back: {@code all}, {@code brake} or {@code none}. */
+  static NodeReport report(String cap, Effort effort, long bytesPerSecond, int readerCapacity) {
+    return new NodeReport(
+        NodeReport.Reach.REACHED,
+        0,
+        0,
+        readerCapacity,
+        bytesPerSecond,
+        cap.equals("all"),
+        Map.of("db", new ReadRate(bytesPerSecond, cap.equals("brake"))),
+        Map.of(),
+        0,
+        NodeReport.Fitness.FIT,
+        false,
+        null,
+        null,
+        effort);
+  }
+
+  private static ClusterView cluster(long headroomBytes, NodeReport node) {
     return new ClusterView(
         List.of(
-            new ClusterView.Member(
-                "a", "host", 7, List.of("coordinator", "merger"), null, null, null)),
-        Optional.of(new Assignment("a", "a", List.of("a", "dead"), Map.of(), 0, Map.of())),
+            new ClusterView.Member("a", "host", 7, List.of("coordinator", "merger"), node, null)),
+        Optional.of(new Assignment("a", "a", List.of("a", "dead"), Map.of("a", 4), 0, Map.of())),
         OptionalLong.of(headroomBytes),
         Optional.empty(),
         Optional.empty());
@@ -74,9 +99,13 @@ final class Samples {
 
   /** A healthy pipeline of one shard. */
   static Status status(long nowMillis, List<LaneProgress> lanes) {
+    return status(nowMillis, lanes, report("none", Effort.NONE, 0, 9));
+  }
+
+  static Status status(long nowMillis, List<LaneProgress> lanes, NodeReport node) {
     return new StatusBuilder(
             List.of(shard(0, 100, NOW_MILLIS - nowMillis + 100, lanes)),
-            cluster(1L << 33),
+            cluster(1L << 33, node),
             nowMillis)
         .build("orders", lanes.stream().map(LaneProgress::placement).toList(), Optional.empty());
   }

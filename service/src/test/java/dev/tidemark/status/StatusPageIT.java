@@ -4,6 +4,7 @@ import static dev.tidemark.status.Samples.lane;
 import static dev.tidemark.status.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.cluster.Effort;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.node.Node;
@@ -48,6 +49,7 @@ class StatusPageIT {
       browser.await("#copy-note", "5 rows/s");
       assertThat(browser.texts("svg polyline[points*=' ']")).isNotEmpty();
 
+      browser.await("#copy-limit", "Bound by the source: reading is capped");
       browser.click("#more-tables");
       assertThat(browser.texts("#tables tr")).hasSize(400);
       browser.click("#states button[value=live]");
@@ -73,6 +75,7 @@ class StatusPageIT {
     for (int table = 0; table < 3998; table++) {
       lanes.add(lane(placement("table_%04d".formatted(table), 0), 0, TableState.LIVE, poll, ""));
     }
-    return Samples.status(Samples.NOW_MILLIS + 2000L * poll, lanes);
+    return Samples.status(
+        Samples.NOW_MILLIS + 2000L * poll, lanes, Samples.report("all", Effort.NONE, 0, 9));
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Gives each of a node's readers a thread, and keeps their number to the node's share. */
 public final class ReaderPool implements AutoCloseable {
   private static final long TICK_MILLIS = 50;
+  private static final int AVERAGED_TICKS = 50;
   private static final long WAITING_MILLIS = 10;
   private static final long IDLE_MILLIS = 100;
 
@@ -33,6 +34,7 @@ public final class ReaderPool implements AutoCloseable {
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private volatile int readerCount;
   private final ReadCaps caps = new ReadCaps();
+  private volatile double busyReaders;
   private boolean ticking;
   private boolean closed;
 
@@ -75,6 +77,11 @@ public final class ReaderPool implements AutoCloseable {
     return taskQueue.failingReads().lasting(nowMillis());
   }
 
+  /** How many readers have lately been busy with the source, in thousandths. */
+  public int busyThousandths() {
+    return workers.isEmpty() ? 0 : (int) (1000 * busyReaders);
+  }
+
   public int activeReads() {
     return (int) workers.stream().filter(worker -> worker.runner.stake() > 0).count();
   }
@@ -106,6 +113,9 @@ public final class ReaderPool implements AutoCloseable {
     while (stillNeeded()) {
       long now = nowMillis();
       taskQueue.tick(now);
+      long busy = workers.stream().filter(one -> !one.resting && !one.runner.isFolding()).count();
+      double before = busyReaders;
+      busyReaders = before + (busy - before) / AVERAGED_TICKS;
       for (Worker worker : workers) {
         if (worker.retired && now - worker.retiredMillis > NOTICE_MILLIS) {
           worker.runner.abort();
@@ -130,6 +140,7 @@ public final class ReaderPool implements AutoCloseable {
     final TaskRunner runner;
     volatile long retiredMillis;
     volatile boolean retired;
+    volatile boolean resting;
 
     Worker() {
       runner =
@@ -167,7 +178,9 @@ public final class ReaderPool implements AutoCloseable {
             return;
           }
           if (step != TaskRunner.Step.BUSY) {
+            resting = true;
             park(step == TaskRunner.Step.IDLE ? IDLE_MILLIS : WAITING_MILLIS);
+            resting = false;
           }
         }
       } finally {

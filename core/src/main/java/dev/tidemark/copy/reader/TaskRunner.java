@@ -49,7 +49,7 @@ public final class TaskRunner implements AutoCloseable {
 
   private static final class Errand {
     final LocalTask localTask;
-    @Nullable Job job;
+    volatile @Nullable Job job;
 
     Errand(LocalTask localTask) {
       this.localTask = localTask;
@@ -152,6 +152,11 @@ public final class TaskRunner implements AutoCloseable {
   String readsFrom() {
     Session open = session;
     return open == null ? Source.PRIMARY : open.readsFrom();
+  }
+
+  /** Whether its task reads from Kafka, and not from the source. */
+  boolean isFolding() {
+    return errands.stream().anyMatch(errand -> errand.job instanceof FoldJob);
   }
 
   /** How much would be lost if the tasks in hand were ended; zero if there are none. */

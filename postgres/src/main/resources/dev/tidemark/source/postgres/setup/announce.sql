@@ -76,8 +76,8 @@ BEGIN
     'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe_since(relations[1], older) END,
     'relations', relations::bigint[],
     'attachments', CASE WHEN cause <> 'UNKNOWN' AND cardinality(relations) > 1 THEN @name@.attachments(relations) END,
-    'bytes', (SELECT json_object_agg(oid, 8192 * (relpages::bigint + coalesce(
-                (SELECT t.relpages FROM pg_class t WHERE t.oid = c.reltoastrelid), 0)))
+    'bytes', (SELECT json_object_agg(oid, greatest(100 * pg_stat_get_live_tuples(oid), 8192 * (relpages::bigint
+                + coalesce((SELECT t.relpages FROM pg_class t WHERE t.oid = c.reltoastrelid), 0))))
               FROM pg_class c WHERE cause IN ('ATTACHED', 'RENAMED') AND oid = ANY (relations)),
     'names', (SELECT json_object_agg(oid, relname) FROM pg_class
               WHERE cause <> 'UNKNOWN' AND oid = ANY (relations)));
