@@ -1,5 +1,4 @@
 package dev.tidemark.control;
-import java.util.stream.Stream;
 
 import dev.tidemark.cluster.coordinator.tables.Sizing;
 import dev.tidemark.config.Config;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * A rough estimate of the first copy, from the tables' sizes and the rates in docs/sizing.md. It

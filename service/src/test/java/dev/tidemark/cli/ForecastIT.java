@@ -89,7 +89,8 @@ class ForecastIT extends OnGuardedKafka {
 
   private void configureByDefault(String user, String... lines) throws Exception {
     operator.configure(
-        kafka.config(name, postgres.url(name), user).replace("shards = 2", "") + String.join("\n", lines));
+        kafka.config(name, postgres.url(name), user).replace("shards = 2", "")
+            + String.join("\n", lines));
   }
 
   private void claim(String table, long gibibytes) throws SQLException {
