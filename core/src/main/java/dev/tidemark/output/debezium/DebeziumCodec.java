@@ -201,6 +201,11 @@ public final class DebeziumCodec implements Codec {
     private final Cells cells = new Cells(values.size());
     private int part;
 
+    // A chunk's records share these, which take longer to write than a row does.
+    private final ByteWriter source = new ByteWriter(sourceOpening.length() + 256);
+    private final ByteWriter times = new ByteWriter(96);
+    private @Nullable OutputRow sharing;
+
     Writer(RecordSink sink, @Nullable Slice otherHalf) {
       this.sink = sink;
       this.otherHalf = otherHalf;
@@ -264,7 +269,7 @@ public final class DebeziumCodec implements Codec {
       char change = after == null ? 'd' : before == null ? 'c' : 'u';
       out.writeByte(truncates ? 't' : outputRow.op() == Op.READ ? 'r' : change);
       out.writeByte('"');
-      writeTimes(out, outputRow.commitMicros());
+      out.write(times.slice());
       out.writeByte('}');
       close(out, valueOpening);
       finish(outputRow, after == null ? NEW_KEY : OLD_KEY, otherKey);
@@ -282,20 +287,37 @@ public final class DebeziumCodec implements Codec {
       }
     }
 
-    private void writeSource(ByteWriter out, OutputRow outputRow) {
-      out.write(EnvelopeFields.SOURCE);
-      out.write(sourceOpening);
-      out.write(outputRow.op() == Op.READ ? SNAPSHOT : STREAMED);
-      writeTimes(out, outputRow.commitMicros());
-      out.write(EnvelopeFields.TXID);
-      if (outputRow.txid() == 0) {
-        out.write(JsonText.NULL);
-      } else {
-        Decimal.write(out, outputRow.txid());
+    /** Lays out the times, and the source up to its seq, unless they are as in the last record. */
+    private void share(OutputRow outputRow) {
+      if (sharing != null
+          && sharing.op() == outputRow.op()
+          && sharing.pos() == outputRow.pos()
+          && sharing.txid() == outputRow.txid()
+          && sharing.commitMicros() == outputRow.commitMicros()) {
+        return;
       }
-      out.write(EnvelopeFields.LSN);
-      Decimal.write(out, outputRow.pos());
-      out.write(EnvelopeFields.SEQ);
+      sharing = outputRow;
+      times.setLength(0);
+      writeTimes(times, outputRow.commitMicros());
+      source.setLength(0);
+      source.write(EnvelopeFields.SOURCE);
+      source.write(sourceOpening);
+      source.write(outputRow.op() == Op.READ ? SNAPSHOT : STREAMED);
+      source.write(times.slice());
+      source.write(EnvelopeFields.TXID);
+      if (outputRow.txid() == 0) {
+        source.write(JsonText.NULL);
+      } else {
+        Decimal.write(source, outputRow.txid());
+      }
+      source.write(EnvelopeFields.LSN);
+      Decimal.write(source, outputRow.pos());
+      source.write(EnvelopeFields.SEQ);
+    }
+
+    private void writeSource(ByteWriter out, OutputRow outputRow) {
+      share(outputRow);
+      out.write(source.slice());
       Decimal.write(out, outputRow.seq());
       Change.Origin origin = outputRow.origin();
       if (origin != null) {

@@ -54,7 +54,7 @@ class UsualTimestampsTest {
         : text.toString();
   }
 
-  private static String written(JsonValue value, Slice text) {
+  static String written(JsonValue value, Slice text) {
     ByteWriter out = new ByteWriter(0);
     boolean exact = value.write(out, text.array(), text.offset(), text.end());
     return out.slice().text() + " " + exact;
