@@ -63,12 +63,21 @@ public record Bench(
         data.settle();
       }
       log.accept("measuring");
-      Measurement.Figures figures = measure(scenario, testbed, config, server, data, cores);
-      log.accept("checking the output");
+      Measurement.Figures figures;
       Verdict verdict;
-      try (Checker checker =
-          Checkers.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
-        verdict = checker.check(CHECK_TIMEOUT);
+      if (scenario.measure() == Scenario.Measure.ROOFLINE) {
+        try (Roofline roofline = new Roofline(config, scenario, data)) {
+          figures = roofline.run(() -> Cpu.used(testbed, server.process()));
+          log.accept("checking the output");
+          verdict = roofline.check();
+        }
+      } else {
+        figures = measure(scenario, testbed, config, server, data, cores);
+        log.accept("checking the output");
+        try (Checker checker =
+            Checkers.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
+          verdict = checker.check(CHECK_TIMEOUT);
+        }
       }
       log.accept(verdict.summary());
       if (verdict.exact()) {

@@ -83,6 +83,7 @@ final class Measurement implements AutoCloseable {
       case DRAIN -> drain();
       case LAG -> lag();
       case COMMAND -> command();
+      case ROOFLINE -> throw new IllegalStateException("the roofline has no nodes");
     };
   }
 

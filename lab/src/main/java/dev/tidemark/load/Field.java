@@ -11,7 +11,9 @@ public record Field(String name, Type type, boolean nullable) {
     MONEY,
     DATE,
     TIMESTAMP,
-    TEXT
+    TEXT,
+    /** Text in the store. */
+    UUID
   }
 
   static Field required(String name, Type type) {

@@ -175,8 +175,8 @@ final class StoreWriter implements Client {
         "public",
         table.name(),
         columns,
-        keyed ? id : List.of(),
-        !keyed && table.layout().indexed() ? List.of(id) : List.of());
+        table.key(),
+ !keyed && table.layout().indexed() ? List.of(id) : List.of());
   }
 
   private static ColumnType type(Field.Type type) {
@@ -186,7 +186,7 @@ final class StoreWriter implements Client {
       case MONEY -> ColumnType.DECIMAL;
       case DATE -> ColumnType.DATE;
       case TIMESTAMP -> ColumnType.TIMESTAMP;
-      case TEXT -> ColumnType.TEXT;
+      case TEXT, UUID -> ColumnType.TEXT;
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.load;
 
+import java.util.List;
 import dev.tidemark.model.table.TableName;
 
 /**
@@ -14,6 +15,15 @@ public record Table(String name, RowShape shape, Layout layout, long rows, doubl
       throw new IllegalArgumentException(
           "the rows and weight of " + name + " must not be negative");
     }
+  }
+
+  /** The places of its primary key's columns. */
+  List<Integer> key() {
+    return switch (layout) {
+      case KEYED -> List.of(RowShape.ID);
+      case RANDOM_KEY -> List.of(shape.fields().stream().map(Field::type).toList().indexOf(Field.Type.UUID));
+      default -> List.of();
+    };
   }
 
   public TableName tableName() {
