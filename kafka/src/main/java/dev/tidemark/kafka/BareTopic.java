@@ -40,7 +40,10 @@ public final class BareTopic implements AutoCloseable {
   public void write(int partition, Lane lane, Consumer<RecordSink> records) {
     BatchBuilder batch = new BatchBuilder(clients.settings().compression(), BATCH_BYTES);
     records.accept(batch.about(Headers.of(lane)));
-    var _ = clients.brokerClients().append(new TopicPartition(name, partition), batch.build(), () -> {});
+    var _ =
+        clients
+            .brokerClients()
+            .append(new TopicPartition(name, partition), batch.build(), () -> {});
   }
 
   public void read(int number, Consumer<Slice> values) {

@@ -1,11 +1,9 @@
 package dev.tidemark.bench;
 
-import java.util.concurrent.CompletableFuture;
-import dev.tidemark.kafka.BareTopic;
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.checker.Verdict;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
+import dev.tidemark.kafka.BareTopic;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
@@ -25,13 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -129,29 +126,35 @@ final class Roofline implements AutoCloseable {
     if (segments.isEmpty()) {
       return Digest.EMPTY;
     }
-    topic.write(piece % partitions, new Lane(capture, 0), batch -> {
-    for (Segment rows : segments) {
-      long seq = nextSeq.getAndAdd(rows.entries());
-      codec.rows(new CopiedRows(seq, 1L + piece, 0, rows, false), RecordFlags.MORE, batch);
-    }});
+    topic.write(
+        piece % partitions,
+        new Lane(capture, 0),
+        batch -> {
+          for (Segment rows : segments) {
+            long seq = nextSeq.getAndAdd(rows.entries());
+            codec.rows(new CopiedRows(seq, 1L + piece, 0, rows, false), RecordFlags.MORE, batch);
+          }
+        });
     return segments.stream().map(Segment::digest).reduce(Digest.EMPTY, Digest::plus);
   }
 
   private Digest consume(int partition) {
     Digest[] found = {Digest.EMPTY};
-    topic.read(partition,
-        codec.decoder(row -> found[0] = found[0].plus(Objects.requireNonNull(row.after()), row.count())));
+    topic.read(
+        partition,
+        codec.decoder(
+            row -> found[0] = found[0].plus(Objects.requireNonNull(row.after()), row.count())));
     return found[0];
   }
 
   private static Digest sum(int tasks, int threads, IntFunction<Digest> task) {
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       List<CompletableFuture<Digest>> parts =
-          IntStream.range(0, tasks).mapToObj(one -> CompletableFuture.supplyAsync(() -> task.apply(one), pool)).toList();
+          IntStream.range(0, tasks)
+              .mapToObj(one -> CompletableFuture.supplyAsync(() -> task.apply(one), pool))
+              .toList();
       try {
-        return parts.stream()
-            .map(CompletableFuture::join)
-            .reduce(Digest.EMPTY, Digest::plus);
+        return parts.stream().map(CompletableFuture::join).reduce(Digest.EMPTY, Digest::plus);
       } finally {
         parts.forEach(part -> part.cancel(false));
       }

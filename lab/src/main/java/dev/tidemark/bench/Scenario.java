@@ -195,7 +195,8 @@ public record Scenario(String name, Map<String, String> settings) {
     require(big + small > 0, "tables and tidewater_tables cannot both be 0");
     require(measure() != Measure.COPY || big > 0, "measure=copy needs tables above 0");
     require(
-        measure() != Measure.ROOFLINE || (big == 1 && number("partitions") > 0 && number("rate") == 0),
+        measure() != Measure.ROOFLINE
+            || (big == 1 && number("partitions") > 0 && number("rate") == 0),
         "measure=roofline needs tables=1, partitions and rate=0");
     require(
         !text("layout").equals("random_key") || text("shape").equals("uuid_order"),

@@ -176,7 +176,7 @@ final class StoreWriter implements Client {
         table.name(),
         columns,
         table.key(),
- !keyed && table.layout().indexed() ? List.of(id) : List.of());
+        !keyed && table.layout().indexed() ? List.of(id) : List.of());
   }
 
   private static ColumnType type(Field.Type type) {

@@ -1,7 +1,7 @@
 package dev.tidemark.load;
 
-import java.util.List;
 import dev.tidemark.model.table.TableName;
+import java.util.List;
 
 /**
  * A table of the load, in schema {@code public}.
@@ -21,7 +21,8 @@ public record Table(String name, RowShape shape, Layout layout, long rows, doubl
   List<Integer> key() {
     return switch (layout) {
       case KEYED -> List.of(RowShape.ID);
-      case RANDOM_KEY -> List.of(shape.fields().stream().map(Field::type).toList().indexOf(Field.Type.UUID));
+      case RANDOM_KEY ->
+          List.of(shape.fields().stream().map(Field::type).toList().indexOf(Field.Type.UUID));
       default -> List.of();
     };
   }

@@ -56,7 +56,13 @@ class BenchIT {
   void timesTheRooflineOfATableWithARandomKey() {
     try (PostgresServer server = PostgresServer.start()) {
       JsonNode result =
-          bench("--url", server.url(), "roofline", "rows=50000", "layout=random_key", "shape=uuid_order");
+          bench(
+              "--url",
+              server.url(),
+              "roofline",
+              "rows=50000",
+              "layout=random_key",
+              "shape=uuid_order");
       assertThat(result.at("/verdict/records").asLong()).isEqualTo(50_000);
       assertThat(result.at("/cpu_seconds/nodes").asDouble()).isPositive();
     }

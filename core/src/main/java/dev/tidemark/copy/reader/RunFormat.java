@@ -33,14 +33,14 @@ final class RunFormat {
     index.writeLong(block.hash());
   }
 
-  static byte[] seal(ByteWriter block) {
-    return Envelope.seal(INDEX_VERSION, block.slice());
+  static byte[] sealIndex(Slice index) {
+    return Envelope.seal(INDEX_VERSION, index);
   }
 
-  static byte[] sealRows(ByteWriter rows) {
+  static byte[] sealRows(Slice rows) {
     ByteWriter block = new ByteWriter(0);
     try (RowBlock blocks = new RowBlock()) {
-      blocks.write(rows.slice(), block);
+      blocks.write(rows, block);
     }
     return Envelope.seal(ROWS_VERSION, block.slice());
   }

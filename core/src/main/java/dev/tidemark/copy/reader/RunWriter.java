@@ -1,22 +1,25 @@
 package dev.tidemark.copy.reader;
 
 import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.ScanLayout;
 import dev.tidemark.model.mark.RunAddress;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Stages one piece of a scan, in blocks that each lie within one stretch of the hash axis. */
 final class RunWriter {
   private final JobContext context;
   private final int piece;
   private final long blockBytes;
-  private final ByteWriter block = new ByteWriter(4096);
+
   private final ByteWriter index = new ByteWriter(256);
-  private final List<byte[]> batch = new ArrayList<>();
+  private final List<Slice> batch = new ArrayList<>();
   private final List<Integer> batchStretches = new ArrayList<>();
+  private ByteWriter block = new ByteWriter(4096);
   private long batchBytes;
 
   RunWriter(JobContext context, int piece) {
@@ -38,15 +41,15 @@ final class RunWriter {
     }
     endBlock(stretch);
     sendBatch();
-    return put(List.of(RunFormat.seal(index))).getFirst();
+    return put(List.of(index.slice()), RunFormat::sealIndex).getFirst();
   }
 
   private void endBlock(int stretch) {
     if (block.length() > 0) {
-      batch.add(RunFormat.sealRows(block));
+      batch.add(block.slice());
       batchStretches.add(stretch);
       batchBytes += block.length();
-      block.setLength(0);
+      block = new ByteWriter((int) Math.min(block.length() * 9L / 8, blockBytes));
     }
     if (batchBytes >= context.limits().chunkBytes()) {
       sendBatch();
@@ -54,7 +57,7 @@ final class RunWriter {
   }
 
   private void sendBatch() {
-    List<RunAddress> addresses = put(batch);
+    List<RunAddress> addresses = put(batch, RunFormat::sealRows);
     for (int at = 0; at < addresses.size(); at++) {
       RunFormat.writeEntry(index, batchStretches.get(at), addresses.get(at));
     }
@@ -63,9 +66,9 @@ final class RunWriter {
     batchBytes = 0;
   }
 
-  private List<RunAddress> put(List<byte[]> blocks) {
+  private List<RunAddress> put(List<Slice> contents, Function<Slice, byte[]> seal) {
     context.localTask().checkCancelled();
     context.localTask().beat();
-    return context.ports().runs().put(context.localTask().shard(), piece, blocks);
+    return context.ports().runs().put(context.localTask().shard(), piece, contents, seal);
   }
 }

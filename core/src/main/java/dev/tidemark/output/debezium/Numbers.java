@@ -38,9 +38,11 @@ final class Numbers {
         Encoding.named(
             "bytes",
             DECIMAL,
-            new UsualDecimals(new Converted(
-                text -> unscaled(new BigDecimal(text).setScale(scale)),
-                json -> scaled(json, scale)), scale));
+            new UsualDecimals(
+                new Converted(
+                    text -> unscaled(new BigDecimal(text).setScale(scale)),
+                    json -> scaled(json, scale)),
+                scale));
     return bare.withParameters(
             "scale", String.valueOf(scale), "connect.decimal.precision", String.valueOf(precision))
         .inKeysAs(bare.withParameters("scale", String.valueOf(scale)))

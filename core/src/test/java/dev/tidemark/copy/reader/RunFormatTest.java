@@ -30,7 +30,7 @@ class RunFormatTest {
     ByteWriter index = new ByteWriter(0);
     RunFormat.writeEntry(index, 4, new RunAddress(1, 2, 3));
     RunFormat.writeEntry(index, 5, new RunAddress(3, 300, -7));
-    assertThat(HexFormat.of().formatHex(RunFormat.seal(index))).isEqualTo(INDEX);
+    assertThat(HexFormat.of().formatHex(RunFormat.sealIndex(index.slice()))).isEqualTo(INDEX);
   }
 
   @Test

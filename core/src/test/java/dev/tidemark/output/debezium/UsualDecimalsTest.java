@@ -22,7 +22,8 @@ class UsualDecimalsTest {
     for (int scale : new int[] {-2, 0, 1, 2, 9, 17, 30}) {
       UsualDecimals usual = (UsualDecimals) Numbers.decimal(40, scale).value();
       for (int round = 0; round < 5_000; round++) {
-        Slice text = Slice.utf8(round < ODD.size() ? ODD.get(round) : nearlyADecimal(random, scale));
+        Slice text =
+            Slice.utf8(round < ODD.size() ? ODD.get(round) : nearlyADecimal(random, scale));
         String written = written(usual, text);
         assertThat(written).as(text.text()).isEqualTo(written(usual.general(), text));
         exact += written.endsWith("true") ? 1 : 0;

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
@@ -74,6 +76,23 @@ public final class KafkaRuns implements RunStore {
         addresses.add(
             new RunAddress(partition.partition(), requireNonNull(offsets.get(partition)), hash));
       }
+    }
+    return addresses;
+  }
+
+  /**
+   * The reader's connection is idle meanwhile, so later blocks are sealed as the first are sent.
+   */
+  @Override
+  public List<RunAddress> put(
+      int shard, int spread, List<Slice> contents, Function<Slice, byte[]> seal) {
+    List<CompletableFuture<byte[]>> blocks =
+        contents.stream()
+            .map(one -> CompletableFuture.supplyAsync(() -> seal.apply(one), clients.encoders()))
+            .toList();
+    List<RunAddress> addresses = new ArrayList<>();
+    for (var round : blocks.stream().gather(Gatherers.windowFixed(PARTITIONS_PER_SHARD)).toList()) {
+      addresses.addAll(put(shard, spread, round.stream().map(CompletableFuture::join).toList()));
     }
     return addresses;
   }
