@@ -36,3 +36,27 @@ It is a move: the old lanes end, the new ones take the events in `early`, and th
   Such a table **needs another `topic`** in the same edit, and the old one stays as it is. A name of our own choice would leave its consumers reading a silent topic.
 
 A coordinator with the old config used to fail a table whose lanes differed from it, which is a gap. It now starts the table as it is placed. Only a node's start refuses a lower number.
+
+## What the simulator found
+
+One seed in seven raises `shards` in the storm, and a third of the runs with partition trees do, most of them with `partitions` too. `GrowthIT` passed before any of these was fixed.
+
+| finding | answer |
+|---|---|
+| A relay whose config was ahead of the shards passed over a new table, which got a gap. | The table gets the lanes that there are, and the rest later. A family's new topic would keep that layout, so it needs `shards` raised in an edit of its own. |
+| A step that kept failing kept the coordinator from its tables. | It chooses its offsets anew, and waits 12 s. |
+| A pending leaf waited for its family, which waited for its move. | A table that changes topic moves in any state. |
+| A leaf that was widened and then detached got a suffix on its former topic. | It returns with that topic's lanes, and is widened there. |
+| A leaf that was detached just as it left its topic asked whether its rows stay. | It asks only if rows are kept. |
+
+## What it costs
+
+The relay starts over twice. In three runs on a busy machine, 11 tables went from 2 to 6 shards and partitions under 2,000 writes/s, and `verify` found them exact.
+A consumer of all tables saw no gap. Its longest wait for a cut, through the restarts and the new copies, was 0.7 s with 0.4 million rows, 2.8 s with 0.7 million, and 15 s with 1.3 million in `json`.
+I did not find out how much of that was the consumer's own backlog.
+
+## Not done
+
+- A merger keeps its share of the heap until it next starts, so a node's mergers can have up to twice their budget until then.
+- A `debezium` table in a shared topic that is created before the config's shards are there keeps fewer lanes than the config asks for. Nodes then ask for another topic when they start.
+- The simulator gives no more partitions to a table under `on_drop = "keep"`, and only its refusal is tested.

@@ -33,3 +33,9 @@ An `arrow` record that is delivered in parts is decoded row by row, as every lan
 
 The checker's `TableOrder`, and so every trial in `acceptance`, sorts each position's events by number and finds them in the source's own sequence.
 The simulator's `OrderOracle` does the same for every record that is sent, and a resend must have the same number. `OrderTest` and `TableOrderIT` cover the client and `tail`.
+
+0.5.0 was killed under writes, with two lanes a table in a shared `arrow` topic, and then upgraded and grown. In two runs 145 records were sent again, none with other headers,
+and every record without a number lay below every one with one. I did not tell the resends of the upgrade from those of the later restarts.
+
+The client's thread took 12.7, 12.7 and 13.1 s of CPU for 1.2 million `json` changes in 66 lanes, against 12.9, 12.7 and 13.2 s before this change, in turns on a busy machine with a heap of 256 MB.
+A shared `arrow` topic took 6.2 against 6.2 s, and 4.7 against 4.4 s. Hundreds of lanes, and a transaction larger than the buffer, have not been timed.
