@@ -1,4 +1,6 @@
 package dev.tidemark.bench;
+import java.util.function.IntToDoubleFunction;
+import dev.tidemark.load.Wear;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,7 +46,7 @@ public record Scenario(String name, Map<String, String> settings) {
       "measure=copy tables=0 rows=5000000 layout=keyed shape=order tidewater_tables=0"
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
           + " partitions=0 nodes=1 node_cores=0 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=zstd brokers=1"
-          + " stock=off fetchers=1 shards=0 consumers=4 huge=0 command=verify";
+          + " stock=off fetchers=1 shards=0 consumers=4 huge=0 command=verify wear=none sizes=even";
 
   private static final String TIDEWATER = "tidewater_tables=4000";
   private static final Map<String, String> NAMED = new LinkedHashMap<>();
@@ -66,7 +68,13 @@ public record Scenario(String name, Map<String, String> settings) {
     NAMED.put("copy-narrow", "tables=1 rows=10000000 shape=narrow");
     NAMED.put("copy-wide", "tables=1 rows=500000 shape=wide");
     NAMED.put("roofline", "measure=roofline tables=1 partitions=16");
-    NAMED.put("drain", "measure=drain tables=1 rows=1000000");
+    NAMED.put("copy-bloated", "tables=1 wear=bloat");
+NAMED.put("copy-skewed", "tables=1 wear=skew");
+NAMED.put("copy-shuffled", "tables=1 wear=shuffle");
+NAMED.put("copy-uuid", "tables=1 wear=uuid");
+NAMED.put("copy-unanalyzed", "tables=1 wear=unanalyzed");
+NAMED.put("copy-uneven", "tables=200 sizes=uneven");
+NAMED.put("drain", "measure=drain tables=1 rows=1000000");
     NAMED.put("lag-shared", "measure=lag rate=60000 topics=shared " + TIDEWATER);
     NAMED.put("lag-per-table", "measure=lag rate=60000 " + TIDEWATER);
     NAMED.put("lag-during-copy", "tables=1 rows=10000000 rate=60000 topics=shared " + TIDEWATER);
@@ -132,7 +140,9 @@ public record Scenario(String name, Map<String, String> settings) {
     return choice("command", TimedCommand.class);
   }
 
-  String text(String key) {
+  Wear wear() { return choice("wear", Wear.class); }
+
+String text(String key) {
     return requireNonNull(settings.get(key));
   }
 
@@ -143,16 +153,18 @@ public record Scenario(String name, Map<String, String> settings) {
     return Integer.parseInt(text(key));
   }
 
-  /** The big tables, which share {@code rows} evenly. */
+  /** The big tables, which share {@code rows} evenly, or as 1, 1/2, 1/3 and so on. */
   List<Table> bigTables(String prefix) {
     int count = number("tables");
+IntToDoubleFunction weight = index -> text("sizes").equals("even") ? 1 : 1.0 / (index + 1);
+double total = IntStream.range(0, count).mapToDouble(weight).sum();
     return IntStream.range(0, count)
         .mapToObj(index ->
             new Table(
                 prefix + "big_" + index,
                 choice("shape", RowShape.class),
                 choice("layout", Layout.class),
-                number("rows") / count,
+                (long) (number("rows") * weight.applyAsDouble(index) / total),
                 1))
         .toList();
   }
@@ -163,9 +175,8 @@ public record Scenario(String name, Map<String, String> settings) {
         .toList();
   }
 
-  /** The store's writer would cut a huge transaction into small ones. */
-  public boolean needsPostgres() {
-    return number("huge") > 0;
+  /** The store's writer would cut a huge transaction into small ones, and wear is SQL. */
+public boolean needsPostgres() { return number("huge") > 0 || wear() != Wear.NONE;
   }
 
   /** Whether the run measures lag. */
@@ -188,7 +199,9 @@ public record Scenario(String name, Map<String, String> settings) {
     List.of("nodes", "brokers", "fetchers", "consumers", "changes", "seconds")
         .forEach(key -> require(number(key) > 0, key + " must be above 0"));
     require(text("flush").matches("on|off|none"), "flush must be on, off or none");
-    require(text("stock").matches("on|off"), "stock must be on or off");
+    require(text("sizes").matches("even|uneven"), "sizes must be even or uneven");
+require(wear().keepsKeys() || number("rate") == 0, "that wear needs rate=0");
+require(text("stock").matches("on|off"), "stock must be on or off");
     command();
     int big = bigTables("").size();
     int small = tidewaterTables("").size();
