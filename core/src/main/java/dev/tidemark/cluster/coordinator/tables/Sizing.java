@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  */
 public final class Sizing {
   private static final int LEAST_SHARDS = 8;
-  private static final int MOST_SHARDS = 128;
+  public static final int MOST_SHARDS = 128;
   private static final long BYTES_PER_SHARD = 8_000_000_000L;
   private static final int BUSY_PARTITIONS_PER_SHARD = 2;
   private static final long LEAST_PARTITION_BYTES = 128_000_000;
