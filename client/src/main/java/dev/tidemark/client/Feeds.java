@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -87,6 +88,7 @@ final class Feeds {
     }
     if (!selection.wantsEvents()) {
       leaveFormerLanes(LaneReport.latestPlacements(target.laneReports()));
+      target.laneReports().forEach(this::leaveLostLanes);
     }
     for (LaneReport laneReport : target.laneReports()) {
       Cursor cursor = cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport));
@@ -123,12 +125,37 @@ final class Feeds {
     }
     for (LaneId lane : List.copyOf(cursors.keySet())) {
       if (lane.isBefore(latest)) {
-        Cursor cursor = requireNonNull(cursors.remove(lane));
-        savedLanes.put(lane, cursor.save());
-        feeds.values().forEach(feed -> feed.leave(cursor));
+        leave(lane);
       }
     }
     savedLanes.keySet().stream().filter(lane -> lane.isBefore(latest)).forEach(left::add);
+  }
+
+  /** A table that a restored Kafka has forgotten may begin again with fewer lanes. */
+  private void leaveLostLanes(LaneReport report) {
+    LaneId id = report.id();
+    for (int index = report.shards().size(); id.lane() == 0; index++) {
+      LaneId lost = new LaneId(id.table(), id.placement(), index);
+      if (!(cursors.containsKey(lost) || savedLanes.containsKey(lost))
+          || firstLanesSchema(lost).isEmpty()) {
+        return;
+      }
+      leave(lost);
+      left.add(lost);
+    }
+  }
+
+  private Optional<Schema> firstLanesSchema(LaneId lane) {
+    return schemas.find(
+        new LaneId(lane.table(), lane.placement(), 0), Long.MAX_VALUE - 1, Long.MAX_VALUE);
+  }
+
+  private void leave(LaneId lane) {
+    Cursor cursor = cursors.remove(lane);
+    if (cursor != null) {
+      savedLanes.put(lane, cursor.save());
+      feeds.values().forEach(feed -> feed.leave(cursor));
+    }
   }
 
   /** A table that has moved is copied again, whether or not its former topic keeps its rows. */
@@ -137,6 +164,7 @@ final class Feeds {
       long seq = requireNonNull(savedLanes.remove(lane)).seq();
       schemas
           .find(lane, seq, Long.MAX_VALUE)
+          .or(() -> firstLanesSchema(lane))
           .ifPresent(
               schema -> changes.add(Change.truncate(schema, lane.lane(), seq, deliveredTo.pos())));
     }

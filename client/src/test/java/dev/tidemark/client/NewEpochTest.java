@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.Script.Table;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,31 @@ class NewEpochTest {
 
     assertThat(script.values()).containsExactly(2L, 0L, 4L);
     assertThat(script.position("s.t").exact()).isTrue();
+  }
+
+  @Test
+  void theLanesThatAForgottenTableNoLongerHasAreEmptied() {
+    script.shared = false;
+    List<Table> lanes = List.of(script.lane("s.wide", 0, 2), script.lane("s.wide", 1, 2));
+    lanes.forEach(lane -> lane.insert(7));
+    script.report();
+    script.open(wanted().tables(List.of("s.wide")));
+    script.drain();
+    script.changes.clear();
+
+    lanes.forEach(Table::loseReports);
+    startBlank();
+    Table narrow = script.table("s.wide");
+    narrow.jump(BASE);
+    narrow.truncate(0);
+    narrow.insert(8);
+    script.report();
+    script.drain();
+
+    assertThat(script.changes)
+        .extracting(change -> change.op() + " " + change.lane())
+        .containsExactly("TRUNCATE 1", "TRUNCATE 0", "INSERT 0");
+    assertThat(script.position("s.wide").exact()).isTrue();
   }
 
   @Test

@@ -185,7 +185,7 @@ final class Script {
     }
 
     void loseReports() {
-      tables.remove(name);
+      tables.remove(lanes > 1 ? name + "/" + lane : name);
     }
 
     private String inserted(long id, long value) {

@@ -59,7 +59,7 @@ public record Bench(
         testbed.undo(() -> Sources.open(config).admin().destroy(true));
       }
       testbed.startBrokerDuring(config, data::fill);
-data.big().tables().forEach(table -> scenario.wear().apply(server.url(), table));
+      data.big().tables().forEach(table -> scenario.wear().apply(server.url(), table));
       if (server.process().isPresent()) {
         data.settle();
       }

@@ -1,6 +1,4 @@
 package dev.tidemark.bench;
-import java.util.function.IntToDoubleFunction;
-import dev.tidemark.load.Wear;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,7 @@ import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
+import dev.tidemark.load.Wear;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -69,12 +69,12 @@ public record Scenario(String name, Map<String, String> settings) {
     NAMED.put("copy-wide", "tables=1 rows=500000 shape=wide");
     NAMED.put("roofline", "measure=roofline tables=1 partitions=16");
     NAMED.put("copy-bloated", "tables=1 wear=bloat");
-NAMED.put("copy-skewed", "tables=1 wear=skew");
-NAMED.put("copy-shuffled", "tables=1 wear=shuffle");
-NAMED.put("copy-uuid", "tables=1 wear=uuid");
-NAMED.put("copy-unanalyzed", "tables=1 wear=unanalyzed");
-NAMED.put("copy-uneven", "tables=200 sizes=uneven");
-NAMED.put("drain", "measure=drain tables=1 rows=1000000");
+    NAMED.put("copy-skewed", "tables=1 wear=skew");
+    NAMED.put("copy-shuffled", "tables=1 wear=shuffle");
+    NAMED.put("copy-uuid", "tables=1 wear=uuid");
+    NAMED.put("copy-unanalyzed", "tables=1 wear=unanalyzed");
+    NAMED.put("copy-uneven", "tables=200 sizes=uneven");
+    NAMED.put("drain", "measure=drain tables=1 rows=1000000");
     NAMED.put("lag-shared", "measure=lag rate=60000 topics=shared " + TIDEWATER);
     NAMED.put("lag-per-table", "measure=lag rate=60000 " + TIDEWATER);
     NAMED.put("lag-during-copy", "tables=1 rows=10000000 rate=60000 topics=shared " + TIDEWATER);
@@ -140,9 +140,11 @@ NAMED.put("drain", "measure=drain tables=1 rows=1000000");
     return choice("command", TimedCommand.class);
   }
 
-  Wear wear() { return choice("wear", Wear.class); }
+  Wear wear() {
+    return choice("wear", Wear.class);
+  }
 
-String text(String key) {
+  String text(String key) {
     return requireNonNull(settings.get(key));
   }
 
@@ -156,8 +158,8 @@ String text(String key) {
   /** The big tables, which share {@code rows} evenly, or as 1, 1/2, 1/3 and so on. */
   List<Table> bigTables(String prefix) {
     int count = number("tables");
-IntToDoubleFunction weight = index -> text("sizes").equals("even") ? 1 : 1.0 / (index + 1);
-double total = IntStream.range(0, count).mapToDouble(weight).sum();
+    IntToDoubleFunction weight = index -> text("sizes").equals("even") ? 1 : 1.0 / (index + 1);
+    double total = IntStream.range(0, count).mapToDouble(weight).sum();
     return IntStream.range(0, count)
         .mapToObj(index ->
             new Table(
@@ -176,7 +178,8 @@ double total = IntStream.range(0, count).mapToDouble(weight).sum();
   }
 
   /** The store's writer would cut a huge transaction into small ones, and wear is SQL. */
-public boolean needsPostgres() { return number("huge") > 0 || wear() != Wear.NONE;
+  public boolean needsPostgres() {
+    return number("huge") > 0 || wear() != Wear.NONE;
   }
 
   /** Whether the run measures lag. */
@@ -200,8 +203,8 @@ public boolean needsPostgres() { return number("huge") > 0 || wear() != Wear.NON
         .forEach(key -> require(number(key) > 0, key + " must be above 0"));
     require(text("flush").matches("on|off|none"), "flush must be on, off or none");
     require(text("sizes").matches("even|uneven"), "sizes must be even or uneven");
-require(wear().keepsKeys() || number("rate") == 0, "that wear needs rate=0");
-require(text("stock").matches("on|off"), "stock must be on or off");
+    require(wear().keepsKeys() || number("rate") == 0, "that wear needs rate=0");
+    require(text("stock").matches("on|off"), "stock must be on or off");
     command();
     int big = bigTables("").size();
     int small = tidewaterTables("").size();

@@ -1,7 +1,7 @@
 package dev.tidemark.node;
-import dev.tidemark.cluster.coordinator.tables.Sizing;
 
 import dev.tidemark.cluster.NodeReport.Fitness;
+import dev.tidemark.cluster.coordinator.tables.Sizing;
 import dev.tidemark.config.ConfigException;
 
 /**
@@ -17,7 +17,10 @@ record MemoryBudgets(long heapBytes, int shards) {
   /** Each shard has clients of its own, and each of those knows all shards' partitions. */
   private static final long HEAP_BYTES_PER_PAIR_OF_SHARDS = 8 << 10;
 
-  /** Throws unless the heap holds every shard, as it must when the other nodes are gone. No number that follows from the data is refused, as a heap that is enough for every role holds it. */
+  /**
+   * Throws unless the heap holds every shard, as it must when the other nodes are gone. No number
+   * that follows from the data is refused, as a heap that is enough for every role holds it.
+   */
   void check() {
     long neededBytes = HEAP_BYTES_PER_PAIR_OF_SHARDS * shards * shards;
     if (shards > Sizing.MOST_SHARDS && heapBytes < neededBytes) {
