@@ -1,6 +1,6 @@
 package dev.tidemark.bench;
 
-import dev.tidemark.bench.trial.Cores;
+import dev.tidemark.testbed.Cores;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.local.JavaProcess;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.tidemark.bench.trial;
 
+import dev.tidemark.testbed.Cores;
 import dev.tidemark.config.Config;
 import dev.tidemark.local.BrokerSettings;
 import dev.tidemark.local.JavaProcess;

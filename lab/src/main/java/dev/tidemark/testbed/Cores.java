@@ -1,4 +1,4 @@
-package dev.tidemark.bench.trial;
+package dev.tidemark.testbed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,14 +24,14 @@ public record Cores(List<Integer> numbers) {
   }
 
   /** Throws unless that leaves some. */
-  Cores first(int count) {
+  public Cores first(int count) {
     if (count >= numbers.size()) {
       throw new ConfigException("--source-cores must be below " + numbers.size());
     }
     return new Cores(numbers.subList(0, count));
   }
 
-  Cores without(Cores others) {
+  public Cores without(Cores others) {
     return new Cores(numbers.stream().filter(one -> !others.numbers.contains(one)).toList());
   }
 
@@ -41,7 +41,7 @@ public record Cores(List<Integer> numbers) {
   }
 
   /** A command that runs the given one on these cores. */
-  List<String> running(List<String> command) {
+  public List<String> running(List<String> command) {
     List<String> confined = new ArrayList<>(List.of("taskset", "--cpu-list", list()));
     confined.addAll(command);
     return confined;
