@@ -29,7 +29,10 @@ final class Bundles {
   private final Map<Integer, Map<Staged, Slice>> latest = new ConcurrentHashMap<>();
   private final Map<Place, CompletableFuture<Void>> fetching = new ConcurrentHashMap<>();
 
-  static Slice join(List<Slice> chunks) {
+  /** A thread opens a chunk's lanes in turn, while others fetch the shard's next records. */
+private static final ThreadLocal<Map<Staged, Slice>> IN_HAND = ThreadLocal.withInitial(HashMap::new);
+
+static Slice join(List<Slice> chunks) {
     if (chunks.size() == 1) {
       return chunks.getFirst();
     }
@@ -44,7 +47,12 @@ final class Bundles {
 
   /** {@code fetch} gives the record at the chunk's offset. */
   Optional<Slice> find(int shard, Staged staged, Supplier<Optional<Slice>> fetch) {
-    Place place = new Place(shard, staged.withHash(0));
+    Optional<Slice> found = Optional.ofNullable(IN_HAND.get().get(staged)).or(() -> fetchOnce(shard, staged, fetch));
+IN_HAND.get().remove(staged);
+return found; }
+
+private Optional<Slice> fetchOnce(int shard, Staged staged, Supplier<Optional<Slice>> fetch) {
+Place place = new Place(shard, staged.withHash(0));
     CompletableFuture<Void> own = new CompletableFuture<>();
     CompletableFuture<Void> other = fetching.putIfAbsent(place, own);
     try {
@@ -68,7 +76,7 @@ final class Bundles {
     Map<Staged, Slice> chunks = new HashMap<>();
     split(record).forEach(one -> chunks.put(place.record().withHash(StagingCodec.hash(one)), one));
     if (chunks.size() > 1) {
-      latest.put(place.shard(), chunks);
+      latest.put(place.shard(), chunks); IN_HAND.set(new HashMap<>(chunks));
     }
     return chunks;
   }
