@@ -1,8 +1,8 @@
 package dev.tidemark.bench;
 
-import dev.tidemark.testbed.Cores;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.local.JavaProcess;
+import dev.tidemark.testbed.Cores;
 import java.util.List;
 import java.util.stream.Stream;
 

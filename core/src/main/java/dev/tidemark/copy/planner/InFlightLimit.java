@@ -1,5 +1,7 @@
 package dev.tidemark.copy.planner;
 
+import dev.tidemark.copy.task.Task;
+
 /**
  * How many chunks of one shard's table may be on their way at once. A high mark takes the same path
  * as a live change, so the time until every lane has committed it is the lag of the table's
@@ -39,7 +41,8 @@ final class InFlightLimit {
   private static final double REST_MEMORY = 0.875;
 
   private final int addedLagMillis;
-  private final int fewest;
+  private final int fewestOfOneShard;
+  private int fewest;
   private double chunks;
   private int ceiling;
   private long merged;
@@ -54,7 +57,8 @@ final class InFlightLimit {
 
   InFlightLimit(int addedLagMillis, long chunkBytes) {
     this.addedLagMillis = addedLagMillis;
-    fewest = Math.clamp(LEAST_BYTES / chunkBytes, 1, MOST_OF_FEWEST);
+    fewestOfOneShard = Math.clamp(LEAST_BYTES / chunkBytes, 1, MOST_OF_FEWEST);
+    fewest = fewestOfOneShard;
     // All shards begin at once, before any has seen a wait.
     chunks = fewest;
     ceiling = fewest;
@@ -68,6 +72,16 @@ final class InFlightLimit {
   /** Sets whether this is the only shard that copies. */
   void setAlone(boolean alone) {
     this.alone = alone;
+  }
+
+  /**
+   * Sets how many shards the widest table has. Each of them has the least bytes on its way, as it
+   * would for a table of its own, since a round takes as long as the slowest of them does.
+   */
+  void setWidth(int shards) {
+    fewest = Math.max(fewestOfOneShard, shards / Task.MOST_WIDENING);
+    chunks = Math.max(chunks, fewest);
+    ceiling = Math.max(ceiling, fewest);
   }
 
   /** Sets how much of the allowance is in use. */

@@ -105,6 +105,7 @@ public final class Planner implements Planning {
     see(turns.present(), pos);
     readInbox(caughtUp);
     tables.values().forEach(table -> table.review(pos, storedPos, unwatchedMillis));
+    pace.setWidth(tables.values().stream().mapToInt(TablePlan::width).max().orElse(1));
     mergedSmall.review(storedPos, nowMillis, pace);
     if (!tables.isEmpty() && nowMillis >= nextShareMillis) {
       nextShareMillis = nowMillis + SHARE_MILLIS;

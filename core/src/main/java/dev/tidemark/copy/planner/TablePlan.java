@@ -44,6 +44,7 @@ final class TablePlan {
   private static final long ADOPT_MILLIS = 1_000;
 
   private final long generation;
+  private final int width;
   private final TaskDispatcher dispatcher;
   private final ProgressView progress;
   private final long chunkBytes;
@@ -69,6 +70,7 @@ final class TablePlan {
     this.progress = progress;
     this.chunkBytes = chunkBytes;
     generation = table.generation();
+    width = Set.copyOf(table.capture().placement().shards()).size();
     this.pace = pace;
     issuedTasks = new IssuedTasks(dispatcher, this::merged);
     ranges = new RangePlan(issuedTasks, chunkBytes);
@@ -84,6 +86,11 @@ final class TablePlan {
 
   long generation() {
     return generation;
+  }
+
+  /** How many shards its chunks keep busy. */
+  int width() {
+    return small() ? 1 : width;
   }
 
   CopyView table() {
@@ -161,7 +168,7 @@ final class TablePlan {
     if (small()) {
       return;
     }
-    if (Set.copyOf(table.capture().placement().shards()).size() == 1) {
+    if (width == 1) {
       pace.stored(waitedMillis);
     } else {
       pace.merged(waitedMillis);

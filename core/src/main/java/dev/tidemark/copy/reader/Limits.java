@@ -1,5 +1,6 @@
 package dev.tidemark.copy.reader;
 
+import dev.tidemark.copy.task.Task;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.table.Capture;
 import java.nio.file.Path;
@@ -15,9 +16,6 @@ public record Limits(
     long chunkBytes, long largestChunkBytes, long budgetBytes, Path spillDirectory) {
   /** Below this, the marks around a chunk cost more than its rows. */
   private static final long SMALL_CHUNK_BYTES = 256 << 10;
-
-  /** Beyond this a chunk's snapshot is held for long, and its marks cost little already. */
-  private static final int MOST_WIDENING = 4;
 
   /** Chunks shrink again toward a table's end, so that its readers finish together. */
   private static final int CHUNKS_LEFT = 16;
@@ -50,7 +48,7 @@ public record Limits(
    */
   Limits dividedAmong(int shards, long leftBytes) {
     long most = Math.min(leftBytes / CHUNKS_LEFT, budgetBytes / ROOMY_CHUNKS);
-    long bytes = Math.clamp(most, chunkBytes, chunkBytes * Math.min(shards, MOST_WIDENING));
+    long bytes = Math.clamp(most, chunkBytes, chunkBytes * Math.min(shards, Task.MOST_WIDENING));
     return new Limits(bytes, largestChunkBytes, budgetBytes, spillDirectory);
   }
 

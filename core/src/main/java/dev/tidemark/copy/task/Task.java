@@ -10,6 +10,12 @@ import dev.tidemark.model.table.Capture;
  */
 public record Task(
     long id, Capture capture, long generation, Urgency urgency, Work work, long leftBytes) {
+  /**
+   * A chunk grows with its table's shards, up to this many times. Beyond that its snapshot is held
+   * for long, and its marks cost little already.
+   */
+  public static final int MOST_WIDENING = 4;
+
   /** A node takes chores first, and the other kinds in turns. */
   public enum Urgency {
     /** Brief, and other work waits for it. */

@@ -25,6 +25,17 @@ class InFlightLimitTest {
   }
 
   @Test
+  void aWideTableKeepsAsMuchOnItsWayAsItsShardsWouldAlone() {
+    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
+    pace.setWidth(32);
+    assertThat(pace.chunks(MOST)).isEqualTo(8);
+    assertThat(settle(pace, 1, 50)).isEqualTo(8);
+
+    pace.setWidth(1);
+    assertThat(settle(pace, 1, 50)).isOne();
+  }
+
+  @Test
   void neverStopsTheCopy() {
     assertThat(settle(new InFlightLimit(300, CHUNK_BYTES), 1, 50)).isPositive();
   }

@@ -30,9 +30,10 @@ final class Bundles {
   private final Map<Place, CompletableFuture<Void>> fetching = new ConcurrentHashMap<>();
 
   /** A thread opens a chunk's lanes in turn, while others fetch the shard's next records. */
-private static final ThreadLocal<Map<Staged, Slice>> IN_HAND = ThreadLocal.withInitial(HashMap::new);
+  private static final ThreadLocal<Map<Staged, Slice>> IN_HAND =
+      ThreadLocal.withInitial(HashMap::new);
 
-static Slice join(List<Slice> chunks) {
+  static Slice join(List<Slice> chunks) {
     if (chunks.size() == 1) {
       return chunks.getFirst();
     }
@@ -47,12 +48,14 @@ static Slice join(List<Slice> chunks) {
 
   /** {@code fetch} gives the record at the chunk's offset. */
   Optional<Slice> find(int shard, Staged staged, Supplier<Optional<Slice>> fetch) {
-    Optional<Slice> found = Optional.ofNullable(IN_HAND.get().get(staged)).or(() -> fetchOnce(shard, staged, fetch));
-IN_HAND.get().remove(staged);
-return found; }
+    Optional<Slice> found =
+        Optional.ofNullable(IN_HAND.get().get(staged)).or(() -> fetchOnce(shard, staged, fetch));
+    IN_HAND.get().remove(staged);
+    return found;
+  }
 
-private Optional<Slice> fetchOnce(int shard, Staged staged, Supplier<Optional<Slice>> fetch) {
-Place place = new Place(shard, staged.withHash(0));
+  private Optional<Slice> fetchOnce(int shard, Staged staged, Supplier<Optional<Slice>> fetch) {
+    Place place = new Place(shard, staged.withHash(0));
     CompletableFuture<Void> own = new CompletableFuture<>();
     CompletableFuture<Void> other = fetching.putIfAbsent(place, own);
     try {
@@ -76,7 +79,8 @@ Place place = new Place(shard, staged.withHash(0));
     Map<Staged, Slice> chunks = new HashMap<>();
     split(record).forEach(one -> chunks.put(place.record().withHash(StagingCodec.hash(one)), one));
     if (chunks.size() > 1) {
-      latest.put(place.shard(), chunks); IN_HAND.set(new HashMap<>(chunks));
+      latest.put(place.shard(), chunks);
+      IN_HAND.set(new HashMap<>(chunks));
     }
     return chunks;
   }

@@ -1,9 +1,9 @@
 package dev.tidemark.bench.trial;
 
-import dev.tidemark.testbed.Cores;
 import dev.tidemark.config.Config;
 import dev.tidemark.local.BrokerSettings;
 import dev.tidemark.local.JavaProcess;
+import dev.tidemark.testbed.Cores;
 import dev.tidemark.testbed.PostgresProcess;
 import dev.tidemark.testbed.SourceServer;
 import dev.tidemark.testbed.Testbed;
