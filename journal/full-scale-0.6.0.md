@@ -8,6 +8,8 @@
 2. **Does a power loss of all brokers, or of the source, in mid-copy end exact or in a stop?** Killing a process keeps the page cache, so only machines that lose their
    unsynced writes can tell. It takes three brokers, a source, a machine for nodes and one for the checker.
 3. **Is the output exact when 100 of 1,000 small nodes are killed at once during the copy?** They take about 70 GB and 20 cores when idle, beside the brokers and the source.
+4. **Does the copy reach 2.1 GB/s over 400 GB from the store, and 600 MB/s from PostgreSQL with standbys?** One machine cannot show what replication over a network allows.
+   A fifth of the size comes first, on 10 nodes and 12 brokers, to see what binds. The whole takes about 60 brokers for their disks alone.
 
 All machines were virtual, with AMD EPYC cores and 4 GB for each, joined by tunnels that use those cores. Their hosts were shared: at times 25 to 40% of a machine's CPU was stolen.
 The speed of such machines varies up to twofold, and each figure is one run.
