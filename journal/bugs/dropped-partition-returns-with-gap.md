@@ -18,6 +18,7 @@ By the code, a record of withheld columns that the repeat stores for the dropped
 so its route would also have let an excluded column pass if that log was read again.
 Now a relay that has read a record with a tombstone asks the source whether it still holds the slot, and only then writes. A successor takes the slot before it does anything,
 and one that comes after the question makes the write fail by its version. That costs one round trip for each name that is used again.
+After a failover the old primary may still say yes, so the relay also asks the catalog which run of the source is bound.
 A position in the tombstone would mean nothing after a failover, and a fresh look at the journal can find the frozen relay's own late batches on top. Neither was built.
 A frozen coordinator could add such a route with a start. It now adds none if the tombstone has changed since it chose that start.
 

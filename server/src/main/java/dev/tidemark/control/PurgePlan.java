@@ -195,7 +195,10 @@ public final class PurgePlan {
     }
   }
 
-  /** A lane that has passed the edit goes on only in the gate's shape, from its first seq on. */
+  /**
+   * A lane that has passed the edit goes on only in the gate's shape, from its first seq on, once
+   * it has finished a stored copy.
+   */
   private boolean isCopiedAfter(List<LaneProgress> lanes, long pos) {
     Placement table = lanes.getFirst().placement();
     if (table.shards().stream().anyMatch(shard -> pipeline.progress().pos(shard) < pos)) {
@@ -208,8 +211,10 @@ public final class PurgePlan {
             .toList()
             .equals(lanes.stream().map(LaneProgress::firstSeq).toList())
         && now.stream()
-            .allMatch(
-                lane -> !lane.retracting() && (isCopying(lane) || lane.state() == TableState.LIVE));
+            .allMatch(lane ->
+                !lane.retracting()
+                    && !lane.finishing()
+                    && (isCopying(lane) || lane.state() == TableState.LIVE));
   }
 
   private void includeEarly(Placement table, long upToPos) {

@@ -113,7 +113,7 @@ public final class Relay implements AutoCloseable {
           new NewTables(
               router,
               admission,
-              tail::requireLatest,
+              () -> history.requireLatest(tail),
               lineages.stream().mapToLong(Relay::sharedPos).toArray());
     } catch (RuntimeException e) {
       if (opened != null) {

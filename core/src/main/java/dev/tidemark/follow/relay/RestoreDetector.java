@@ -161,6 +161,15 @@ final class RestoreDetector {
     return revise(binding, binding.address(), tail, tail.boot(), provedPos);
   }
 
+  /** Throws if another relay has begun since. After a failover, the old primary cannot tell. */
+  void requireLatest(LogTail tail) {
+    tail.requireLatest();
+    if (catalog.binding().filter(now -> now.boot() == tail.boot()).isEmpty()) {
+      throw new SourceException(
+          "another relay reads a later run of the source, so this one restarts");
+    }
+  }
+
   /** Records that the journal can now be compared, and is about to have something to lose. */
   void introduced(Catalog.Binding accepted) {
     if (accepted.history().isNew()) {

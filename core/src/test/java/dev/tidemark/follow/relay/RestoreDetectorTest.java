@@ -426,7 +426,19 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  void aRestartThenDoesNot() {
+  void aRelayOnAnOldPrimaryLearnsOfItsSuccessorFromTheCatalog() {
+    Tail frozen = new Tail(100, HEAD_TXID);
+    relay(frozen);
+    RestoreDetector history = new RestoreDetector(this, this);
+    history.requireLatest(frozen);
+
+    relay(new Tail(100, HEAD_TXID, "identity", 300, 3, 0, Timeline.NONE));
+
+    assertThatThrownBy(() -> history.requireLatest(frozen)).hasMessageContaining("another relay");
+  }
+
+  @Test
+  void aRestartBeforeTheNewEpochsFirstBatchDoesNotHalt() {
     binding = binding.with(new History(NOTED_BASE, true, null, null));
 
     assertThat(relay(new Tail(100, HEAD_TXID)).epoch()).isEqualTo(2);

@@ -109,6 +109,18 @@ class LostChunkTest {
   }
 
   @Test
+  void aKeyedSinkMayThenHoldWhatItsTopicLacks() {
+    table.capture = ScriptedTable.capture(PLACEMENT, Format.DEBEZIUM, "c");
+    beginRead();
+    table.offer(stage("a"), false);
+    shard.loseStaging();
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(shard.lane().doubted()).isTrue();
+  }
+
+  @Test
   void aCommittedChunkIsNotNeededAgain() {
     beginRead();
     // The state has just been saved, so the next save is not due yet.
