@@ -56,7 +56,9 @@ class SizingTest {
   @Test
   void theLeavesOfAFamilyAreSizedByTheirRoot() {
     List<Listing> leaves =
-        IntStream.range(0, 9).mapToObj(index -> table("t" + index, index * 20 * MB, ROOT)).toList();
+        IntStream.range(0, 9)
+            .mapToObj(index -> table("t" + index, index * 20L * MB, ROOT))
+            .toList();
 
     assertThat(lanes("output = { topic = \"{root}\", format = \"debezium\" }", leaves))
         .containsOnly(4);
