@@ -111,7 +111,7 @@ public final class KafkaShardLog implements ShardLog {
       var intents = new Intents(brokerClient, this::committedEnd, this::storeIntent);
       transaction =
           new OpenTransaction(
-              brokerClient, brokerClients, transactions, upkeep, elections, intents);
+              brokerClient, transactions, upkeep, elections, intents);
       delivery =
           new Delivery<>(
               new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports));

@@ -7,6 +7,7 @@ import dev.tidemark.kafka.protocol.batch.BatchSplitter;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.merge.delivery.Written;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -29,7 +30,7 @@ import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one batch to each of some partitions, and waits until all in-sync replicas have them. A
+ * Writes batches to some partitions, and waits until all in-sync replicas have them. A
  * batch that a topic refuses is sent in parts, until they pass or one record is to blame.
  */
 public final class Appends {
@@ -41,9 +42,8 @@ public final class Appends {
 
   private static final int REPLICATION_MILLIS = 10_000;
 
-  /** Kafka's answers to what a batch holds. */
-  private static final Set<Errors> OBJECTIONS =
-      Set.of(Errors.MESSAGE_TOO_LARGE, Errors.RECORD_LIST_TOO_LARGE, Errors.INVALID_RECORD);
+  private static final short ALL_REPLICAS = -1;
+  private static final short LEADER = 1;
 
   private final BrokerClient brokerClient;
   private final @Nullable String transactionalId;
@@ -63,27 +63,40 @@ public final class Appends {
    * @throws RefusedWriteException if trying again would not help
    */
   public Map<TopicPartition, Long> append(Map<TopicPartition, MemoryRecords> batches) {
+    Map<TopicPartition, Deque<MemoryRecords>> queues = new LinkedHashMap<>();
+    batches.forEach((partition, batch) -> queues.put(partition, new ArrayDeque<>(List.of(batch))));
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    offer(batches)
+    offer(queues, (_, _) -> {})
         .forEach((partition, outcome) -> offsets.put(partition, outcome.orThrow().offset()));
     return offsets;
   }
 
-  /** As {@link #append}, but a refusal ends only its own partition's write. */
-  public Map<TopicPartition, Outcome> offer(Map<TopicPartition, MemoryRecords> batches) {
-    Map<TopicPartition, Write> all = new LinkedHashMap<>();
-    batches.forEach((partition, batch) -> all.put(partition, new Write(partition, batch)));
-    Map<TopicPartition, Write> left = new LinkedHashMap<>(all);
+  /**
+   * Empties the queues, in rounds of one batch for each partition, so that a retry cannot reorder
+   * anything. A refusal ends only its own partition's write.
+   *
+   * @param listener hears of a partition's records, in order, once they are replicated
+   */
+  public Map<TopicPartition, Outcome> offer(
+      Map<TopicPartition, Deque<MemoryRecords>> queues,
+      BiConsumer<TopicPartition, Written> listener) {
+    List<PartitionWrite> all = new ArrayList<>();
+    queues.forEach(
+        (at, queue) -> all.add(new PartitionWrite(at, queue, part -> listener.accept(at, part))));
+    List<PartitionWrite> left = new ArrayList<>(all);
     Retries retries = brokerClient.retries("write to Kafka").ifTopicIsMissing(recreateTopics);
     while (!left.isEmpty()) {
-      Errors error = round(left, retries);
-      left.values().removeIf(write -> write.parts.isEmpty());
+      // These go first, so that all partitions share one wait for their replicas.
+      List<PartitionWrite> quick = left.stream().filter(write -> !write.needsReplicas()).toList();
+      Errors error =
+          quick.isEmpty() ? round(left, ALL_REPLICAS, retries) : round(quick, LEADER, retries);
+      left.removeIf(PartitionWrite::isDone);
       if (error != Errors.NONE) {
         retries.failed(error);
       }
     }
     Map<TopicPartition, Outcome> outcomes = new LinkedHashMap<>();
-    all.forEach((partition, write) -> outcomes.put(partition, write.outcome));
+    all.forEach(write -> outcomes.put(write.partition(), write.outcome()));
     return outcomes;
   }
 
@@ -95,38 +108,46 @@ public final class Appends {
   }
 
   /** Sends one request to each leader, and returns an error that may pass, if there was one. */
-  private Errors round(Map<TopicPartition, Write> left, Retries retries) {
+  private Errors round(List<PartitionWrite> writes, short acks, Retries retries) {
     Errors passing = Errors.NONE;
-    Map<TopicPartition, Node> leaders = brokerClient.leaders(left.keySet());
+    Map<TopicPartition, PartitionWrite> byPartition = new HashMap<>();
+    writes.forEach(write -> byPartition.put(write.partition(), write));
+    Map<TopicPartition, Node> leaders = brokerClient.leaders(byPartition.keySet());
     Map<Node, Request> requests = new HashMap<>();
     Map<Node, OptionalInt> limits = new HashMap<>();
-    for (Write write : left.values()) {
-      Node leader = leaders.get(write.partition);
+    for (PartitionWrite write : writes) {
+      Node leader = leaders.get(write.partition());
       OptionalInt limit =
           leader == null
               ? OptionalInt.empty()
               : limits.computeIfAbsent(leader, brokerClient.sizeLimits()::requestBytes);
       if (leader == null || limit.isEmpty()) {
         Errors error =
-            leader == null ? brokerClient.absence(write.partition) : Errors.NETWORK_EXCEPTION;
-        passing = write.passes(error) ? error : passing;
+            leader == null ? brokerClient.absence(write.partition()) : Errors.NETWORK_EXCEPTION;
+        passing = passes(write, error) ? error : passing;
       } else if (write.fit(limit.getAsInt())) {
         requests.computeIfAbsent(leader, _ -> new Request(limit.getAsInt())).offer(write);
       }
     }
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
-    requests.forEach((leader, one) -> builders.put(leader, request(one.batches, transactionalId)));
+    requests.forEach(
+        (leader, one) -> builders.put(leader, request(one.batches, transactionalId, acks)));
     Map<Node, AbstractResponse> answers = brokerClient.call(builders);
     for (AbstractResponse answer : answers.values()) {
       for (var topic : ((ProduceResponse) answer).data().responses()) {
         for (var result : topic.partitionResponses()) {
-          Write write = requireNonNull(left.get(new TopicPartition(topic.name(), result.index())));
+          PartitionWrite write =
+              requireNonNull(byPartition.get(new TopicPartition(topic.name(), result.index())));
           Errors error = Errors.forCode(result.errorCode());
           if (error == Errors.NONE) {
-            write.stored(result.baseOffset());
+            write.stored(
+                brokerClient.topicId(topic.name()), result.baseOffset(), acks == ALL_REPLICAS);
             retries.progressed();
-          } else if (write.answeredWith(error)) {
-            passing = error;
+          } else {
+            if (!Retries.passes(error)) {
+              write.rejected();
+            }
+            passing = passes(write, error) ? error : passing;
           }
         }
       }
@@ -141,15 +162,30 @@ public final class Appends {
     return answers.size() < requests.size() ? Errors.NETWORK_EXCEPTION : passing;
   }
 
+  /** Deals with an error that does not pass. */
+  private boolean passes(PartitionWrite write, Errors error) {
+    if (Retries.passes(error)) {
+      return true;
+    } else if (!write.handles(error)) {
+      throw brokerClient.retries("write to " + write.partition()).fatal(error);
+    }
+    return false;
+  }
+
   static ProduceRequest.Builder request(
       Map<TopicPartition, MemoryRecords> batches, @Nullable String transactionalId) {
+    return request(batches, transactionalId, ALL_REPLICAS);
+  }
+
+  private static ProduceRequest.Builder request(
+      Map<TopicPartition, MemoryRecords> batches, @Nullable String transactionalId, short acks) {
     Map<String, TopicProduceData> topics = new LinkedHashMap<>();
     batches.forEach((at, batch) ->
         topics
             .computeIfAbsent(at.topic(), name -> new TopicProduceData().setName(name))
             .partitionData()
             .add(new PartitionProduceData().setIndex(at.partition()).setRecords(batch)));
-    var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(REPLICATION_MILLIS);
+    var data = new ProduceRequestData().setAcks(acks).setTimeoutMs(REPLICATION_MILLIS);
     data.topicData().addAll(topics.values());
     return ProduceRequest.builder(data.setTransactionalId(transactionalId), true);
   }
@@ -168,88 +204,6 @@ public final class Appends {
     }
   }
 
-  /** One partition's batch, of which the first part is sent next. */
-  private final class Write {
-    private final TopicPartition partition;
-    private final Deque<MemoryRecords> parts = new ArrayDeque<>();
-    private Outcome outcome = Outcome.NONE;
-
-    /** How many copies of the first part have been sent, and may have been stored. */
-    private int inDoubt;
-
-    /** The smallest part that was too large. The next batch finds out anew, as limits change. */
-    private int refusedBytes = Integer.MAX_VALUE;
-
-    Write(TopicPartition partition, MemoryRecords batch) {
-      this.partition = partition;
-      parts.add(batch);
-    }
-
-    /**
-     * Makes the first part fit a request, and smaller than any that the topic has refused if it can
-     * be. Returns false if it is refused for that.
-     */
-    boolean fit(int requestBytes) {
-      if (parts.getFirst().sizeInBytes() > requestBytes) {
-        // The broker has hung up on it without reading it.
-        inDoubt = 0;
-      }
-      refusedBytes = Math.min(refusedBytes, requestBytes);
-      while (parts.getFirst().sizeInBytes() >= refusedBytes
-          && BatchSplitter.records(parts.getFirst()) > 1) {
-        cutFirst(parts.getFirst().sizeInBytes() / refusedBytes + 1);
-      }
-      if (parts.getFirst().sizeInBytes() > requestBytes) {
-        refuse(Errors.MESSAGE_TOO_LARGE);
-      }
-      return !parts.isEmpty();
-    }
-
-    void stored(long offset) {
-      long end = offset + BatchSplitter.records(parts.removeFirst());
-      Written written = new Written(brokerClient.topicId(partition.topic()), offset, end);
-      outcome = outcome.and(new Outcome(written, List.of(), null));
-      inDoubt = 0;
-    }
-
-    /** Returns whether the error may pass. */
-    boolean answeredWith(Errors error) {
-      inDoubt -= Retries.passes(error) ? 0 : 1;
-      return passes(error);
-    }
-
-    /** Deals with an error that does not pass. */
-    boolean passes(Errors error) {
-      if (Retries.passes(error)) {
-        return true;
-      } else if (OBJECTIONS.contains(error) && BatchSplitter.records(parts.getFirst()) > 1) {
-        if (error != Errors.INVALID_RECORD) {
-          refusedBytes = parts.getFirst().sizeInBytes();
-        }
-        cutFirst(2);
-      } else if (OBJECTIONS.contains(error) || error == Errors.TOPIC_AUTHORIZATION_FAILED) {
-        refuse(error);
-      } else {
-        throw brokerClient.retries("write to " + partition).fatal(error);
-      }
-      return false;
-    }
-
-    /** A transaction cannot go on without knowing whether it has a record, so it ends there. */
-    private void refuse(Errors error) {
-      var refusal = new RefusedWriteException(List.of(partition.topic()), error.exception());
-      if (inDoubt > 0 && transactionalId != null) {
-        throw refusal;
-      }
-      outcome = outcome.and(Outcome.leftOut(List.copyOf(parts), refusal));
-      parts.clear();
-    }
-
-    private void cutFirst(int into) {
-      BatchSplitter.cut(parts.removeFirst(), into).reversed().forEach(parts::addFirst);
-    }
-  }
-
   private static final class Request {
     private final Map<TopicPartition, MemoryRecords> batches = new LinkedHashMap<>();
     private final int roomBytes;
@@ -259,15 +213,15 @@ public final class Appends {
       roomBytes = Math.min(limitBytes, REQUEST_BYTES);
     }
 
-    void offer(Write write) {
-      TopicPartition partition = write.partition;
-      MemoryRecords batch = write.parts.getFirst();
+    void offer(PartitionWrite write) {
+      TopicPartition partition = write.partition();
+      MemoryRecords batch = write.next();
       long addedBytes = (long) batch.sizeInBytes() + partition.topic().length() + ENTRY_BYTES;
       if (bytes > 0 && bytes + addedBytes > roomBytes) {
         return;
       }
       bytes += addedBytes;
-      write.inDoubt++;
+      write.sent();
       batches.put(partition, batch);
     }
   }

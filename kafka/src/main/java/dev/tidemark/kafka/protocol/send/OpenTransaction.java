@@ -6,7 +6,6 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
-import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Outcome;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
@@ -46,14 +45,12 @@ public final class OpenTransaction implements AutoCloseable {
   private final Upkeep upkeep;
   private final Elections elections;
   private final Intents intents;
-  private final Writes writes;
   private final Map<TopicPartition, Long> ends = new HashMap<>();
   private final Set<TopicPartition> vetted = new HashSet<>();
 
   /** Takes over the client, which is that of the transactions, and the intents. */
   public OpenTransaction(
       BrokerClient brokerClient,
-      BrokerClientPool spareClients,
       Transactions transactions,
       Upkeep upkeep,
       Elections elections,
@@ -63,12 +60,6 @@ public final class OpenTransaction implements AutoCloseable {
     this.upkeep = upkeep;
     this.elections = elections;
     this.intents = intents;
-    writes =
-        new Writes(
-            brokerClient,
-            spareClients,
-            on -> new Appends(on, transactions.id(), upkeep::recreate),
-            transactions::number);
   }
 
   /** Empties the queues, and stores what their topics take. */
@@ -96,7 +87,8 @@ public final class OpenTransaction implements AutoCloseable {
     brokerClient.leaders(fresh); // Learns their ids, even if only spare clients write there.
     Map<TopicPartition, Long> electedBefore =
         queues.keySet().stream().collect(Collectors.toMap(at -> at, elections::of));
-    Map<TopicPartition, Outcome> sent = writes.store(queues, release);
+    var appends = new Appends(brokerClient, transactions.id(), upkeep::recreate);
+    Map<TopicPartition, Outcome> sent = Writes.store(queues, transactions::number, appends, release);
     requireFit(
         sent.keySet().stream()
             .filter(at -> !fresh.contains(at) && requireNonNull(sent.get(at)).offset() == 0)
@@ -159,7 +151,7 @@ public final class OpenTransaction implements AutoCloseable {
   @Override
   public void close() {
     intents.close();
-    writes.close();
+    brokerClient.close();
   }
 
   /** Where the commit's marker will go, in a partition that has joined and taken no record. */

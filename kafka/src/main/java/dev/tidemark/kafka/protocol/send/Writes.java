@@ -5,128 +5,76 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
-import dev.tidemark.kafka.protocol.connection.BrokerClient;
-import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
-import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.protocol.connection.Outcome;
-import java.util.ArrayList;
+import dev.tidemark.merge.delivery.Written;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Stores the pending batches of a turn. They go in rounds of one batch for each partition, so a
- * retry cannot reorder anything. A partition with a backlog gets an {@link Overlap} instead, so
- * that it is never left with nothing in flight. Nothing is stored behind a record that was refused.
- */
-final class Writes implements AutoCloseable {
-  /** Less takes hardly longer than the round that the other partitions need anyway. */
-  private static final long BACKLOG_BYTES = 1 << 20;
+/** Stores the pending batches of a turn, and lets go of each as soon as it is replicated. */
+final class Writes {
+  /** A pending batch of which these many records are not yet stored, and where its first is. */
+  private record Waiting(PendingBatch batch, long records, long offset) {}
 
-  /** Each takes two threads and their connections. */
-  private static final int MOST_OVERLAPS = 4;
+  private Writes() {}
 
-  private final BrokerClient brokerClient;
-  private final Function<BrokerClient, Appends> appends;
-  private final BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal;
-  private final BrokerClientPool spareClients;
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
-
-  /** Takes over the client. {@code seal} numbers each batch. */
-  Writes(
-      BrokerClient brokerClient,
-      BrokerClientPool spareClients,
-      Function<BrokerClient, Appends> appends,
-      BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal) {
-    this.brokerClient = brokerClient;
-    this.spareClients = spareClients;
-    this.appends = appends;
-    this.seal = seal;
-  }
-
-  /** Empties the queues, and returns what each partition has made of its batches. */
-  Map<TopicPartition, Outcome> store(
-      Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
+  /**
+   * Empties the queues, and returns what each partition has made of its batches.
+   *
+   * @param seal numbers each batch
+   */
+  static Map<TopicPartition, Outcome> store(
+      Map<TopicPartition, Deque<PendingBatch>> queues,
+      BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal,
+      Appends appends,
+      LongConsumer release) {
     queues.values().forEach(queue -> queue.forEach(PendingBatch::encodeAhead));
-    Map<TopicPartition, List<CompletableFuture<Outcome>>> overlapping = new HashMap<>();
-    for (TopicPartition partition : List.copyOf(queues.keySet())) {
-      Deque<PendingBatch> queue = requireNonNull(queues.get(partition));
-      if (overlapping.size() < MOST_OVERLAPS
-          && (queue.size() > 1 || queue.getFirst().bytes() >= BACKLOG_BYTES)) {
-        Overlap overlap = overlap(partition);
-        overlapping.put(
-            partition, queue.stream().map(batch -> overlap.add(batch, release)).toList());
-        queue.clear();
-        queues.remove(partition);
+    Map<TopicPartition, Deque<MemoryRecords>> sealed = new HashMap<>();
+    Map<TopicPartition, Deque<Waiting>> waiting = new HashMap<>();
+    queues.forEach((at, queue) -> {
+      while (!queue.isEmpty()) {
+        EncodedBatch encoded = queue.getFirst().batch();
+        sealed.computeIfAbsent(at, _ -> new ArrayDeque<>()).add(seal.apply(at, encoded));
+        waiting
+            .computeIfAbsent(at, _ -> new ArrayDeque<>())
+            .add(new Waiting(queue.remove(), encoded.records(), Long.MAX_VALUE));
       }
-    }
-    Map<TopicPartition, Outcome> outcomes = new HashMap<>();
-    while (!queues.isEmpty()) {
-      round(queues, release)
-          .forEach((at, outcome) -> {
-            outcomes.merge(at, outcome, Outcome::and);
-            Deque<PendingBatch> behind = outcome.refusal() == null ? null : queues.remove(at);
-            if (behind != null) {
-              outcomes.merge(at, leaveOut(behind, null, release), Outcome::and);
-            }
-          });
-    }
-    overlapping.forEach((at, writes) ->
-        writes.stream()
-            .map(write -> Futures.await("write to Kafka", write))
-            .forEach(outcome -> outcomes.merge(at, outcome, Outcome::and)));
+    });
+    queues.clear();
+    Map<TopicPartition, Outcome> outcomes =
+        appends.offer(sealed, (at, part) -> stored(requireNonNull(waiting.get(at)), part, release));
+    waiting.values().forEach(refused -> refused.forEach(one -> end(one.batch(), -1, release)));
     return outcomes;
   }
 
   /** Encodes the batches and hands them back, without numbers. */
   static Outcome leaveOut(
       Deque<PendingBatch> queue, @Nullable RefusedWriteException why, LongConsumer release) {
-    List<MemoryRecords> rest = new ArrayList<>();
-    for (PendingBatch batch : queue) {
-      rest.add(batch.batch().seal());
-      batch.stored(-1);
-      release.accept(batch.bytes());
-    }
+    List<MemoryRecords> rest = queue.stream().map(batch -> batch.batch().seal()).toList();
+    queue.forEach(batch -> end(batch, -1, release));
     return Outcome.leftOut(rest, why);
   }
 
-  @Override
-  public void close() {
-    threads.shutdownNow();
-    brokerClient.close();
+  private static void stored(Deque<Waiting> waiting, Written part, LongConsumer release) {
+    Waiting first = waiting.removeFirst();
+    long records = first.records() - (part.end() - part.offset());
+    long offset = Math.min(first.offset(), part.offset());
+    if (records > 0) {
+      waiting.addFirst(new Waiting(first.batch(), records, offset));
+    } else {
+      end(first.batch(), offset, release);
+    }
   }
 
-  private Overlap overlap(TopicPartition partition) {
-    return new Overlap(
-        batch -> seal.apply(partition, batch),
-        records ->
-            spareClients.use(on ->
-                requireNonNull(appends.apply(on).offer(Map.of(partition, records)).get(partition))),
-        threads);
-  }
-
-  private Map<TopicPartition, Outcome> round(
-      Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
-    List<PendingBatch> heads = queues.values().stream().map(Deque::remove).toList();
-    queues.values().removeIf(Deque::isEmpty);
-    Map<TopicPartition, MemoryRecords> records = new LinkedHashMap<>();
-    heads.forEach(
-        head -> records.put(head.partition(), seal.apply(head.partition(), head.batch())));
-    Map<TopicPartition, Outcome> outcomes = appends.apply(brokerClient).offer(records);
-    heads.forEach(head -> head.stored(requireNonNull(outcomes.get(head.partition())).offset()));
-    release.accept(heads.stream().mapToLong(PendingBatch::bytes).sum());
-    return outcomes;
+  private static void end(PendingBatch batch, long offset, LongConsumer release) {
+    batch.stored(offset);
+    release.accept(batch.bytes());
   }
 }

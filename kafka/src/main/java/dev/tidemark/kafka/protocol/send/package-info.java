@@ -2,12 +2,12 @@
  * Ordered writes on threads of their own, and the transactions around them.
  *
  * <pre>
- * Pending batches ─► Sender ─► Committer ─► Writes ─► Overlap
+ * Pending batches ─► Sender ─► Committer ─► Writes
  *                                  └─► Transactions ─► ProducerFencer
  * </pre>
  *
  * <p>A transaction's batches are numbered, so the broker drops a resend and refuses one that
- * overtakes. A commit is asked for only when all its batches are stored, and is never asked for
+ * follows a lost one. A commit is asked for only when all its batches are stored, and is never asked for
  * again after silence. No transaction begins before the last has all its markers, so a successor
  * has at most one to settle.
  */
