@@ -91,6 +91,11 @@ public interface ShardLog extends AutoCloseable {
   /** How far apart commits should be, for them to cost little beside the output that they carry. */
   int commitGapMillis();
 
+  /** How long the last commit held up the next. */
+  default long lastCommitMillis() {
+    return 0;
+  }
+
   /** How long output may stay uncommitted, with time to spare before Kafka would abort it. */
   int patienceMillis();
 

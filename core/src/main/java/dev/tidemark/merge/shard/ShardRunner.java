@@ -26,6 +26,11 @@ public final class ShardRunner implements AutoCloseable {
   private static final int PROGRESS_MILLIS = 200;
   private static final int PLAN_MILLIS = 20;
 
+  /** Output would wait behind a commit that only reports, so those get this part of the time. */
+  private static final int BARE_REPORTS_PART = 4;
+
+  private static final int LONGEST_PROGRESS_MILLIS = 1000;
+
   /** Within the second that a node gives its roles to end. */
   private static final int FINISH_MILLIS = 800;
 
@@ -271,13 +276,17 @@ public final class ShardRunner implements AutoCloseable {
                 && nowMillis >= savedMillis + BUSY_SAVE_MILLIS)
             || merger.emitted() >= savedEmitted + SAVE_AFTER_SEQS;
     boolean full = save && nowMillis >= fullMillis + SAVE_MILLIS;
-    // A saved lane does not say whether its gap has been reported, so it must have been.
-    boolean report =
-        save || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
     boolean awaited =
         commitIsOwed
             || merger.emitted() != committedEmitted
             || (nowMillis >= committedMillis + PROGRESS_MILLIS && !log.parkedTables().isEmpty());
+    long progressMillis =
+        awaited
+            ? PROGRESS_MILLIS
+            : Math.clamp(BARE_REPORTS_PART * log.lastCommitMillis(), PROGRESS_MILLIS, LONGEST_PROGRESS_MILLIS);
+    // A saved lane does not say whether its gap has been reported, so it must have been.
+    boolean report =
+        save || merger.isEventful() || (moved && nowMillis >= reportedMillis + progressMillis);
     if (!save && !report && !awaited) {
       return;
     }

@@ -345,6 +345,11 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
+  public long lastCommitMillis() {
+    return sender.lastCommitMillis();
+  }
+
+  @Override
   public int patienceMillis() {
     return patienceMillis;
   }

@@ -73,6 +73,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   private final Thread thread;
   private final Deque<Job> jobs = new ArrayDeque<>();
 
+  private volatile long lastCommitMillis;
   private long heldBytes;
   private @Nullable Throwable failure;
 
@@ -130,6 +131,11 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     return heldBytes >= bytes || !buffers.hasRoom(heldBytes);
   }
 
+  /** How long the last turn with a commit took. */
+  public long lastCommitMillis() {
+    return lastCommitMillis;
+  }
+
   /** Throws if a write or a commit has failed. */
   public synchronized void check() {
     Throwable cause = failure;
@@ -153,7 +159,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
         } else if (taken.getFirst() instanceof Interposed(Runnable action)) {
           action.run();
         } else {
-          worker.work(join(taken));
+          work(join(taken));
         }
       }
     } catch (Throwable e) {
@@ -166,6 +172,14 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     } finally {
       // Only now, as closing makes the worker fail too, which would hide the cause.
       worker.close();
+    }
+  }
+
+  private void work(Turn turn) {
+    long startNanos = System.nanoTime();
+    worker.work(turn);
+    if (turn.commits()) {
+      lastCommitMillis = (System.nanoTime() - startNanos) / 1_000_000;
     }
   }
 
