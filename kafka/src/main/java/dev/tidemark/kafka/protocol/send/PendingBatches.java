@@ -13,7 +13,7 @@ import org.apache.kafka.common.compress.Compression;
 /** One shard's records since the last hand-over to its sender, by partition. For one thread. */
 public final class PendingBatches {
   private static final int BYTES_PER_GAP_MILLI = 40 << 10;
-  private static final int BULK_GAP_MILLIS = 100;
+  private static final int BULK_GAP_MILLIS = 200;
   private static final int LONGEST_GAP_MILLIS = 250;
   private static final int GAP_MICROS_PER_PARTITION = 1000;
 
@@ -105,8 +105,8 @@ public final class PendingBatches {
     open.clear();
     openBytes = 0;
     for (PendingBatch pendingBatch : sealed) {
-      // A smaller one stays open to its neighbours, as each batch waits for replication in turn.
-      if (pendingBatch.bytes() >= batchBytes / 2 && !pendingBatch.isDeferred()) {
+      // A smaller one stays open to its neighbours, as a broker's work goes by batches.
+      if (pendingBatch.bytes() >= batchBytes / 4 && !pendingBatch.isDeferred()) {
         pendingBatch.encodeAhead();
       }
     }

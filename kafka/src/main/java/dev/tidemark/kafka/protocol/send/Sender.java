@@ -209,8 +209,9 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
       switch (job) {
         case Commit(Runnable then) -> afterCommit.add(then);
         case Interposed _ -> throw new IllegalStateException("an action is no part of a turn");
+        // A follower's fetch carries only one batch of over a megabyte, so joining stops short.
         case Write(PendingBatch pendingBatch) ->
-            enqueue(queues, pendingBatch, buffers.batchBytes());
+            enqueue(queues, pendingBatch, buffers.batchBytes() / 2);
       }
     }
     taken.clear();
