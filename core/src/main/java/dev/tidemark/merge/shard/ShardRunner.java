@@ -283,7 +283,10 @@ public final class ShardRunner implements AutoCloseable {
     long progressMillis =
         awaited
             ? PROGRESS_MILLIS
-            : Math.clamp(BARE_REPORTS_PART * log.lastCommitMillis(), PROGRESS_MILLIS, LONGEST_PROGRESS_MILLIS);
+            : Math.clamp(
+                BARE_REPORTS_PART * log.lastCommitMillis(),
+                PROGRESS_MILLIS,
+                LONGEST_PROGRESS_MILLIS);
     // A saved lane does not say whether its gap has been reported, so it must have been.
     boolean report =
         save || merger.isEventful() || (moved && nowMillis >= reportedMillis + progressMillis);

@@ -109,9 +109,7 @@ public final class KafkaShardLog implements ShardLog {
       var upkeep = new ShardTopics(topics, tables, this::captures);
       elections = new Elections(brokerClient, partition(Topic.CHECKPOINTS));
       var intents = new Intents(brokerClient, this::committedEnd, this::storeIntent);
-      transaction =
-          new OpenTransaction(
-              brokerClient, transactions, upkeep, elections, intents);
+      transaction = new OpenTransaction(brokerClient, transactions, upkeep, elections, intents);
       delivery =
           new Delivery<>(
               new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports));

@@ -40,7 +40,8 @@ final class ShardTopics implements OpenTransaction.Upkeep {
 
   @Override
   public void mend(Set<String> names) {
-    if (topics.areUnvetted(names, () -> ownedWith(names)) && topics.areUnvetted(names, tables::ownedTopics)) {
+    if (topics.areUnvetted(names, () -> ownedWith(names))
+        && topics.areUnvetted(names, tables::ownedTopics)) {
       topics.compaction().expect(written.get());
       tables.review();
     }

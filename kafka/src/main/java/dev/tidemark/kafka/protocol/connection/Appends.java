@@ -3,7 +3,6 @@ package dev.tidemark.kafka.protocol.connection;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.RefusedWriteException;
-import dev.tidemark.kafka.protocol.batch.BatchSplitter;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.merge.delivery.Written;
 import java.util.ArrayDeque;
@@ -30,8 +29,8 @@ import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes batches to some partitions, and waits until all in-sync replicas have them. A
- * batch that a topic refuses is sent in parts, until they pass or one record is to blame.
+ * Writes batches to some partitions, and waits until all in-sync replicas have them. A batch that a
+ * topic refuses is sent in parts, until they pass or one record is to blame.
  */
 public final class Appends {
   /** Far below the 100 MB that a stock broker takes. A larger batch travels alone. */

@@ -88,7 +88,8 @@ public final class OpenTransaction implements AutoCloseable {
     Map<TopicPartition, Long> electedBefore =
         queues.keySet().stream().collect(Collectors.toMap(at -> at, elections::of));
     var appends = new Appends(brokerClient, transactions.id(), upkeep::recreate);
-    Map<TopicPartition, Outcome> sent = Writes.store(queues, transactions::number, appends, release);
+    Map<TopicPartition, Outcome> sent =
+        Writes.store(queues, transactions::number, appends, release);
     requireFit(
         sent.keySet().stream()
             .filter(at -> !fresh.contains(at) && requireNonNull(sent.get(at)).offset() == 0)

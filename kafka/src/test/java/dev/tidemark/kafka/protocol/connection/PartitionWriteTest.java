@@ -101,8 +101,7 @@ class PartitionWriteTest {
       write.sent();
       drawFault();
       Batch sent = of(write.next());
-      List<Batch> known =
-          log.stream().filter(one -> one.sequence() != FOREIGN).toList().reversed();
+      List<Batch> known = log.stream().filter(one -> one.sequence() != FOREIGN).toList().reversed();
       Batch stored =
           known.stream()
               .limit(5)
@@ -148,7 +147,10 @@ class PartitionWriteTest {
     }
 
     private Batch of(MemoryRecords part) {
-      return new Batch(part.firstBatch().baseSequence() - forgottenRecords, part.firstBatch().countOrNull(), end());
+      return new Batch(
+          part.firstBatch().baseSequence() - forgottenRecords,
+          part.firstBatch().countOrNull(),
+          end());
     }
 
     private int end() {
