@@ -90,7 +90,10 @@ record Columns(Shape wanted, Description description, List<Column> secrets) {
       Passage passage = gates.define(all(), Occasion.Logged.ARRIVAL);
       String refusal =
           description instanceof Description.Refused refused ? refused.reason() : passage.refusal();
-      return log -> log.arrived(new Arrival(shape(passage.denied()), List.of(), past, refusal));
+      // Some are large enough for several lanes.
+      long bytes = all().relation() % 4 * 128_000_000;
+      return log ->
+          log.arrived(new Arrival(shape(passage.denied()), List.of(), past, refusal, bytes));
     });
   }
 
