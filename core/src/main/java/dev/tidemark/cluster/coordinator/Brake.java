@@ -119,6 +119,7 @@ public final class Brake {
    */
   void makeRoom(long nowMillis) {
     if (besideWriters(nowMillis)) {
+      strain.doubtUsual();
       staleMillis = nowMillis + SETTLE_MILLIS;
     }
   }

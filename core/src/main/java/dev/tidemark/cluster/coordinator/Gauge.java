@@ -61,6 +61,11 @@ final class Gauge {
     return usual.value();
   }
 
+  /** The usual value counts as a single round, so the next control period all but replaces it. */
+  void doubtUsual() {
+    usual = new Mean(usual.value(), Math.min(1, usual.rounds()));
+  }
+
   void setSlack(double slack) {
     this.slack = slack;
   }

@@ -106,6 +106,10 @@ public final class Strain {
     skipRound(copying);
   }
 
+  void doubtUsual() {
+    writes.doubtUsual();
+  }
+
   boolean rising() {
     return any(Gauge::rising);
   }

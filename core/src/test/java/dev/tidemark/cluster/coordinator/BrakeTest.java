@@ -71,6 +71,23 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void soIsOneWhoseWritesSlowALittleAsItsTablesArePublished() {
+    writeMillis = _ -> 2;
+    rest(10);
+    writeMillis = whileStarting(_ -> 2.5);
+    assertThat(mean(copy(30))).isGreaterThan(0.6 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void harmThatTheCopyDoesMeanwhileIsFoundAllTheSame() {
+    writeMillis = _ -> 2;
+    rest(10);
+    writeMillis = whileStarting(rate -> rate > 100 ? 5 : 2);
+    copy(20);
+    assertThat(share(copy(60), rate -> rate > 100)).isZero();
+  }
+
+  @RepeatedTest(SEEDS)
   void theRateSettlesWhereWritesBeginToSlow() {
     writeMillis = rate -> 2 + rate / 1000;
     rest(30);
@@ -349,6 +366,13 @@ class BrakeTest {
     commitMillis = rate -> rate > 10 ? 50 : 1;
     copy(40);
     assertThat(mean(copy(120))).isBetween(4.0, 16.0);
+  }
+
+  private DoubleUnaryOperator whileStarting(DoubleUnaryOperator millis) {
+    return rate -> {
+      brake.makeRoom(nowMillis);
+      return millis.applyAsDouble(rate);
+    };
   }
 
   private void rest(int seconds) {
