@@ -266,6 +266,9 @@ public final class TableTopicSet {
 
   /** Returns why, for each that is the pipeline's own and could not be mended. */
   private Map<String, String> vet(List<NewTopic> existing, Map<String, TopicDescription> found) {
+    if (found.isEmpty()) {
+      return Map.of();
+    }
     Set<String> foreign = foreign(found.values(), Set.of(), this::ownedTopics);
     Map<String, Uuid> ownedTopics = catalog.ownedTopics();
     List<NewTopic> unfit =

@@ -34,7 +34,9 @@ import java.util.stream.IntStream;
 public final class TableReconciler implements AutoCloseable {
   public static final long INTERVAL_MILLIS = 200;
   private static final long LIST_MILLIS = 1000;
-  private static final int BATCH_TABLES = 250;
+
+  /** Each batch waits for four replicated writes to the catalog, and a dozen reads of it. */
+  private static final int BATCH_TABLES = 500;
 
   /** Of many tables, so many of the largest are started before any other is looked at. */
   private static final int FIRST_TABLES = 25;

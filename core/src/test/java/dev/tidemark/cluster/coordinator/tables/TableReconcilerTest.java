@@ -206,7 +206,7 @@ class TableReconcilerTest {
     assertThat(waits[0]).isZero();
     settle();
 
-    for (int table = 1; table <= 500; table++) {
+    for (int table = 1; table <= 600; table++) {
       world.create("t" + table, table);
     }
     keeper.step(nowMillis += 1000, () -> waits[0]++);
