@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  */
 final class LagShare {
   /** Less would be lost in the noise of the delay, and the shard would never speed up. */
-  private static final double LEAST_SHARE = 0.3;
+  private static final double LEAST_SHARE = 0.5;
 
   private LagShare() {}
 
@@ -23,6 +23,11 @@ final class LagShare {
 
   static boolean isAlone(ProgressView progress, int shard, int shards) {
     return IntStream.range(0, shards).allMatch(one -> one == shard || rowsLeft(progress, one) == 0);
+  }
+
+  /** Those of the tables that have a topic of their own. */
+  static long partitions(ProgressView progress, int shards) {
+    return progress.allLanes(shards).filter(lane -> !lane.placement().shared()).count();
   }
 
   /** Of the shard's lane that has the most. */
