@@ -64,9 +64,27 @@ may also lose the margin of the tail that marks' commits show without the copy, 
 default margin. The price is that the p99 of a calm second can double or triple while that of the whole copy hardly moves, so the trial reports both.
 
 ## Starting tables
-Publishing goes on through control periods, so it would pass for the source's own strain. The copy therefore stays at its least rate meanwhile,
-which costs about 20 s for 4,000 tables. On a source with little room, publishing alone put the writers 0.9 s behind, so it also waits between
+Publishing goes on through control periods, so it would pass for the source's own strain. Up to 0.5.0 the copy therefore stayed at its least rate meanwhile,
+which cost about 20 s for 4,000 tables. On a source with little room, publishing alone put the writers 0.9 s behind, so it also waits between
 batches while writes take twice the usual. Making it wait in every control period was not built, as a start would then take over twice as long.
+
+## A quick start
+That least rate, and doubling only every 6 s, meant over a minute before a source with room was read at 300 MB/s. The rate now doubles in three rounds until the first cut, also while tables start.
+
+| first cut beside writers | in `BrakeTest` |
+|---|---|
+| By 28%, like the others | The overshoot needs a second cut, and one seed harmed writers for 1% of the time. |
+| By half | One seed used 123 of 200 MB/s. |
+| By 40% (chosen) | Both hold. |
+
+`trial --rows 20000000 --rate 30000 --source-cores 12 --control-seconds 6` then ran twice on 32 idle cores. Neither run was checked.
+
+- In one, the cap was 172 MiB/s after 13 s, and all tables were live after 53.8 s. A typical second's p99 was 3.7 ms before the nodes, 12.9 during the copy and 8.2 while they followed.
+  The whole copy's p99 was 54 ms, against 7.8. **So the margin is not kept.** But the control periods were too short to hold a checkpoint, and 5 s in which the copy stood still had a p99 of 60 ms.
+- In the other, the cap stayed at 10 MiB/s for 20 s. Publishing had slowed the writes, each control period moved the usual only a little, and so the next one followed at once. The p99 reached 76 ms with the copy at that rate.
+
+So while tables start, the usual now counts as one round, and a control period all but replaces it. Doing so whenever strain outlasts a control period let noise
+raise the usual: the model settled at up to 337 MB/s, where 200 is the margin.
 
 ## The lever
 Only the rate. [The first brake](postgresql-writers-latency.md) found that a cap alone left the tail high, as eleven reads filled
@@ -136,8 +154,8 @@ When a sign has been too high for longer than its noise explains, which is 0.75 
 | The sign falls, and rises again with the copy. | It cuts the rate by 28%, or by half if that keeps happening, but never below 4 MiB/s. Beside writers, the rate then stays down for six minutes from the first such cut. With none, it makes the cut up in about 40 s. |
 
 While the application writes, a copy begins with a control period and has another each minute, or sooner if writes become much
-faster than the usual. It starts at 8 MiB/s and can double every 6 s, but stays near 4 MiB/s while many tables are being started.
-Those are started 200 at a time, with a wait of up to 3 s between batches while writes take twice the usual.
+faster than the usual. It starts at 8 MiB/s and can double each second until its first cut, and every 6 s after it.
+Tables are started 500 at a time, with a wait of up to 3 s between batches while writes take twice the usual.
 The copy also pauses, for up to seven seconds, while a checkpoint forces its files to disk. Only a superuser or a member of
 `pg_read_all_stats` can see that moment, and for any other role the copy stops about a second later, when writes have slowed.
 A source with no writers and no strain is not capped. Reads only wait, and are never ended.

@@ -1,0 +1,33 @@
+# A long way, or the copy's own queue
+
+## The problem
+A shard allows more chunks while they wait little longer than with nothing queued. It [put at most 1 s down to the way](lag-under-load.md), as shards otherwise build on each other's queues.
+But with 4,000 topics, a shard's only chunk counted as 1.3 to 1.4 s on 32 idle cores. On 22 machines, beside 60,000 writes/s, the copy ran at 90 MB/s with its readers idle 97% of the time.
+
+## Options
+| option | verdict |
+|---|---|
+| Take the way as 2 s always | The fastest, below. But its lag reached 4.4 s on idle hardware, and it would triple the queue before a slow Kafka. |
+| All shards drain at one moment, and measure the way then | Exact, but it needs messages between all planners, and costs seconds each time. Not built. |
+| Each shard tries more chunks, and sees whether its wait grows | One of many shards hardly moves the common queue. Not built. |
+| **Little's law over the whole pipeline (chosen)** | The rate in `progress` times the wait is what all shards have on their way. Up to 12 MiB a shard, the wait counts as the way, and at most 2.3 s. If Kafka binds, the rate stays as the queue grows, so the way cannot grow with it. |
+| **A least way by the number of partitions (chosen too)** | It is 1.4 s from 4,000 on. Measuring takes eight chunks, and a first copy's way grows faster than that. |
+
+The least share of the allowed lag also rose from 0.3 to 0.5.
+
+## Figures
+`trial --rows 20000000` on 32 idle cores, in turns, at 09415352. The second column replaced the measured way by 2 s. A time limit ended every run before its check had ended, and four before the last table was live.
+
+| | way of at most 1 s | way of 2 s |
+|---|---|---|
+| Idle source: millions of rows after 20 s, of 23.7 | 4.5, 9.5 | 8.2, 12.3 |
+| Seconds until all were live | not reached, over 41 | over 36, 34.8 |
+| Worst lag, s | 1.9, 2.3 | 3.9, 3.9 |
+| `--rate 30000 --source-cores 12`: seconds | over 53, held by [the brake](brake.md#a-quick-start) | 53.8 |
+| Worst lag, s | 2.3 | 4.4 |
+
+The chosen rule aims between those two in the trial. Its use of Little's law is tested by a model in `InFlightLimitTest`.
+
+## What is left
+- Where a commit takes over 3.3 s by itself, the copy still crawls, as any chunk would add to a lag that is near the promise.
+- Before a Kafka so slow that the fewest chunks are a queue, the aim can now be 3.3 s, where it was 2. The first chunks of all shards still come at once.
