@@ -16,7 +16,7 @@ These are single runs of `trial --rows 8000000` with async-profiler, on 18 cores
 | The coordinator spent about half of its time on the catalog: four replicated writes and a dozen reads for each batch. | A batch has 500 tables. That share is now under a third. |
 | The relay spent a third of its CPU time on reflection, to check the triggers' messages. | It looks the fields up once. |
 
-The changes were not timed one by one. With the second, third, fourth and last, the brokers' CPU time fell from 47 to 35 s for each million rows.
+The changes were not timed one by one. With the second, third, fourth and last, and [more chunks in flight](long-way.md), the brokers' CPU time fell from 47 to 35 s for each million rows.
 On 32 idle cores, with all but the larger batch, the first table started after 5.9 to 7.3 s and the last after 32 to 36 s.
 
 ### Indexes
@@ -37,6 +37,6 @@ successor's gates. A read that began after a commit is as good for that commit a
 
 ## What is left
 - A pipeline with excluded columns still reads the catalog for each transaction that publishes tables.
-- About 40% of the brokers' CPU time is fetches that visit every partition. They took 7 cores while the last table was being copied.
+- Over a third of the brokers' CPU time is fetches that visit every partition. They took 7 cores while the last table was being copied.
 - Publishing takes 1.9 ms a table and describing it twice 1.1 ms, on one connection.
 - Idle tables still cost the nodes polls, reports and checkpoints.
