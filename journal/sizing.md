@@ -7,6 +7,7 @@ At default settings a table had one partition and a pipeline had 8 shards, whate
 ## The rule
 
 - **Shards:** one for each 8 GB, rounded up to a power of two, from 8 to 128. So 400 GB gets 64, which at 2.1 GB/s is 33 MB/s each.
+  There are no more than the readers, rounded likewise, and no more than one for each 6 MB of the coordinator's heap.
 - **Partitions:** twice as many as shards should be busy at once. A table gets its share of those by bytes, rounded up, with at least 128 MB in each.
   So 4 GB alone gets 16, 6 TB of 30 gets 52, and any number of tables add at most 256.
 - A table that arrives with rows is placed by the relay, which has no list. The trigger's message has its size, and the shards stand for the database's.
@@ -28,6 +29,9 @@ At default settings a table had one partition and a pipeline had 8 shards, whate
 
 ## What it broke
 
+- **Size alone was a wrong guess.** It gave 128 shards to any database over 512 GB, also on one node and one broker. There, 500 writes/s cost the node 2.2 cores and the broker 3.2, with a median lag of 1 s (one run, on a busy machine).
+  A node of 256 MB ran out of memory in the copy. Idle, it held 145 MB, of which about 60 were each shard's clients' lists of all shards' partitions.
+  Those lists still grow with the square of the shards: to thin them, a client would have to tell a partition that it left out from one that is gone. The two caps make that needless, and the default 16 connections allow 16 shards.
 - **The count no longer follows from the config.** If Kafka is restored to before a table's first capture, the table can come back with fewer lanes, and nothing truncates the others.
   No record survives from which to choose the same count. So the client empties such lanes, and docs/formats.md has the rule for other consumers.
 - The sample mirror in docs/formats.md cleared the whole table at each lane's truncate.

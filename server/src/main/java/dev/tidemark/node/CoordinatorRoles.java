@@ -52,7 +52,12 @@ final class CoordinatorRoles {
     this.config = config;
     restarter = new Restarter(config);
     growth = new Growth(config, self, pipeline, pipeline::prepareShards);
-    firstShards = new FirstShards(config, pipeline.catalog(), growth::want);
+    firstShards =
+        new FirstShards(
+            config,
+            pipeline.catalog(),
+            MemoryBudgets.shardsThatFit(Runtime.getRuntime().maxMemory()),
+            growth::want);
     this.pipeline = pipeline;
     this.gate = gate;
     this.coordinatorState = coordinatorState;

@@ -12,6 +12,7 @@ record MemoryBudgets(long heapBytes, int shards) {
   private static final long SMALLEST_BYTES = 256 << 10;
   private static final long LARGEST_SHARD_BYTES = 256 << 20;
   private static final long CRAMPED_BELOW_BYTES = 100 << 20;
+  private static final long HEAP_BYTES_PER_BUSY_SHARD = 6 << 20;
   private static final long HEAP_BYTES_PER_READ = 56 << 20;
 
   /** Each shard has clients of its own, and each of those knows all shards' partitions. */
@@ -19,7 +20,8 @@ record MemoryBudgets(long heapBytes, int shards) {
 
   /**
    * Throws unless the heap holds every shard, as it must when the other nodes are gone. No number
-   * that follows from the data is refused, as a heap that is enough for every role holds it.
+   * that follows from the data is refused, as the node that chose it holds it, and smaller ones can
+   * share it.
    */
   void check() {
     long neededBytes = HEAP_BYTES_PER_PAIR_OF_SHARDS * shards * shards;
@@ -30,6 +32,11 @@ record MemoryBudgets(long heapBytes, int shards) {
           "a heap of %d MB is too small for %d shards; give the node %d MB, or choose fewer shards before the pipeline first starts"
               .formatted(heapBytes >> 20, shards, advisedMegabytes));
     }
+  }
+
+  /** A power of two, with room for all of them to copy at once. */
+  static int shardsThatFit(long heapBytes) {
+    return (int) Long.highestOneBit(heapBytes / HEAP_BYTES_PER_BUSY_SHARD);
   }
 
   long shardBytes() {

@@ -36,7 +36,7 @@ class ForecastIT extends OnGuardedKafka {
             "First copy of 1000.0 GiB in 2 tables: roughly 3 h 58 min",
             "bound by the brokers' replication",
             "about 1.4 TiB in Kafka as json, counting 3 replicas",
-            "128 shards, and several partitions for 2 tables; public.giant gets",
+            "16 shards, and several partitions for 2 tables; public.giant gets",
             "roughly 119 min with 6 brokers, and 4 cores on the nodes",
             "replica.socket.receive.buffer.bytes=-1 and num.replica.fetchers=4")
         .doesNotContain("public.small", "ends after");

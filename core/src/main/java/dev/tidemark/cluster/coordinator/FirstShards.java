@@ -22,12 +22,15 @@ public final class FirstShards {
 
   private final Config config;
   private final Catalog catalog;
+  private final int most;
   private final IntConsumer grow;
   private boolean chosen;
   private int wanted;
   private long deadlineMillis;
 
-  public FirstShards(Config config, Catalog catalog, IntConsumer grow) {
+  /** {@code most} is how many a node like this one could hold by itself. */
+  public FirstShards(Config config, Catalog catalog, int most, IntConsumer grow) {
+    this.most = most;
     this.config = config;
     this.catalog = catalog;
     this.grow = grow;
@@ -36,9 +39,8 @@ public final class FirstShards {
   /** Whether the tables may be placed on so many shards. */
   public boolean allow(int shards, Session session, long nowMillis) {
     if (!chosen && !config.shardsAreSet() && Sizing.isDue(catalog)) {
-      wanted =
-          Sizing.shards(
-              config, session.list().stream().filter(one -> config.includes(one.name())).toList());
+      var included = session.list().stream().filter(one -> config.includes(one.name())).toList();
+      wanted = Math.min(most, Sizing.shards(config, included));
       deadlineMillis = nowMillis + PATIENCE_MILLIS;
       grow.accept(wanted);
     }

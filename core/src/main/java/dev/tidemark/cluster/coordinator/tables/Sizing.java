@@ -7,6 +7,7 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session.Listing;
+import dev.tidemark.source.Source;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -84,14 +85,24 @@ public final class Sizing {
     return catalog.binding().map(bound -> bound.history().sized()).orElse(true);
   }
 
-  /** Those of a new pipeline with these tables. */
+  /**
+   * Those of a new pipeline with these tables. Each costs commits for good, and speeds the copy up
+   * only if there is a reader to feed it.
+   */
   public static int shards(Config config, Collection<Listing> included) {
-    return config.shardsAreSet() ? config.shards() : shardsFor(bytes(included));
+    return config.shardsAreSet()
+        ? config.shards()
+        : Math.min(
+            shardsFor(bytes(included)),
+            rounded(Source.readerConnections(config.source().maxConnections())));
   }
 
   private static int shardsFor(long bytes) {
-    int needed = Math.clamp(Math.ceilDiv(bytes, BYTES_PER_SHARD), LEAST_SHARDS, MOST_SHARDS);
-    return Integer.highestOneBit(2 * needed - 1);
+    return rounded(Math.ceilDiv(bytes, BYTES_PER_SHARD));
+  }
+
+  private static int rounded(long shards) {
+    return Integer.highestOneBit(2 * Math.clamp(shards, LEAST_SHARDS, MOST_SHARDS) - 1);
   }
 
   public int lanes(Listing table) {

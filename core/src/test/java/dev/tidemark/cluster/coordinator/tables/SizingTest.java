@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SizingTest {
   private static final long MB = 1_000_000;
   private static final long GB = 1000 * MB;
+  private static final String WIDE = "source.max_connections = 200";
   private static final TableName ROOT = new TableName("public", "root");
 
   @ParameterizedTest
@@ -23,7 +24,8 @@ class SizingTest {
   void shardsFollowTheDatabaseUnlessTheyAreSet(long gigabytes, int shards) {
     List<Listing> tables = List.of(table("t", gigabytes * GB));
 
-    assertThat(Sizing.shards(config(""), tables)).isEqualTo(shards);
+    assertThat(Sizing.shards(config(WIDE), tables)).isEqualTo(shards);
+    assertThat(Sizing.shards(config(""), tables)).isEqualTo(Math.min(16, shards));
     assertThat(Sizing.shards(config("shards = 3"), tables)).isEqualTo(3);
   }
 
@@ -32,7 +34,7 @@ class SizingTest {
     List<Listing> tables = new ArrayList<>(List.of(table("giant", 6000 * GB)));
     IntStream.range(0, 4000).forEach(index -> tables.add(table("t" + index, 6 * GB)));
 
-    assertThat(lanes("", tables).stream().distinct()).containsExactly(52, 1);
+    assertThat(lanes(WIDE, tables).stream().distinct()).containsExactly(52, 1);
   }
 
   @ParameterizedTest
