@@ -10,8 +10,8 @@ But with 4,000 topics, a shard's only chunk counted as 1.3 to 1.4 s on 32 idle c
 | Take the way as 2 s always | The fastest, below. But its lag reached 4.4 s on idle hardware, and it would triple the queue before a slow Kafka. |
 | All shards drain at one moment, and measure the way then | Exact, but it needs messages between all planners, and costs seconds each time. Not built. |
 | Each shard tries more chunks, and sees whether its wait grows | One of many shards hardly moves the common queue. Not built. |
-| **Little's law over the whole pipeline (chosen)** | The rate in `progress` times the wait is what all shards have on their way. Up to 12 MiB a shard, the wait counts as the way, and at most 2.3 s. If Kafka binds, the rate stays as the queue grows, so the way cannot grow with it. |
-| **A least way by the number of partitions (chosen too)** | It is 1.4 s from 4,000 on. Measuring takes eight chunks, and a first copy's way grows faster than that. |
+| Little's law over the whole pipeline (5035c29d, taken out again) | The rate in `progress` times the wait is what all shards have on their way. Up to 12 MiB a shard, the wait counts as the way, and at most 2.3 s. If Kafka binds, the rate stays as the queue grows, so the way cannot grow with it. That held in a model, and failed on machines. |
+| **A least way by the number of partitions (chosen)** | It is 1.2 s from 4,000 on. Measuring takes eight chunks, and a first copy's way grows faster than that. |
 
 The least share of the allowed lag also rose from 0.3 to 0.5.
 
@@ -26,8 +26,13 @@ The least share of the allowed lag also rose from 0.3 to 0.5.
 | `--rate 30000 --source-cores 12`: seconds | over 53, held by [the brake](brake.md#a-quick-start) | 53.8 |
 | Worst lag, s | 2.3 | 4.4 |
 
-The chosen rule aims between those two in the trial. Its use of Little's law is tested by a model in `InFlightLimitTest`.
+The chosen rule aims at 1.7 to 2.2 s, which is between those two.
+
+Little's law ran once, on 10 nodes and 12 brokers with large socket buffers, beside 60,000 writes/s. It gave 101 to 219 MB/s on nodes that had just started, where the old rule had given 240 to 257 on warm ones.
+Lag reached 5.7 and 6.0 s, against 3.8. Our guess that idle readers meant unused room was wrong: with stock buffers, even `added_lag_ms = 8000` gave only 100 to 147 MB/s.
+The worst lag was again twice the usual one, so no aim much above 2.3 s keeps the promise, whatever the way.
 
 ## What is left
-- Where a commit takes over 3.3 s by itself, the copy still crawls, as any chunk would add to a lag that is near the promise.
-- Before a Kafka so slow that the fewest chunks are a queue, the aim can now be 3.3 s, where it was 2. The first chunks of all shards still come at once.
+- Where a commit takes over 2.5 s by itself, the copy still crawls.
+- The first chunks of all shards still come at once.
+- After one long wait the allowance needs 15 s to come back.

@@ -36,20 +36,9 @@ final class InFlightLimit {
    * 4,000 that takes this long on stock brokers, with hardly a chunk queued. Measuring could not
    * keep up with it, as the way grows while a first copy's topics are made.
    */
-  private static final double CROWDED_WAY_MILLIS = 1400;
+  private static final double CROWDED_WAY_MILLIS = 1200;
 
   private static final double CROWD_PARTITIONS = 4000;
-
-  /**
-   * By Little's law, the rate times the wait is what a shard has on its way. While that is less
-   * than this for the average shard, even a longer wait is put down to the way.
-   */
-  private static final double FEW_BYTES = 3 * LEAST_BYTES;
-
-  /** Such a way and the lag that is added by default stay under this, so near to the promise. */
-  private static final double LONGEST_AIM_MILLIS = 3300;
-
-  private static final int USUALLY_ADDED_MILLIS = 1000;
 
   /** Short enough to go unnoticed after an outage, which makes every chunk wait. */
   private static final long LONGEST_STEP_MILLIS = 2000;
@@ -69,7 +58,6 @@ final class InFlightLimit {
   private double recentMillis;
   private double unqueuedMillis = LONGEST_WAY_MILLIS;
   private double leastWayMillis;
-  private double provenWayMillis;
   private double share = 1;
   private int used = Integer.MAX_VALUE;
   private boolean met;
@@ -94,14 +82,6 @@ final class InFlightLimit {
   /** Sets how many partitions the pipeline's tables have. */
   void setPartitions(long partitions) {
     leastWayMillis = CROWDED_WAY_MILLIS * Math.min(1, Math.sqrt(partitions / CROWD_PARTITIONS));
-  }
-
-  /** Sets how fast the pipeline's shards copy, on average. */
-  void setShardRate(double bytesPerSecond) {
-    provenWayMillis =
-        Math.min(
-            1000 * FEW_BYTES / bytesPerSecond,
-            LONGEST_AIM_MILLIS - Math.min(addedLagMillis, USUALLY_ADDED_MILLIS));
   }
 
   /** Sets whether this is the only shard that copies. */
@@ -155,12 +135,12 @@ final class InFlightLimit {
     // A table's first read is often empty, and alone it would pass for a way that takes no time.
     if (merged >= AVERAGED) {
       // The fewest chunks make no queue of their own, so the way is measured afresh.
-      double plausibleMillis = Math.max(provenWayMillis, chunks <= fewest ? LONGEST_WAY_MILLIS : 0);
-      unqueuedMillis = Math.min(recentMillis, Math.max(unqueuedMillis, plausibleMillis));
+      unqueuedMillis =
+          Math.min(recentMillis, chunks <= fewest ? LONGEST_WAY_MILLIS : unqueuedMillis);
     }
     rest(waitedMillis);
     // It may fall three times as fast as it rises, so a wait far over the aim ends within a round.
-    double queuedMillis = waitedMillis - wayMillis();
+    double queuedMillis = waitedMillis - Math.max(unqueuedMillis, leastWayMillis);
     double room = Math.clamp(1 - queuedMillis / (share * addedLagMillis), -3, 1);
     met |= room < 0;
     if (room > 0 && (chunks > 2.0 * used || lastRestMillis > 0)) {
@@ -172,15 +152,8 @@ final class InFlightLimit {
     chunks = Math.clamp(chunks + (met ? room / 3 : room), fewest, ceiling);
   }
 
-  private double wayMillis() {
-    return Math.max(unqueuedMillis, leastWayMillis);
-  }
-
   private void rest(long waitedMillis) {
-    double excessMillis =
-        waitedMillis
-            - Math.max(
-                LONGEST_WAY_MILLIS + 1.5 * addedLagMillis, wayMillis() + 1.2 * addedLagMillis);
+    double excessMillis = waitedMillis - LONGEST_WAY_MILLIS - 1.5 * addedLagMillis;
     double millis = REST_MEMORY * lastRestMillis + Math.min(excessMillis, LONGEST_STEP_MILLIS);
     lastRestMillis = chunks <= fewest ? Math.max(0, (long) millis) : 0;
     restMillis = Math.max(restMillis, (long) millis);

@@ -58,7 +58,6 @@ public final class Planner implements Planning {
   private final Map<String, Long> sequences = new HashMap<>();
   private Map<TableName, TablePlan> tables = new LinkedHashMap<>();
   private OptionalLong startedMillis = OptionalLong.empty();
-  private CopyRate rate = new CopyRate();
   private InFlightLimit pace;
   private long passMillis;
   private long restEndMillis = Long.MIN_VALUE;
@@ -112,7 +111,6 @@ public final class Planner implements Planning {
       nextShareMillis = nowMillis + SHARE_MILLIS;
       pace.setShare(LagShare.share(progress, shard, dispatcher.shards()));
       pace.setPartitions(LagShare.partitions(progress, dispatcher.shards()));
-      pace.setShardRate(rate.look(progress.reports(dispatcher.shards()).toList(), nowMillis));
       pace.setAlone(LagShare.isAlone(progress, shard, dispatcher.shards()));
     }
     Optional<TablePlan> next = scanner();
@@ -163,7 +161,6 @@ public final class Planner implements Planning {
   private void see(Collection<CopyView> copies, long pos) {
     Map<TableName, TablePlan> gone = tables;
     if (gone.isEmpty()) {
-      rate = new CopyRate();
       pace = new InFlightLimit(addedLagMillis, chunkBytes);
     }
     tables = new LinkedHashMap<>();

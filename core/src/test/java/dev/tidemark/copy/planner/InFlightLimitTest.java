@@ -53,31 +53,12 @@ class InFlightLimitTest {
   }
 
   @Test
+  @KnownIssue(
+      "a copy crawls while Kafka takes seconds to answer, even if the copy is not the cause")
   void alsoFromThreeSecondsOfIt() {
     InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
     settle(pace, 10_000, 50);
-    share(List.of(pace), 0, 3_000);
-    assertThat(pace.chunks(MOST)).isGreaterThan(MOST / 2);
-  }
-
-  @Test
-  @KnownIssue("a copy crawls while Kafka takes over 3 s to commit, even if it is not the cause")
-  void andFromFour() {
-    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
-    share(List.of(pace), 0, 4_000);
-    assertThat(pace.chunks(MOST)).isGreaterThan(MOST / 2);
-  }
-
-  @Test
-  void manyShardsFillALongWayTogether() {
-    List<InFlightLimit> shards = unequalShards();
-    assertThat(share(shards, 1, 2_500)).isLessThan(3_400);
-    assertThat(shards.stream().mapToInt(shard -> shard.chunks(MOST)).sum()).isGreaterThan(400);
-  }
-
-  @Test
-  void theirOwnQueueDoesNotPassForSuchLag() {
-    assertThat(share(unequalShards(), 40, 300)).isLessThan(2_400);
+    assertThat(settle(pace, 10_000, 3_000)).isGreaterThan(MOST / 2);
   }
 
   @Test
@@ -241,26 +222,6 @@ class InFlightLimitTest {
 
     pace.merged(60_000);
     assertThat(pace.takeRestMillis()).isEqualTo(2_000);
-  }
-
-  private static List<InFlightLimit> unequalShards() {
-    List<InFlightLimit> shards =
-        Stream.generate(() -> new InFlightLimit(1_000, CHUNK_BYTES)).limit(8).toList();
-    shards.subList(0, 4).forEach(shard -> shard.setShare(0.5));
-    return shards;
-  }
-
-  /** All chunks wait in one queue, and each shard sees the rate of all. Returns the last wait. */
-  private static long share(List<InFlightLimit> shards, long chunkMillis, long unqueuedMillis) {
-    long waitMillis = 0;
-    for (int chunk = 0; chunk < 20_000; chunk++) {
-      int all = shards.stream().mapToInt(shard -> shard.chunks(MOST)).sum();
-      waitMillis = unqueuedMillis + chunkMillis * all;
-      InFlightLimit shard = shards.get(chunk % shards.size());
-      shard.setShardRate(1000.0 * all * CHUNK_BYTES / waitMillis / shards.size());
-      shard.merged(waitMillis);
-    }
-    return waitMillis;
   }
 
   /** Each chunk waits for all the others that are allowed. */
