@@ -139,6 +139,7 @@ public final class Fixtures {
         null,
         false,
         false,
+        null,
         null);
   }
 

@@ -12,6 +12,7 @@ import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.Shards;
+import dev.tidemark.model.table.Debut;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Primary;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Notices that the source no longer has the log that the journal was made from, because it was
@@ -57,6 +59,10 @@ final class RestoreDetector {
 
   private static final Halt RESTORED =
       Halt.ofAll("the source was restored, and lacks transactions that were captured");
+
+  private static final Halt UNDONE_TABLE =
+      Halt.ofAll(
+          "a failover may have undone a table that has since been dropped, and whose rows were kept");
 
   private final List<Head> heads = new ArrayList<>();
 
@@ -141,6 +147,9 @@ final class RestoreDetector {
       throw halt(binding.with(tail.identity()), loss.get());
     }
     undone = heads.stream().filter(head -> head.forkPos(tail) != 0).toList();
+    if (!undone.isEmpty() && forgottenDebuts().anyMatch(debut -> isUndone(debut, tail))) {
+      throw halt(binding, UNDONE_TABLE);
+    }
     heads.stream()
         .filter(head -> head.pos() > tail.start() && head.forkPos(tail) == 0)
         .forEach(head -> expectedStamps.put(head.pos(), head.stamp()));
@@ -154,6 +163,21 @@ final class RestoreDetector {
       provedPos = predatesEpoch ? NOTHING_PROVED : confirmedPos(tail);
     }
     return revise(binding, address, tail, binding.boot(), binding.provedPos());
+  }
+
+  /** No lane is left to ask about these tables' rows, and only a new epoch brings one back. */
+  private Stream<Debut> forgottenDebuts() {
+    // A tombstone comes before its lanes' last reports, and is archived after them.
+    return Stream.concat(
+        catalog.tombstones().values().stream().flatMap(dead -> Stream.ofNullable(dead.debut())),
+        catalog.endings().stream()
+            .flatMap(last -> last.lanes().stream())
+            .flatMap(lane -> Stream.ofNullable(lane.debut())));
+  }
+
+  private boolean isUndone(Debut debut, LogTail tail) {
+    return undone.stream()
+        .anyMatch(head -> debut.isWithin(epoch(), head.forkPos(tail), head.pos()));
   }
 
   /** Records that this run has passed every comparison, as the proof may not be there later. */

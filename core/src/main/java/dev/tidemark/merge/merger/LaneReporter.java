@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.Shape;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,8 @@ final class LaneReporter {
         droppedFrom(lane),
         lane.output.isDoubted(),
         lane.cutOff().isPresent(),
-        intake(lane));
+        intake(lane),
+        lane.hasRetiredWithKeptRows() ? new Debut(lane.shard.epoch, lane.debutPos()) : null);
   }
 
   private static LaneProgress.@Nullable Intake intake(LaneState lane) {

@@ -64,6 +64,7 @@ final class LaneState {
   private @Nullable Watch watch;
   private long alteredBy;
   private long attachedTo;
+  private long debutPos;
   private boolean overwritten;
   private boolean lostRows;
   private Verdict verdict;
@@ -83,6 +84,7 @@ final class LaneState {
     watch = saved.watch();
     alteredBy = saved.alteredBy();
     attachedTo = saved.attachedTo();
+    debutPos = saved.debutPos();
     overwritten = saved.overwritten();
     verdict = requireNonNullElse(saved.verdict(), Verdict.OPEN);
     passedParents = saved.passedParents();
@@ -117,7 +119,8 @@ final class LaneState {
         verdict == Verdict.OPEN ? null : verdict,
         passedParents,
         lostRows,
-        slot.rank());
+        slot.rank(),
+        debutPos);
   }
 
   Work work() {
@@ -294,6 +297,24 @@ final class LaneState {
     note(new Events.Break(pos));
     watch = null;
     freeze();
+    boolean mayKeepRows =
+        work instanceof Work.Retired ? output.rows().dropped() : output.rows() != Rows.NONE;
+    if (pos < debutPos && mayKeepRows) {
+      verdict = verdict.afterALostDebut();
+      output.note(Rows.Fact.UNDONE);
+      if (work instanceof Work.Retired) {
+        verdict.question().ifPresent(this::stop);
+      }
+    }
+  }
+
+  /** Where it began to follow its latest table under {@code on_drop = "keep"}; else zero. */
+  long debutPos() {
+    return debutPos;
+  }
+
+  boolean hasRetiredWithKeptRows() {
+    return work instanceof Work.Retired && debutPos != 0 && output.rows().dropped();
   }
 
   boolean hasTable() {
@@ -333,6 +354,9 @@ final class LaneState {
     Attachment attachment = capture.shape().attachment();
     if (!isOf(capture.shape().relation()) || (attachment != null && attachment.root() != 0)) {
       passedParents = List.of();
+    }
+    if (capture.settings().keepOnDrop() && (debutPos == 0 || !isOf(capture.shape().relation()))) {
+      debutPos = shard.pos();
     }
     setTable(capture);
     watch = null;

@@ -27,7 +27,9 @@ enum Rows {
     REWRITTEN,
     DISOWNED,
     DROP_WHILE_LIVE,
-    DROP
+    DROP,
+    /** The source may have lost their table, and any drop with it. */
+    UNDONE
   }
 
   /** Only {@link LaneOutput} leads back to {@link #NONE}. */
@@ -39,6 +41,7 @@ enum Rows {
       case DISOWNED -> this == NONE ? NONE : OWED;
       case DROP_WHILE_LIVE -> this == STANDING ? DROPPED : after(Fact.DROP);
       case DROP -> this == STANDING || this == OUTDATED ? DROPPED_IN_DOUBT : this;
+      case UNDONE -> this == DROPPED ? DROPPED_IN_DOUBT : this;
     };
   }
 

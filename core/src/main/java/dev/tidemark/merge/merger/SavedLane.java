@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param passedParents as {@link LaneState#passedParents}
  * @param lostRows as {@link LaneState#hasLostRows}
  * @param rank as in its {@link Placement.Slot}
+ * @param debutPos as {@link LaneState#debutPos}
  */
 record SavedLane(
     Placement placement,
@@ -43,7 +44,8 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<TableName> passedParents,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostRows,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rank) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rank,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long debutPos) {
 
   static SavedLane blank(Placement placement, int index) {
     return blank(placement, index, LaneOutput.Saved.NEW, Verdict.OPEN);
@@ -71,6 +73,7 @@ record SavedLane(
         verdict,
         List.of(),
         false,
-        placement.slot(index).rank());
+        placement.slot(index).rank(),
+        0);
   }
 }

@@ -28,6 +28,9 @@ public enum Verdict {
   /** It is a catch-all that must leave and join again, and its deletes would precede any read. */
   EXPOSED(
       "another partition has left unannounced, so the topic may lack rows of this one; to have its rows deleted and then copied again, run tidemark resnapshot --delete-rows and keep the table until it is live, or leave them, with any that are out of date, by --keep-rows"),
+  /** Its table came in a stretch of the log that a failover may have undone. */
+  UNDONE(
+      "its table came in a part of the log that the source may have lost, and has gone; if a failover has undone the table, run tidemark resnapshot --delete-rows, and if it was dropped, --keep-rows"),
   /** Nothing is left to ask, so they stay unless the log has taken them. */
   SETTLED(null),
   /** An operator has said that they go. */
@@ -47,6 +50,10 @@ public enum Verdict {
   /** What to ask before a start in a format with no truncate, where earlier rows can stay. */
   Optional<String> questionAtStart() {
     return question().filter(_ -> this == VANISHED || this == REPLACED);
+  }
+
+  Verdict afterALostDebut() {
+    return this == OPEN || this == SETTLED ? UNDONE : this;
   }
 
   Verdict afterDetach() {

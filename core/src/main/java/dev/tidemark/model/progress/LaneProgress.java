@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param doubted whether a sink may hold keys of records that Kafka has lost
  * @param finishing whether it emits a stored copy that takes no more changes, and then stands still
  * @param intake null unless it is one of several lanes, and heeds only the changes of its own rows
+ * @param debut null unless it has retired with rows that are kept
  */
 public record LaneProgress(
     Placement placement,
@@ -76,7 +78,8 @@ public record LaneProgress(
     @Nullable Attachment droppedFrom,
     boolean doubted,
     boolean finishing,
-    @Nullable Intake intake) {
+    @Nullable Intake intake,
+    @Nullable Debut debut) {
 
   /** In this state and with this error, and with no word of what came after {@code pos}. */
   public LaneProgress cutOff(long pos, TableState last, String why, boolean doubt) {
@@ -121,6 +124,7 @@ public record LaneProgress(
         null,
         true,
         false,
+        null,
         null);
   }
 
@@ -167,7 +171,8 @@ public record LaneProgress(
         droppedFrom,
         doubt,
         false,
-        null);
+        null,
+        debut);
   }
 
   /**
@@ -210,7 +215,8 @@ public record LaneProgress(
         droppedFrom,
         doubted,
         finishing,
-        intake);
+        intake,
+        debut);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */
@@ -258,7 +264,8 @@ public record LaneProgress(
    * format with no truncate a namesake gives up all earlier rows.
    */
   public Tombstone raise(Tombstone table) {
-    Tombstone raised = table.raised(lane, seq, earlySeq, leavesRows() || freshSeq != 0);
+    Tombstone raised =
+        table.raised(lane, seq, earlySeq, leavesRows() || freshSeq != 0).withLater(debut);
     return digest.equals(Digest.EMPTY) || (settings != null && !settings.format().hasTruncate())
         ? raised
         : raised.keeping(new Tombstone.Kept(lane, firstSeq, seq, digest));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
@@ -174,7 +175,8 @@ public final class ProgressJson {
       @Nullable LaneKey laneKey,
       Placement.@Nullable Tie tie,
       @Nullable Attachment droppedFrom,
-      LaneProgress.@Nullable Intake intake) {
+      LaneProgress.@Nullable Intake intake,
+      @Nullable Debut debut) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -238,7 +240,8 @@ public final class ProgressJson {
           placement.laneKey(),
           placement.tie(),
           lane.droppedFrom(),
-          lane.intake());
+          lane.intake(),
+          lane.debut());
     }
 
     LaneProgress toModel() {
@@ -302,7 +305,8 @@ public final class ProgressJson {
           droppedFrom,
           doubted,
           finishing,
-          intake);
+          intake,
+          debut);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that is kept of a table that was dropped. A later table of the same name goes on from here,
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  * @param seqs by lane, the last that was used, as are {@code earlySeqs}
  * @param leavesRows whether consumers may still hold rows of it
  * @param kept how the lanes that leave rows have counted them
+ * @param debut the latest of a table that has left rows; null if none is known
  */
 public record Tombstone(
     Placement placement,
@@ -26,8 +28,8 @@ public record Tombstone(
     List<Long> seqs,
     List<Long> earlySeqs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Kept> kept) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Kept> kept,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debut debut) {
 
   /** The lane's records from {@code firstSeq} to {@code seq} add up to {@code digest}. */
   public record Kept(int lane, long firstSeq, long seq, Digest digest) {}
@@ -35,7 +37,7 @@ public record Tombstone(
   /** One that has used no seq. */
   public static Tombstone of(Placement placement, List<Long> relations) {
     List<Long> zeros = placement.shards().stream().map(_ -> 0L).toList();
-    return new Tombstone(placement, relations, zeros, zeros, false, List.of());
+    return new Tombstone(placement, relations, zeros, zeros, false, List.of(), null);
   }
 
   /** One from which every lane goes on at this seq, with a fresh copy. */
@@ -45,11 +47,11 @@ public record Tombstone(
 
   private static Tombstone base(Placement placement, long seq, boolean leavesRows) {
     List<Long> seqs = Collections.nCopies(placement.lanes(), seq);
-    return new Tombstone(placement, List.of(), seqs, seqs, leavesRows, List.of());
+    return new Tombstone(placement, List.of(), seqs, seqs, leavesRows, List.of(), null);
   }
 
   Tombstone in(Placement other) {
-    return new Tombstone(other, relations, seqs, earlySeqs, leavesRows, kept);
+    return new Tombstone(other, relations, seqs, earlySeqs, leavesRows, kept, debut);
   }
 
   /** As this, with one lane's seqs raised to these, and its rows counted if it leaves any. */
@@ -62,7 +64,8 @@ public record Tombstone(
             raised(seqs, lane, seq),
             raised(earlySeqs, lane, earlySeq),
             leavesRows || rows,
-            kept.stream().filter(own -> own.lane() != lane || own.seq() >= seq).toList());
+            kept.stream().filter(own -> own.lane() != lane || own.seq() >= seq).toList(),
+            debut);
   }
 
   /** As this, with these rows, unless their lane has gone further or is counted already. */
@@ -76,7 +79,7 @@ public record Tombstone(
         Stream.concat(kept.stream(), Stream.of(rows))
             .sorted(Comparator.comparingInt(Kept::lane))
             .toList();
-    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, all);
+    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, all, debut);
   }
 
   public Optional<Kept> keptIn(int lane) {
@@ -84,7 +87,14 @@ public record Tombstone(
   }
 
   public Tombstone withRelations(List<Long> others) {
-    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, kept);
+    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, kept, debut);
+  }
+
+  public Tombstone withLater(@Nullable Debut other) {
+    return other == null
+        ? this
+        : new Tombstone(
+            placement, relations, seqs, earlySeqs, leavesRows, kept, other.orLater(debut));
   }
 
   /** For a namesake's mark. Below the base, its seqs may be from before a loss. */
@@ -112,14 +122,15 @@ public record Tombstone(
             seqs,
             earlySeqs,
             leavesRows,
-            kept);
+            kept,
+            debut);
     for (int lane = 0; lane < other.seqs.size(); lane++) {
       both = both.raised(lane, other.seqs.get(lane), other.earlySeqs.get(lane), other.leavesRows);
     }
     for (Kept rows : other.kept) {
       both = both.keeping(rows);
     }
-    return both;
+    return both.withLater(other.debut);
   }
 
   private static List<Long> raised(List<Long> values, int lane, long least) {

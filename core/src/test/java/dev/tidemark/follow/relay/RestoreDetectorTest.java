@@ -2,6 +2,7 @@ package dev.tidemark.follow.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.Fixtures;
@@ -18,9 +19,12 @@ import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.follow.journal.OtherRuns;
 import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
@@ -47,6 +51,8 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   /** What a relay that was held up has appended after the head. */
   private List<Slice> late = List.of();
+
+  private Map<TableName, Tombstone> buried = Map.of();
 
   /** The second run of a source, whose log has one transaction, at the journal's head. */
   private record Tail(
@@ -165,6 +171,26 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     assertThat(history.lineages(bound, tail))
         .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos, Batch.Lineage::comparedPos)
         .containsExactly(tuple(1, 150L, 0L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,151,true", "1,150,false", "0,151,false"})
+  void aFailoverHaltsOnlyIfItMayUndoAForgottenKeptTable(int epoch, long pos, boolean halts) {
+    Placement table = new Placement(new TableName("public", "kept"), "kept", false, List.of(0));
+    buried =
+        Map.of(table.table(), Tombstone.of(table, List.of(1L)).withLater(new Debut(epoch, pos)));
+    last = Fixtures.lineage(1, 1, 0, 0, 0, 1, 0);
+
+    Throwable stop =
+        catchThrowable(() -> new RestoreDetector(this, this).open("address", new Promoted(100)));
+
+    assertThat(stop != null).isEqualTo(halts);
+    assertThat(binding.halt().isPresent()).isEqualTo(halts);
+  }
+
+  @Override
+  public Map<TableName, Tombstone> tombstones() {
+    return buried;
   }
 
   @Test

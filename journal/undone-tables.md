@@ -1,0 +1,27 @@
+# A failover can undo a kept table
+
+## The problem, and how we knew
+
+A standby was stopped. Tables with `on_drop = "keep"` were made and filled, some were dropped, and the standby was promoted.
+All their rows stayed in `json` and `debezium`, though the surviving history never had them. `status` and `verify` exited 0.
+The coordinator took a table that the source lacked for dropped. Only a restore, with its new epoch, asked.
+
+## The design
+
+A lane records where it began to follow a kept table, its *debut*. A gap that begins below that may have undone the table.
+
+- While the lane exists, it stops before it would leave the rows, and asks (`Verdict.UNDONE`). A start of the table ends the doubt.
+- Its tombstone and last report have the debut too. If the lane is forgotten, the relay finds it there and halts the pipeline. `new-epoch` then brings the lane back to ask, as after a restore.
+
+The halt needs a standby that lacks a table's whole life, and the 5 to 10 s after its drop in which it is forgotten. A detached leaf is forgotten sooner.
+
+| turned down | why |
+|---|---|
+| Delete the rows unasked | A gap can begin before the fork, so the table may have been real, and dropped in the gap. |
+| Go by the lane's generation | That is the position of its retirement. Each failover just after a drop would ask or halt. |
+| Bring a forgotten lane back by a mark | It would spare the other tables their copy, but needs debts and bases in mid-epoch. Not built. |
+
+## What is not covered
+
+Lanes of 0.5.0 and earlier have no debut until their next start, so a failover to before an upgrade can still pass. The simulator's oracles did not see this bug, and still have no rule for it.
+A failover that loses commits now reads all of `schemas` once. That was not timed.
