@@ -30,8 +30,7 @@ definitions now list the ids that they have dropped. `Shape.continues` still goe
 - A new epoch raises every record's version, so a write that was based on the old relation ids fails.
 - A snapshot restores records as they are. Only a write with a new placement version reserves a topic.
 
-`Placement` has `version`, `baseSeq`, `family`, `laneKey` and `partitions`. The last is empty today. It lets a later release give a shard
-several lanes of a table, by repeating the shard and listing each lane's partition.
+`Placement` has `version`, `baseSeq`, `family`, and `laneKey`. A shard that it repeats has [several lanes](wide-tables.md).
 
 ## The hashes
 
