@@ -28,11 +28,17 @@ The least share of the allowed lag also rose from 0.3 to 0.5.
 
 The chosen rule aims at 1.7 to 2.2 s, which is between those two.
 
-Little's law ran once, on 10 nodes and 12 brokers with large socket buffers, beside 60,000 writes/s. It gave 101 to 219 MB/s on nodes that had just started, where the old rule had given 240 to 257 on warm ones.
-Lag reached 5.7 and 6.0 s, against 3.8. Our guess that idle readers meant unused room was wrong: with stock buffers, even `added_lag_ms = 8000` gave only 100 to 147 MB/s.
+Little's law ran once, on 10 nodes and 12 brokers with large socket buffers, beside 60,000 writes/s. It gave 217 MB/s over 160 s from a cold start, and 317 to 341 in its best 30 s. The old rule had given 240 to 257 on warm nodes.
+Lag reached 5.7 and 6.0 s, against 3.8. Each of those peaks cut the rate to about 100 for 20 s. Idle readers meant less room than we had guessed: with stock buffers, even `added_lag_ms = 8000` gave only 100 to 147 MB/s.
 The worst lag was again twice the usual one, so no aim much above 2.3 s keeps the promise, whatever the way.
+
+## Two more faults that the machines showed
+Each change has a test in the model, but for the choice of the first table. Their gains were not measured when they were made.
+
+- **Of five equal giants, one ended when the others had 45%.** A shard's share of the lag went by any lane that it held, and each held one of a table that was behind. Now only the tables that it plans count.
+  Within a shard, the first allowance now goes to the table with the most left, not to the largest.
+- **The rate took 15 s to come back after one long wait, and 40 s after a restart.** The first long wait ended the doubling for good. It now goes on up to half of the allowance that last met the limit.
 
 ## What is left
 - Where a commit takes over 2.5 s by itself, the copy still crawls.
 - The first chunks of all shards still come at once.
-- After one long wait the allowance needs 15 s to come back.

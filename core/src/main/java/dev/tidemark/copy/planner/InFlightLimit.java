@@ -60,7 +60,8 @@ final class InFlightLimit {
   private double leastWayMillis;
   private double share = 1;
   private int used = Integer.MAX_VALUE;
-  private boolean met;
+  private double safeChunks = Double.POSITIVE_INFINITY;
+  private boolean over;
   private boolean alone;
   private long restMillis;
   private long lastRestMillis;
@@ -142,14 +143,18 @@ final class InFlightLimit {
     // It may fall three times as fast as it rises, so a wait far over the aim ends within a round.
     double queuedMillis = waitedMillis - Math.max(unqueuedMillis, leastWayMillis);
     double room = Math.clamp(1 - queuedMillis / (share * addedLagMillis), -3, 1);
-    met |= room < 0;
+    // What the fewest chunks wait for, such as a takeover's backlog, says nothing of the limit.
+    if (room < 0 && !over && chunks > fewest) {
+      safeChunks = chunks / 2;
+    }
+    over = room < 0;
     if (room > 0 && (chunks > 2.0 * used || lastRestMillis > 0)) {
       // Something else holds the copy back, and an allowance that it never used is not known to be
       // safe.
       return;
     }
-    // The allowance can double in a round until the limit has been met, and is then eased.
-    chunks = Math.clamp(chunks + (met ? room / 3 : room), fewest, ceiling);
+    // The allowance can double in a round up to half of what last met the limit, and is then eased.
+    chunks = Math.clamp(chunks + (over || chunks >= safeChunks ? room / 3 : room), fewest, ceiling);
   }
 
   private void rest(long waitedMillis) {

@@ -2,6 +2,7 @@ package dev.tidemark.copy.planner;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -15,14 +16,21 @@ final class LagShare {
 
   private LagShare() {}
 
+  /** A table's chunks are paced by the shard of its first lane, so only that lane counts. */
   static double share(ProgressView progress, int shard, int shards) {
     long most =
-        IntStream.range(0, shards).mapToLong(one -> rowsLeft(progress, one)).max().orElse(0);
-    return most == 0 ? 1 : Math.clamp((double) rowsLeft(progress, shard) / most, LEAST_SHARE, 1);
+        IntStream.range(0, shards)
+            .mapToLong(one -> rowsLeft(progress, one, LagShare::isFirst))
+            .max()
+            .orElse(0);
+    return most == 0
+        ? 1
+        : Math.clamp((double) rowsLeft(progress, shard, LagShare::isFirst) / most, LEAST_SHARE, 1);
   }
 
   static boolean isAlone(ProgressView progress, int shard, int shards) {
-    return IntStream.range(0, shards).allMatch(one -> one == shard || rowsLeft(progress, one) == 0);
+    return IntStream.range(0, shards)
+        .allMatch(one -> one == shard || rowsLeft(progress, one, _ -> true) == 0);
   }
 
   /** Those of the tables that have a topic of their own. */
@@ -30,11 +38,15 @@ final class LagShare {
     return progress.allLanes(shards).filter(lane -> !lane.placement().shared()).count();
   }
 
+  private static boolean isFirst(LaneProgress lane) {
+    return lane.lane() == 0;
+  }
+
   /** Of the shard's lane that has the most. */
-  private static long rowsLeft(ProgressView progress, int shard) {
+  private static long rowsLeft(ProgressView progress, int shard, Predicate<LaneProgress> counts) {
     return progress.shard(shard).stream()
         .flatMap(report -> report.lanes().stream())
-        .filter(LaneProgress::beingRead)
+        .filter(counts.and(LaneProgress::beingRead))
         .mapToLong(lane ->
             Math.max(0, lane.estimatedRows() / lane.placement().lanes() - lane.copiedRows()))
         .max()

@@ -219,8 +219,9 @@ public final class Planner implements Planning {
   }
 
   /**
-   * The largest table decides when the copy ends, so it shares its allowance with no other. The
-   * others share a second one, in which small tables count by their bytes and come first.
+   * The table with the most left decides when the copy ends, so it shares its allowance with no
+   * other. The others share a second one, in which small tables count by their bytes and come
+   * first.
    */
   private void issue(Optional<TablePlan> scanner) {
     List<TablePlan> others = new ArrayList<>(tables.values());
@@ -228,7 +229,12 @@ public final class Planner implements Planning {
     others.sort(Comparator.comparingLong(Planner::size).reversed());
     int ofLargest = 0;
     if (!others.isEmpty() && !others.getFirst().small()) {
-      TablePlan largest = others.removeFirst();
+      TablePlan largest =
+          others.stream()
+              .filter(table -> !table.small())
+              .max(Comparator.comparingLong(Planner::bytesLeft))
+              .orElseThrow();
+      others.remove(largest);
       // Another table's scan leaves its readers only for such a read.
       int first = largest.idle() ? largest.issue(Urgency.EARLY, 1, limit(largest), false) : 0;
       issue(List.of(largest), first, scanner);
@@ -293,6 +299,10 @@ public final class Planner implements Planning {
   /** As many again may be merged here, and wait to be stored or for another lane. */
   private int limit(TablePlan table) {
     return table.allowance(2 * unmergedLimit(table));
+  }
+
+  private static long bytesLeft(TablePlan table) {
+    return size(table) - table.table().copiedBytes() * table.table().capture().placement().lanes();
   }
 
   private static long size(TablePlan table) {

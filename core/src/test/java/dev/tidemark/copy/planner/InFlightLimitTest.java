@@ -203,6 +203,30 @@ class InFlightLimitTest {
   }
 
   @Test
+  void andRegainsHalfOfItByDoubling() {
+    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
+    settle(pace, 10_000, 50);
+    while (pace.chunks(MOST) > 1) {
+      pace.merged(2_400);
+    }
+    for (int chunk = 0; chunk < MOST / 2; chunk++) {
+      pace.merged(50);
+    }
+    assertThat(pace.chunks(MOST)).isBetween(MOST / 2, MOST / 2 + 1);
+  }
+
+  @Test
+  void aSlowFirstChunkDoesNotEndTheDoubling() {
+    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
+    pace.merged(2_400);
+    assertThat(pace.chunks(MOST)).isOne();
+    for (int chunk = 0; chunk < 15; chunk++) {
+      pace.merged(50);
+    }
+    assertThat(pace.chunks(MOST)).isEqualTo(16);
+  }
+
+  @Test
   void smallChunksGetTheSameLeastBytes() {
     InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES / 8);
     assertThat(settle(pace, 10_000, 4_500)).isEqualTo(8);
