@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
-import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.testing.PostgresServer;
@@ -69,67 +67,6 @@ class ValuesIT {
     assertThat(LogRecorder.readable(database.replay(shape), columns))
         .hasSizeGreaterThan(150)
         .isEqualTo(LogRecorder.readable(database.read(shape), columns));
-  }
-
-  @Test
-  void typesThatAreReadInBinaryPrintAsInTheLog() {
-    RandomValues values = new RandomValues(1);
-    List<String> types =
-        List.of(
-            "numeric date timestamp timestamptz smallint smaller bigint boolean uuid text varchar(40) char(12) json jsonb"
-                .split(" "));
-    database.execute(
-        RandomValues.TYPES,
-        IntStream.range(0, types.size())
-            .mapToObj(index -> "c" + index + " " + types.get(index))
-            .collect(joining(", ", "CREATE TABLE t (", ")")));
-    Shape shape = database.capture("t");
-    database.execute(
-        IntStream.range(0, 1000)
-            .mapToObj(_ -> types.stream().map(values::value).collect(joining(", ", "(", ")")))
-            .collect(joining(", ", "INSERT INTO t VALUES ", "")),
-        """
-        INSERT INTO t VALUES
-          ('1e131071', '4714-11-24 BC', '4714-11-24 00:00:00 BC', '4714-11-24 00:00:00+00 BC'),
-          ('-1e-16383', '5874897-12-31', '294276-12-31 23:59:59.999999', '294276-12-31 23:59:59.999999+00'),
-          ((repeat('9', 131072) || '.' || repeat('9', 16383))::numeric, '0001-12-31 BC',
-            '1999-12-31 23:59:59.000001', '0001-02-29 00:00:00.1+00 BC')
-        """,
-        """
-        INSERT INTO t SELECT round((digits || 'e' || power)::numeric, scale)
-        FROM unnest(ARRAY[0, 1, -1, 100000001, -987654321]) digits,
-          generate_series(-18, 9) power, generate_series(0, 13) scale
-        """,
-        """
-        INSERT INTO t SELECT NULL, at, at, at FROM generate_series(
-          timestamptz '4700-01-01 BC', '12000-01-01', '2999 days 13:17:19.12345') at
-        """);
-
-    assertThat(LogRecorder.readable(database.read(shape), types.size()))
-        .hasSizeGreaterThan(4000)
-        .isEqualTo(LogRecorder.readable(database.replay(shape), types.size()));
-    try (Snapshot snapshot = database.session().snapshot(shape)) {
-      snapshot.read(List.of(), Range.ALL, _ -> {});
-      assertThat(
-              database.query(
-                  "SELECT query FROM pg_stat_activity WHERE datname = current_database() AND query LIKE 'COPY%'"))
-          .endsWith("(FORMAT binary)");
-    }
-  }
-
-  @Test
-  void shortNumbersThatPrintAsAHugeRowGetTheBlobsOfTheLog() {
-    database.execute(
-        IntStream.range(0, 300)
-            .mapToObj(index -> "c" + index + " numeric")
-            .collect(joining(", ", "CREATE TABLE t (", ", last jsonb DEFAULT '[1]')")));
-    Shape shape = database.capture("t");
-    database.execute("INSERT INTO t VALUES (NULL" + ", 1e131000".repeat(299) + ")");
-
-    assertThat(database.read(shape))
-        .isEqualTo(database.replay(shape))
-        .allSatisfy((row, _) -> assertThat(Image.values(row, 2).getLast()).startsWith("\0blob:"))
-        .hasSize(1);
   }
 
   @Test

@@ -6,7 +6,6 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
-import dev.tidemark.source.postgres.catalog.Attribute;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.ServerErrors;
@@ -39,35 +38,14 @@ public final class Copier {
     wire.pauseBy(() -> copiedBytes > STREAM_BYTES ? PAUSE_MICROS : 0);
   }
 
-  /**
-   * What to do with the rows of one COPY, and after the last of them.
-   *
-   * @param binary the columns' types, or none if the rows come as text
-   */
-  record Answer(
-      TableName table, int columns, List<BinaryType> binary, Consumer<Slice> images, Runnable end) {
-    Answer(TableName table, int columns, Consumer<Slice> images, Runnable end) {
-      this(table, columns, List.of(), images, end);
-    }
-  }
+  /** What to do with the rows of one COPY, and after the last of them. */
+  record Answer(TableName table, int columns, Consumer<Slice> images, Runnable end) {}
 
   void copy(String query, TableName table, int columns, Consumer<Slice> images) {
-    copy(query, new Answer(table, columns, images, () -> {}));
-  }
-
-  /** In binary, if all of the columns' types allow it. */
-  void copy(String query, TableName table, List<Attribute> columns, Consumer<Slice> images) {
-    List<BinaryType> known = columns.stream().flatMap(one -> BinaryType.of(one).stream()).toList();
-    List<BinaryType> binary = known.size() == columns.size() ? known : List.of();
-    copy(query, new Answer(table, columns.size(), binary, images, () -> {}));
-  }
-
-  private void copy(String query, Answer answer) {
-    String format = answer.binary().isEmpty() ? "" : " (FORMAT binary)";
-    SourceException error =
-        run("COPY (" + query + ") TO STDOUT" + format, List.of(answer)).orElse(null);
+    Answer answer = new Answer(table, columns, images, () -> {});
+    SourceException error = run("COPY (" + query + ") TO STDOUT", List.of(answer)).orElse(null);
     if (error != null) {
-      RuntimeException blamed = blame(error, answer.table());
+      RuntimeException blamed = blame(error, table);
       if (blamed instanceof SourceException) {
         database.close();
       }
@@ -105,18 +83,8 @@ public final class Copier {
 
   private @Nullable SourceException receive(Answer answer) {
     CopyText text = new CopyText(answer.columns());
-    CopyBinary binary =
-        answer.binary().isEmpty()
-            ? null
-            : new CopyBinary(wire, answer.binary(), answer.table(), options);
     for (int type = wire.next(); type != 'c'; type = wire.next()) {
-      if (type == 'd' && binary != null) {
-        copiedBytes += wire.bodyBytesLeft();
-        Slice image = binary.next();
-        if (image != null) {
-          answer.images().accept(image);
-        }
-      } else if (type == 'd') {
+      if (type == 'd') {
         int length = wire.bodyBytesLeft();
         answer
             .images()

@@ -106,7 +106,8 @@ public final class PostgresSnapshot implements Snapshot {
   public void read(List<Integer> columns, Range range, Consumer<Slice> images) {
     boolean whole = range.equals(Range.ALL);
     preferIndexes(!whole);
-    copier.copy(whole ? select() : over(columns).rows(select(), range), name, attributes, images);
+    copier.copy(
+        whole ? select() : over(columns).rows(select(), range), name, attributes.size(), images);
   }
 
   @Override
@@ -131,7 +132,7 @@ public final class PostgresSnapshot implements Snapshot {
       query += " AND ctid < '(" + extent * (piece + 1) / pieces + ",0)'";
     }
     preferIndexes(true);
-    copier.copy(query, name, attributes, images);
+    copier.copy(query, name, attributes.size(), images);
   }
 
   /** In pages. Only ctid can cut a table into pieces. */
