@@ -63,7 +63,6 @@ public record Scenario(String name, Map<String, String> settings) {
     NAMED.put("copy-arrow-loaded", "tables=1 rows=10000000 format=arrow rate=60000");
     NAMED.put("copy-keyless", "tables=1 layout=distinct");
     NAMED.put("copy-no-index", "tables=1 layout=heap");
-    NAMED.put("copy-uuid", "tables=1 layout=random_key shape=uuid_order");
     NAMED.put("copy-tie", "tables=1 rows=3000000 layout=tie");
     NAMED.put("copy-narrow", "tables=1 rows=10000000 shape=narrow");
     NAMED.put("copy-wide", "tables=1 rows=500000 shape=wide");
@@ -214,9 +213,6 @@ public record Scenario(String name, Map<String, String> settings) {
         measure() != Measure.ROOFLINE
             || (big == 1 && number("partitions") > 0 && number("rate") == 0),
         "measure=roofline needs tables=1, partitions and rate=0");
-    require(
-        !text("layout").equals("random_key") || text("shape").equals("uuid_order"),
-        "layout=random_key needs shape=uuid_order");
     require(measure() != Measure.START || big == 0, "measure=start needs tables=0");
     require(measure() != Measure.LAG || number("rate") > 0, "measure=lag needs a rate");
     require(measure() != Measure.DRAIN || number("rate") == 0, "measure=drain needs rate=0");

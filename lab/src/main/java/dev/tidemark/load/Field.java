@@ -11,9 +11,7 @@ public record Field(String name, Type type, boolean nullable) {
     MONEY,
     DATE,
     TIMESTAMP,
-    TEXT,
-    /** Text in the store. */
-    UUID
+    TEXT
   }
 
   static Field required(String name, Type type) {

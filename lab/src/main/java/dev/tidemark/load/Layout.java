@@ -1,6 +1,6 @@
 package dev.tidemark.load;
 
-/** How a table's rows are identified and spread over {@code id}. Only two layouts have a key. */
+/** How a table's rows are identified and spread over {@code id}. Only one layout has a key. */
 public enum Layout {
   KEYED,
   /** An index on {@code id}, and no two rows alike. */
@@ -11,8 +11,6 @@ public enum Layout {
   REPEATING,
   /** As {@link #DISTINCT}, with no index. */
   HEAP,
-  /** As {@link #HEAP}, with the shape's random UUID as its primary key. */
-  RANDOM_KEY,
   /** As {@link #REPEATING}, with no index. */
   REPEATING_HEAP,
   /** All the rows are identical, but for an extra tenth that lie on both sides of them. */
@@ -21,7 +19,7 @@ public enum Layout {
   TIE;
 
   public boolean indexed() {
-    return this != HEAP && this != RANDOM_KEY && this != REPEATING_HEAP;
+    return this != HEAP && this != REPEATING_HEAP;
   }
 
   boolean crowded() {

@@ -41,9 +41,8 @@ final class PostgresSql {
 
   /** Empty for a heap. */
   static String index(Table table) {
-    if (!table.key().isEmpty()) {
-      String key = table.shape().fields().get(table.key().getFirst()).name();
-      return "ALTER TABLE " + name(table) + " ADD PRIMARY KEY (" + key + ")";
+    if (table.layout() == Layout.KEYED) {
+      return "ALTER TABLE " + name(table) + " ADD PRIMARY KEY (id)";
     }
     return table.layout().indexed() ? "CREATE INDEX ON " + name(table) + " (id)" : "";
   }
@@ -122,7 +121,7 @@ final class PostgresSql {
 
   private static String type(Field.Type type) {
     return switch (type) {
-      case INTEGER, BIGINT, BOOLEAN, DATE, TEXT, UUID -> type.name();
+      case INTEGER, BIGINT, BOOLEAN, DATE, TEXT -> type.name();
       case MONEY -> "NUMERIC(12,2)";
       case TIMESTAMP -> "TIMESTAMPTZ";
     };

@@ -76,10 +76,6 @@ final class RowBuilder {
     return this;
   }
 
-  RowBuilder uuid() {
-    return hex(8).symbol('-').hex(4).symbol('-').hex(4).symbol('-').hex(4).symbol('-').hex(12);
-  }
-
   RowBuilder money(int cents) {
     return number(cents / 100).symbol('.').digits(cents % 100, 2);
   }

@@ -22,12 +22,6 @@ public enum RowShape {
       optional("amount", Field.Type.MONEY),
       optional("created_at", Field.Type.TIMESTAMP),
       optional("updated_at", Field.Type.TIMESTAMP)),
-  /** An {@link #ORDER} whose reference is a random UUID. */
-  UUID_ORDER(
-      ORDER.fields.stream()
-          .skip(1)
-          .map(field -> field.name().equals("ref") ? required("ref", Field.Type.UUID) : field)
-          .toArray(Field[]::new)),
   SCAN(
       required("status", Field.Type.INTEGER),
       required("code", Field.Type.TEXT),
@@ -132,14 +126,14 @@ public enum RowShape {
     }
     row.begin(content);
     row.number(id).end();
-    if (this == ORDER || this == UUID_ORDER) {
+    if (this == ORDER) {
       row.number(row.below(1_000_000)).end();
       row.number(row.below(500)).end();
     }
     row.number(row.below(STATUSES)).end();
     switch (this) {
-      case ORDER, UUID_ORDER -> {
-        (this == ORDER ? row.text(REFERENCE).hex(16) : row.uuid()).end();
+      case ORDER -> {
+        row.text(REFERENCE).hex(16).end();
         row.oneOf(CITIES).end();
         row.text(CONTAINER).hex(32).text(GATE).number(row.below(97));
         row.text(SEAL).hex(20).text(CLEARED).end();

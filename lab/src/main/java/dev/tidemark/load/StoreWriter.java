@@ -175,7 +175,7 @@ final class StoreWriter implements Client {
         "public",
         table.name(),
         columns,
-        table.key(),
+        keyed ? id : List.of(),
         !keyed && table.layout().indexed() ? List.of(id) : List.of());
   }
 
@@ -186,7 +186,7 @@ final class StoreWriter implements Client {
       case MONEY -> ColumnType.DECIMAL;
       case DATE -> ColumnType.DATE;
       case TIMESTAMP -> ColumnType.TIMESTAMP;
-      case TEXT, UUID -> ColumnType.TEXT;
+      case TEXT -> ColumnType.TEXT;
     };
   }
 

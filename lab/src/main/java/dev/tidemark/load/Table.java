@@ -1,7 +1,6 @@
 package dev.tidemark.load;
 
 import dev.tidemark.model.table.TableName;
-import java.util.List;
 
 /**
  * A table of the load, in schema {@code public}.
@@ -15,16 +14,6 @@ public record Table(String name, RowShape shape, Layout layout, long rows, doubl
       throw new IllegalArgumentException(
           "the rows and weight of " + name + " must not be negative");
     }
-  }
-
-  /** The places of its primary key's columns. */
-  List<Integer> key() {
-    return switch (layout) {
-      case KEYED -> List.of(RowShape.ID);
-      case RANDOM_KEY ->
-          List.of(shape.fields().stream().map(Field::type).toList().indexOf(Field.Type.UUID));
-      default -> List.of();
-    };
   }
 
   public TableName tableName() {

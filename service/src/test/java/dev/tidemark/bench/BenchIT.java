@@ -53,16 +53,9 @@ class BenchIT {
   }
 
   @Test
-  void timesTheRooflineOfATableWithARandomKey() {
+  void timesTheRoofline() {
     try (PostgresServer server = PostgresServer.start()) {
-      JsonNode result =
-          bench(
-              "--url",
-              server.url(),
-              "roofline",
-              "rows=50000",
-              "layout=random_key",
-              "shape=uuid_order");
+      JsonNode result = bench("--url", server.url(), "roofline", "rows=50000");
       assertThat(result.at("/verdict/records").asLong()).isEqualTo(50_000);
       assertThat(result.at("/cpu_seconds/nodes").asDouble()).isPositive();
     }
