@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -102,6 +103,20 @@ public final class SchemaJson {
     return json.has(LAST_REPORT) ? Optional.empty() : Optional.of(shape(json));
   }
 
+  /** The lane that a record is of, and whether it has retired with it. */
+  public record Subject(TableName table, int placement, int lane, boolean retired) {}
+
+  public static Subject subject(Slice value) {
+    JsonNode json = JsonMapper.shared().readTree(value.toArray());
+    return new Subject(
+        table(json),
+        json.path("placement").asInt(0),
+        json.path("lane").asInt(0),
+        lastReport(value).stream()
+            .flatMap(report -> report.lanes().stream())
+            .anyMatch(lane -> lane.state() == TableState.RETIRED));
+  }
+
   /** The higher of the two seqs from which a record holds. */
   public static long seq(Slice value) {
     JsonNode json = JsonMapper.shared().readTree(value.toArray());
@@ -145,8 +160,11 @@ public final class SchemaJson {
     List<String> names = columns.stream().map(Column::name).toList();
     List<Integer> key =
         json.path("key").valueStream().map(name -> names.indexOf(name.asString())).toList();
-    TableName table = new TableName(json.path("schema").asString(), json.path("name").asString());
-    return new Shape(table, 0, 0, columns, key, List.of());
+    return new Shape(table(json), 0, 0, columns, key, List.of());
+  }
+
+  private static TableName table(JsonNode json) {
+    return new TableName(json.path("schema").asString(), json.path("name").asString());
   }
 
   private static void describe(Shape shape, ObjectNode json) {

@@ -20,6 +20,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Question;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
@@ -115,6 +116,9 @@ public final class NewEpoch {
 
     Map<TableName, Shape> shapes = remains.lastShapes();
     Map<TableName, Session.Listing> included = survey.included();
+    if (whole && fenced.stream().anyMatch(report -> report.epoch() == 0)) {
+      exhumeUnended(turn, included.keySet());
+    }
     if (shown.wentBack() && whole) {
       placeForgotten(turn, included.values());
     }
@@ -183,6 +187,26 @@ public final class NewEpoch {
     placer.place(
         tables.stream()
             .filter(table -> !config.table(table.name()).format().hasTruncate())
+            .toList());
+  }
+
+  /**
+   * A rebuilt catalog buries a table for any last report, even one of an earlier epoch or table.
+   * Without the shards' reports, only the schemas tell that consumers hold later rows.
+   */
+  private void exhumeUnended(Turn turn, Set<TableName> present) {
+    Set<TableName> unended = remains.unendedTables();
+    Set<TableName> kept = new HashSet<>();
+    catalog.endings().stream()
+        .flatMap(last -> last.lanes().stream())
+        .filter(LaneProgress::keepsOnDrop)
+        .forEach(lane -> kept.add(lane.placement().table()));
+    kept.removeAll(present);
+    turn.add(
+        catalog.allTombstones().values().stream()
+            .map(Tombstone::placement)
+            .filter(table -> unended.contains(table.table()) && !kept.contains(table.table()))
+            .map(table -> new Catalog.Route(0, table))
             .toList());
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What Kafka still has of a pipeline. */
 public interface Remains {
@@ -46,6 +47,11 @@ public interface Remains {
 
   /** Each table's columns and key, as consumers were last told. */
   Map<TableName, Shape> lastShapes();
+
+  /** The tables that consumers know of, unless they were told of its end. */
+  default Set<TableName> unendedTables() {
+    return Set.of();
+  }
 
   /** The highest seq at which any lane has been described. It is so wherever its seq jumps. */
   long describedSeq();

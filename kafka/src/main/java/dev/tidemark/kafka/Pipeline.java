@@ -239,6 +239,11 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   @Override
+  public Set<TableName> unendedTables() {
+    return CatalogRecovery.unendedTables(topics);
+  }
+
+  @Override
   public long describedSeq() {
     return CatalogRecovery.describedSeq(topics);
   }

@@ -132,6 +132,29 @@ class NewEpochIT {
   }
 
   @Test
+  void withNoReportsLeftATableKeepsItsLanesAndGetsItsDeletes() {
+    create("keyed");
+    source.execute(
+        "ALTER TABLE keyed SET (autovacuum_enabled = off)",
+        "INSERT INTO keyed SELECT generate_series(3, 40)",
+        "UPDATE pg_class SET relpages = 50000 WHERE relname = 'keyed'");
+    start();
+    // At the second loss it has a last report, from the first.
+    int rows = 40;
+    for (List<String> lost : List.of(List.of("_catalog"), List.of("_catalog", "progress"))) {
+      rig.killNodes();
+      lost.forEach(topic -> topics.delete("rig." + topic));
+      rows -= 10;
+      source.execute("DELETE FROM keyed WHERE id > " + rows);
+      rig.run("new-epoch", "--yes").succeeded();
+      start();
+
+      assertThat(lanes()).hasSize(2);
+      assertThat(keysDownstream("keyed")).as("without %s", lost).hasSize(rows);
+    }
+  }
+
+  @Test
   void whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain() {
     List<String> tables = List.of("kept", "keyed", "strict");
     create("kept", "keyed", "strict");

@@ -12,6 +12,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.SchemaJson;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +45,24 @@ public final class CatalogRecovery {
     LongAccumulator highest = new LongAccumulator(Math::max, 0);
     topics.readIntact(Topic.SCHEMAS, record -> highest.accumulate(SchemaJson.seq(record.value())));
     return highest.get();
+  }
+
+  public static Set<TableName> unendedTables(Topics topics) {
+    Map<TableName, SchemaJson.Subject> latest = new HashMap<>();
+    topics.readIntact(
+        Topic.SCHEMAS,
+        record -> {
+          SchemaJson.Subject next = SchemaJson.subject(record.value());
+          // Only one lane's records have an order.
+          if (next.lane() == 0) {
+            latest.merge(
+                next.table(), next, (last, _) -> last.placement() > next.placement() ? last : next);
+          }
+        });
+    return latest.values().stream()
+        .filter(last -> !last.retired())
+        .map(SchemaJson.Subject::table)
+        .collect(Collectors.toSet());
   }
 
   /**
