@@ -417,6 +417,7 @@ final class Oracle implements Judge {
             lane);
       }
       world.count("state " + lane.state());
+      excuses.stops.reported(report.epoch(), lane);
       if (lane.gap() != null) {
         world.count("gap");
       }
@@ -432,6 +433,7 @@ final class Oracle implements Judge {
                   && (keyless.contains(id.table()) || neverReported.contains(report.shard()))
                   && excuses.hasBeenBlank(report.shard()))
               || (KeptRowsOracle.asksAfterALoss(lane) && excuses.hasBeenBlank(report.shard()))
+              || excuses.stops.asksAboutALostDebut(report.epoch(), lane)
               || (KeptRowsOracle.asksWhetherRowsStay(lane)
                   && (lane.eventsTo() != null || lane.gap() != null)
                   && database.droppedAt.containsKey(lane.relation())),

@@ -3,6 +3,8 @@ package dev.tidemark.simulator;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +19,14 @@ import java.util.stream.Stream;
 final class Stops {
   private record OnShard(TableName table, int shard) {}
 
+  private record Kept(int epoch, TableName table, long relation) {}
+
   private final Database database;
+
+  /** The generation with which each table under "keep" was first reported. */
+  private final Map<Kept, Long> debuts = new HashMap<>();
+
+  private final Set<Kept> retired = new HashSet<>();
 
   /** The numbers say in which order these happened. */
   private final Map<Destination, Long> damaged = new HashMap<>();
@@ -66,6 +75,31 @@ final class Stops {
     lostShards.computeIfPresent(shard, (_, at) -> at < chosenBases.get(boundBase) ? null : at);
   }
 
+  void reported(int epoch, LaneProgress lane) {
+    if (lane.keepsOnDrop()) {
+      Kept kept = new Kept(epoch, lane.placement().table(), lane.relation());
+      debuts.putIfAbsent(kept, lane.generation());
+      if (lane.state() == TableState.RETIRED) {
+        retired.add(kept);
+      }
+    }
+  }
+
+  /** Whether it asks about a kept table that came within one of its gaps. */
+  boolean asksAboutALostDebut(int epoch, LaneProgress lane) {
+    return String.valueOf(lane.error()).contains("a failover has undone the table")
+        && lane.gap() != null
+        && lane.gap()
+            .stretches()
+            .flatMap(
+                gap -> cameAfter(epoch, gap.from()).filter(kept -> debuts.get(kept) <= gap.to()))
+            .anyMatch(kept -> kept.table().equals(lane.placement().table()));
+  }
+
+  private Stream<Kept> cameAfter(int epoch, long pos) {
+    return debuts.keySet().stream().filter(kept -> kept.epoch() == epoch && debuts.get(kept) > pos);
+  }
+
   /** Judges whatever this binding halts that was not halted before. */
   void bound(Catalog.Binding binding) {
     Halt halt = binding.history().halt();
@@ -106,7 +140,17 @@ final class Stops {
             && (standing != null || database.seqBase < binding.history().seqBase());
     // That is the word of an operator, who has seen an earlier halt.
     boolean commanded = halt.reason().startsWith("a new epoch has been begun");
-    return commanded || hasLostCatalog || unproved || unbegun || database.partedBoot > epochBoot;
+    Long forkPos = database.timeline.forks().get(binding.timeline());
+    boolean undoesAKeptTable =
+        halt.reason().startsWith("a failover may have undone")
+            && forkPos != null
+            && cameAfter(binding.epoch(), forkPos).anyMatch(retired::contains);
+    return commanded
+        || undoesAKeptTable
+        || hasLostCatalog
+        || unproved
+        || unbegun
+        || database.partedBoot > epochBoot;
   }
 
   /** The partition has held records of these tables. */
