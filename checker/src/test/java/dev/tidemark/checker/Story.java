@@ -34,6 +34,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * partial ...                    a report that is not full
  * silent  pos                    a report that is not full, and leaves the table out
  * blank                          the shard starts blank
+ * unbegun                        a report with no commit and no lane
  * skip                           Kafka says that reports were deleted unread
  * schema  seq                    a later schema; one from seq 1 is always there
  * compacted                      the topic was asked to be
@@ -133,6 +134,8 @@ final class Story {
       case "blank" ->
           progress.add(
               json("{'shard':0,'epoch':0,'pos':0,'ts':0,'lanes':[{'table':'public.t','lane':0}]}"));
+      case "unbegun" ->
+          progress.add(json("{'shard':0,'epoch':0,'pos':0,'ts':0,'full':true,'lanes':[]}"));
       case "skip" -> progress.skipped(line.lane());
       case "compacted" -> compacted = true;
       case "dropped" -> dropped = true;

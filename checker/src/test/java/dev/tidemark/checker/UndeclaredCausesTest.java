@@ -64,6 +64,13 @@ class UndeclaredCausesTest {
   }
 
   @Test
+  void aNewShardMayReportAgainBeforeItsFirstCommit() {
+    assertThat(findings("unbegun\nunbegun\n" + RIGHT)).isEmpty();
+    assertThat(findings(RIGHT.replace("source 60 c -", "unbegun\nsource 60 c -")))
+        .anyMatch(found -> found.contains("starts blank without"));
+  }
+
+  @Test
   void aBlankLanesGapExcusesNoEventThatItHadVouchedFor() {
     String story =
         RIGHT

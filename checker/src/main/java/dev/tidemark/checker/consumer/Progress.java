@@ -33,6 +33,9 @@ public final class Progress {
   /** The shards of which no report has been missed since a full one. */
   private final Set<Integer> whole = new HashSet<>();
 
+  /** The shards that have merged a commit. A new one may report several times before that. */
+  private final Set<Integer> begun = new HashSet<>();
+
   /** Where each lane stood whose shard has started blank, until it is started again. */
   private final Map<Evidence.LaneName, Long> ended = new HashMap<>();
 
@@ -61,7 +64,9 @@ public final class Progress {
     int epoch = causes.complete() ? 0 : report.required("epoch").asInt();
     long pos = report.required("pos").asLong();
     Place previous = shards.get(shard);
-    if (previous != null && report.path("ts").asLong(1) == 0) {
+    if (report.path("ts").asLong(1) != 0) {
+      begun.add(shard);
+    } else if (previous != null && begun.contains(shard)) {
       // A shard that starts blank has no commit yet.
       if (!causes.mayHaveLostATopicSince(previous.pos())) {
         findings.add("progress", "shard " + shard + " starts blank without a cause");
