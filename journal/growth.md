@@ -55,6 +55,8 @@ The relay starts over twice. In three runs on a busy machine, 11 tables went fro
 A consumer of all tables saw no gap. Its longest wait for a cut, through the restarts and the new copies, was 0.7 s with 0.4 million rows, 2.8 s with 0.7 million, and 15 s with 1.3 million in `json`.
 I did not find out how much of that was the consumer's own backlog.
 
+The new shards were at first opened one after another, twice. Among 48 brokers, a new pipeline then took 191 s to reach 64 shards, with no table started. They are now opened 16 at a time.
+
 ## Not done
 
 - A merger keeps its share of the heap until it next starts, so a node's mergers can have up to twice their budget until then.

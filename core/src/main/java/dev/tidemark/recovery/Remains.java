@@ -9,6 +9,8 @@ import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** What Kafka still has of a pipeline. */
 public interface Remains {
@@ -61,4 +63,18 @@ public interface Remains {
 
   /** Fences the shard's earlier owners. */
   ShardLog openShard(int shard, String owner);
+
+  /**
+   * Opens each shard of a range for this use, and returns the results in order. Uses may overlap.
+   */
+  default <T> List<T> withShards(
+      int from, int to, String owner, BiFunction<Integer, ShardLog, T> use) {
+    return IntStream.range(from, to).mapToObj(shard -> withShard(shard, owner, use)).toList();
+  }
+
+  default <T> T withShard(int shard, String owner, BiFunction<Integer, ShardLog, T> use) {
+    try (ShardLog log = openShard(shard, owner)) {
+      return use.apply(shard, log);
+    }
+  }
 }

@@ -56,9 +56,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -67,6 +70,8 @@ import org.apache.kafka.common.TopicPartition;
  * to nothing; clients start when first needed. Failures are {@link PipelineException}s.
  */
 public final class Pipeline implements Remains, AutoCloseable {
+  private static final int SHARDS_AT_ONCE = 16;
+
   private final KafkaOptions options;
   private final Clients clients;
   private final Topics topics;
@@ -419,6 +424,16 @@ public final class Pipeline implements Remains, AutoCloseable {
       problems.addAll(tables.check(needed));
     }
     return problems;
+  }
+
+  /** Each takes over a second among many brokers, nearly all of it waiting. */
+  @Override
+  public <T> List<T> withShards(
+      int from, int to, String owner, BiFunction<Integer, ShardLog, T> use) {
+    return IntStream.range(from, to)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, shard -> withShard(shard, owner, use)))
+        .toList();
   }
 
   @Override

@@ -9,7 +9,6 @@ import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.recovery.Remains;
 import dev.tidemark.source.Session;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -120,18 +119,25 @@ public final class Growth {
     // If this fails, the journal may no longer have those offsets.
     beginning = null;
 
-    for (int shard = shards.merged(); shard < shards.journaled(); shard++) {
-      long offset = chosen.journalEnds().get(shard - shards.merged());
-      try (ShardLog log = pipeline.openShard(shard, owner)) {
-        // A merger that starts after this look at the binding fences the commit.
-        if (journalEnd(log) <= offset || !pipeline.catalog().bind(binding).equals(binding)) {
-          beginning = chosen;
-          return;
-        }
-        BlankShard.add(log, binding, offset, chosen.mark(), other);
-      }
+    List<Boolean> added =
+        pipeline.withShards(
+            shards.merged(),
+            shards.journaled(),
+            owner,
+            (shard, log) -> {
+              long offset = chosen.journalEnds().get(shard - shards.merged());
+              // A merger that starts after this look at the binding fences the commit.
+              if (journalEnd(log) <= offset || !pipeline.catalog().bind(binding).equals(binding)) {
+                return false;
+              }
+              BlankShard.add(log, binding, offset, chosen.mark(), other);
+              return true;
+            });
+    if (added.contains(false)) {
+      beginning = chosen;
+    } else {
+      record(binding, new Shards(shards.placed(), shards.journaled(), shards.journaled()));
     }
-    record(binding, new Shards(shards.placed(), shards.journaled(), shards.journaled()));
   }
 
   /**
@@ -139,16 +145,10 @@ public final class Growth {
    */
   private @Nullable Beginning choose(
       Session session, Catalog.Binding binding, Shards shards, long micros) {
-    List<Long> ends = new ArrayList<>();
-    for (int shard = shards.merged(); shard < shards.journaled(); shard++) {
-      try (ShardLog log = pipeline.openShard(shard, owner)) {
-        ends.add(journalEnd(log));
-      }
-      if (ends.getLast() == 0) {
-        return null;
-      }
-    }
-    return session.boot() == binding.boot()
+    List<Long> ends =
+        pipeline.withShards(
+            shards.merged(), shards.journaled(), owner, (_, log) -> journalEnd(log));
+    return !ends.contains(0L) && session.boot() == binding.boot()
         ? new Beginning(binding, ends, new Entry.Begin(session.heartbeat(), 0, micros))
         : null;
   }
