@@ -25,13 +25,13 @@ At default settings a table had one partition and a pipeline had 8 shards, whate
 | option | verdict |
 |---|---|
 | Each node lists the source before it creates the topics | A thousand nodes that start together would pass `max_connections`. |
-| The topics begin with 8, and the coordinator has the pipeline [grow](growth.md) before it places a table | Chosen. The catalog makes racing coordinators agree. If Kafka adds no partitions for two minutes, the copy begins with what there is. |
+| The topics begin with 8, and the coordinator has the pipeline [grow](growth.md) before it places a table | Chosen. The catalog makes racing coordinators agree. If Kafka adds no partitions for two minutes, the copy begins with what there is. It cost over 130 s for 64 shards on 48 brokers, until new shards were opened side by side. |
 
 ## What it broke
 
 - **Size alone was a wrong guess.** It gave 128 shards to any database over 512 GB, also on one node and one broker. There, 500 writes/s cost the node 2.2 cores and the broker 3.2, with a median lag of 1 s (one run, on a busy machine).
   A node of 256 MB ran out of memory in the copy. Idle, it held 145 MB, of which about 60 were each shard's clients' lists of all shards' partitions.
-  Those lists still grow with the square of the shards: to thin them, a client would have to tell a partition that it left out from one that is gone. The two caps make that needless, and the default 16 connections allow 16 shards.
+  Those lists still grow with the square of the shards: to thin them, a client would have to tell a partition that it left out from one that is gone. The two caps avoid the harm instead, and the default 16 connections allow 16 shards.
 - **The count no longer follows from the config.** If Kafka is restored to before a table's first capture, the table can come back with fewer lanes, and nothing truncates the others.
   No record survives from which to choose the same count. So the client empties such lanes, and docs/formats.md has the rule for other consumers.
 - The sample mirror in docs/formats.md cleared the whole table at each lane's truncate.
@@ -45,3 +45,20 @@ That run took 8 minutes under 60,000 writes/s, and would be forecast at 3: write
 
 `status` goes by what each node reports: whether a cap held its readers, how full its cores are, and how much of the time its readers were in the source.
 Kafka is named when none of those is full, since a reader rests only while its chunks wait for Kafka.
+
+## Untidy tables
+
+One run each, of 2 million rows on PostgreSQL 18 with one broker and `flush=off`, on a busy machine. All were exact. Runs this short mostly measure a cold JVM, so only the source's CPU says much.
+
+| scenario | seconds | node CPU, s | source CPU, s |
+|---|---|---|---|
+| `copy` | 5.4 | 18 | 3.4 |
+| `copy-skewed` | 4.7 | 19 | 4.2 |
+| `copy-unanalyzed` | 4.8 | 16 | 3.9 |
+| `copy-uneven` | 4.3 | 42 | 4.4 |
+| `copy-uuid` | 4.8 | 17 | 9.9 |
+| `copy-shuffled` | 5.9 | 19 | 11.4 |
+| `copy-bloated` | 6.3 | 22 | 11.3 |
+
+The worst gap is open: rows that are not stored in their keys' order cost the source three times as much. The profile of `copy-uneven` had no hot spot of its own.
+`copy-wide`, with 500,000 rows of 2 kB, took 6.1 s.

@@ -43,6 +43,9 @@ public final class FirstShards {
       wanted = Math.min(most, Sizing.shards(config, included));
       deadlineMillis = nowMillis + PATIENCE_MILLIS;
       grow.accept(wanted);
+      if (wanted > shards) {
+        LOG.info("the tables will be started once the pipeline has {} shards", wanted);
+      }
     }
     chosen = true;
     if (wanted <= shards) {
