@@ -46,3 +46,38 @@ One run each, on 18 cores with a load of 60, of `bench copy brokers=3 stock=on p
 | Before | 565,000 | 44 | 63 |
 | `acks=1`, the spacing and the ids | 618,000 | 40 | 49 |
 | And the gathering | 674,000 | 37 | 49 |
+
+On 32 cores with nothing else to do, `bench copy brokers=3 stock=on rows=10000000`, in turns and with the timers in both. All were exact. The four changes were timed only together, and not in the trial.
+
+| | rows/s, in the order of the runs | CPU s of nodes | of brokers |
+|---|---|---|---|
+| 251be29c | 887,000, 867,000, 1,264,000 | 79, 78, 69 | 91, 83, 73 |
+| 1cae09e1 | 1,471,000, 907,000, 1,375,000 | 62, 76, 63 | 63, 83, 66 |
+
+The medians differ by 55%, but the ranges overlap, and the very first run had a fresh machine. The later pairs differ by **5 and 9%**, which is the gain that I believe. In the second pair the machine waited for its host.
+
+## Lag with a topic for each table
+
+`bench lag-per-table brokers=3 stock=on` at 1cae09e1 had a p99 of **2.6, 3.2 and 3.6 s**, and worst changes of 3.1, 3.8 and 3.9 s. All were exact. The target of 2 s is missed, and these are no better than the quiet runs in [one-delivery.md](one-delivery.md).
+A shard's commit covers about 450 partitions, and the next begins at once. These are means over 5 s at full load:
+
+| step | ms |
+|---|---|
+| Where the partitions start, for the intent | 3 to 5 |
+| Joining them | 100 to 200 |
+| Waiting further for the intent | 5 to 36 |
+| The records | 250 to 440 |
+| The offsets and the report | 130 to 190 |
+| The commit's request | 85 to 160 |
+| Its markers | 200 to 330 |
+| Its completion | 70 to 150 |
+| In all | 900 to 1,400 |
+
+The unluckiest change waits for two of the journal's writes of 200 ms, for one whole commit, and for nearly all of its own. So the limit is six replicated writes in a row, none of which takes much under 100 ms beside 4,000 topics.
+Saving both the offsets' write and the completion, as above, would give about a fifth, which is still over 2 s. Intents are too small a part to be worth moving.
+
+**The collapse.** One run of f6c05681 on a busy host had a p99 of 30 s. Markers took 3 to 7 s, and over half of a broker's samples were in followers' appends and in writing markers.
+That fits what was found in the trial: a new topic's first index entry makes the system fill megabytes with zeros, on the one thread that fetches from that leader. `FirstIndexes` (93a5d459) avoids it.
+The three runs above have that change and did not collapse, though their host was far less busy. I did not time it by itself.
+
+Not run: `topics = "shared"`, recovery after an overload, and the embedded broker. `SlowReplicationIT` still takes about 10 s for a row, as its proxy delays most answers twice. The known issue stays.

@@ -14,7 +14,7 @@ The two histories differ only in that somebody wrote. So that is now recorded, b
 | Ask for the end before each write | The loss can come between the two. |
 | Ask Kafka about the producer or the transaction | It forgets them after a day and a week, and the outage is longer than the retention. |
 | Each commit marks its busy partitions as open | No request for busy tables. But after a long stop and a restart of Kafka they would all fail, unless the stop had closed them. |
-| **An intent in `_checkpoints` before a transaction's first write to a partition (chosen)** | One more small replicated write whenever partitions join. It runs beside the join, which is one too. Its cost was not measured. |
+| **An intent in `_checkpoints` before a transaction's first write to a partition (chosen)** | One more small replicated write whenever partitions join. It runs beside the join, which is one too. It costs [1 to 4% of a commit](back-to-back.md#lag-with-a-topic-for-each-table). |
 
 ## The rule
 
