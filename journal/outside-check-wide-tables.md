@@ -1,7 +1,7 @@
 # The outside check of wide tables
 
 A tester who wrote none of the code repeated [the check of 0.6.0](outside-check-0.6.0.md), with its promises, rig and judge: 3 nodes, 3 brokers, three consumers, and a second slot as the truth.
-The machine's load was 35 to 135 on 32 cores. These promises are new:
+The machine's load was 35 to 180 on 32 cores. These promises are new:
 
 | promise | how it is checked |
 |---|---|
@@ -23,8 +23,10 @@ One more writer makes commits that pass between lanes many times, most often in 
 | a6005340 | Sized 9201 | 7 | 10 | | | **A table failed:** find 3. The run timed out, and was not judged. |
 | a6005340 | Lanes 9202, with growth | 6 | 15 | 99,908 | | Held |
 | a6005340 | Lanes 9301, with 3 lanes, partition trees, refused records and a restore | 5 | 25 | 111,395 | 11,820 | Held |
+| 201e9aec | Sized 9201 again | 7 | 11 | 133,828 | | Held. Find 3 is a race, and is not fixed. |
+| 201e9aec | Lanes 9202 again | 6 | 16 | 95,855 | | Held |
 
-Away from faults, lag was at most 1.3 s. An upgrade from 0.5.0 in `debezium`, with 33 of 43 tables in mid-copy, was exact and started none again.
+Away from faults, lag was at most 3.5 s. An upgrade from 0.5.0 in `debezium`, with 33 of 43 tables in mid-copy, was exact and started none again.
 Sized tables in `json`, `debezium` and compacted topics kept their lanes through a drop and a namesake, and through a lost catalog.
 
 ## Finds
@@ -50,14 +52,16 @@ To heal it, an owner would have to go on from the checkpoint before, and send ea
 
 ## Tests that were changed
 
-Every change to an existing test from 932cd4ad to b50bd163 was read. Most add cases or follow a constructor. These allow more than before:
+Every change to an existing test from 932cd4ad to 201e9aec was read. Most add cases or follow a constructor. These allow more than before:
 
 | test | what it now allows | verdict |
 |---|---|---|
-| `Stops`, f6c05681 | Any halt of an unbegun epoch whose base the source lacks | Too wide: it copies the product's own condition, and asks for no restore and no reason. |
+| `Stops`, f6c05681 | Any halt of an unbegun epoch whose base the source lacks | Too wide: it copied the product's own condition, and asked for no restore and no reason. It now asks for both. |
 | `FamilyOracle.settled` | It ignores every topic that the config gave up. | This check no longer looks at what such a topic ends with, though the manual says that it stays as it is. |
 | `OverlapIT`, now `WritesIT` | No batch overtakes another at a real broker. | The mechanism went. The new test loses a leader with batches in flight. |
 | `BrakeTest` | The copy is at full speed 7 s after tables start, not within a minute. | Intended, and the bounds are tighter. |
+| The checker | A shard reports no commit twice before its first. | A new test shows that it still fails after one. |
+| `BenchIT` | Its roofline no longer has a random key. | It covers less. |
 | `TableReconcilerTest`, `TopicLimitsIT`, `ConfigTest` | More shards and partitions | Intended. Lowering is still refused. |
 
 ## Not tried

@@ -135,9 +135,11 @@ final class Stops {
                     && halt.reason().startsWith("the source has restarted")));
     // A shard that is lost before its epoch has begun takes the epoch with it.
     // So does a source that goes back to before the command, as the first stop has not ended yet.
-    boolean unbegun =
-        binding.history().isNew()
-            && (standing != null || database.seqBase < binding.history().seqBase());
+    boolean predates =
+        database.restoredMicros >= 0
+            && database.seqBase < binding.history().seqBase()
+            && halt.reason().startsWith("the source was restored");
+    boolean unbegun = binding.history().isNew() && (standing != null || predates);
     // That is the word of an operator, who has seen an earlier halt.
     boolean commanded = halt.reason().startsWith("a new epoch has been begun");
     Long forkPos = database.timeline.forks().get(binding.timeline());
