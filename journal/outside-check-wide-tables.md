@@ -49,6 +49,7 @@ The brokers' log files show it. Times are seconds of one minute.
 
 We infer that broker 0 had `PrepareCommit` on its own disk alone, and acted on it while old metadata still named it the leader. We did not confirm that in Kafka's source, or make it happen again.
 To heal it, an owner would have to go on from the checkpoint before, and send each partition only what it lacks.
+Another lead: the aborted records are still there, just below the saved offset and under an abort marker, so a successor could write those very records again.
 
 ## Tests that were changed
 
