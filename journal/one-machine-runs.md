@@ -1,6 +1,6 @@
 # The runs on one machine, beside Flink CDC
 
-These figures are of 0.2.0 or before. [Benchmarks](../docs/benchmarks.md#on-one-machine) has the present ones.
+These figures are of 0.2.0 or before. [Benchmarks](figures-0.5.0.md#on-one-machine) has the present ones.
 
 On one machine, with brokers that sync no rows, Tidemark copies and drains two to three times as fast as Flink CDC. Its node needs a quarter to a
 half of the CPU, but it costs the broker more. **The targets for long copies, idle or under writes, for CPU, and for the store's drain are missed.**

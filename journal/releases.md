@@ -25,7 +25,7 @@ The upgrade does not mend what is in the topics already. **`tidemark verify` fin
 
 - Copies give way sooner, and so can take longer. Beside writers, [the brake](../docs/cluster.md#load-on-the-source) starts at 8 MiB/s, can go down to 4, and holds a cut for six minutes. Beside a slow Kafka, a shard [rests](../docs/copying.md#order) for up to 16 s between chunks.
 - `purge --yes` [waits](../docs/commands.md#purge) until the brokers have saved the deletion, which takes a minute with Kafka's defaults. A broker's crash could bring the records back.
-- On one machine, a copy of one table is [slower](../docs/benchmarks.md#on-one-machine) than with 0.4.0.
+- On one machine, a copy of one table is [slower](figures-0.5.0.md#on-one-machine) than with 0.4.0.
 - All output goes in transactions by default. Outside them, a replaced merger's late request could give a `read_committed` consumer a record twice.
 - The log is decoded without streaming, which could go wrong after a rollback to a savepoint. A commit of 3 million rows then [delayed other tables](../docs/postgresql.md#large-transactions) by 16 s, in place of 4.
 - An [exclusion](../docs/configuration.md#excluded-columns) belongs to the column, not to its name, and is kept in the catalog. Taking a column off the list has its effect once all nodes have restarted.

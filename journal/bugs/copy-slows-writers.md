@@ -7,7 +7,7 @@
 **Changed.** It starts at 8 MiB/s instead of 40, doubles in 6 s instead of 2, and can go down to 4 MiB/s. Beside writers, a cut holds for six minutes.
 In the model of a source that bears 12 MiB/s, writes are slow for under 1% of the time in each of 100 seeds, where the first seed had 39%.
 
-**On PostgreSQL the margin is still missed.** [Benchmarks](../../docs/benchmarks.md#writers-beside-a-copy-in-050) has the runs, whose ranges before and after overlap.
+**On PostgreSQL the margin is still missed.** [Benchmarks](../figures-0.5.0.md#writers-beside-a-copy-in-050) has the runs, whose ranges before and after overlap.
 The median write hardly slows while the p99 does. The brake sees only the mean, and ignores a stall of a round or two on purpose. What causes those stalls was not traced.
 
 **Cost.** Beside writers, a copy needs about 40 s to reach 600 MB/s, and may run at a quarter of the old floor, which also keeps a scan's snapshot open for longer.

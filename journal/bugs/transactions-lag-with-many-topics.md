@@ -3,7 +3,7 @@
 **Found by** a review of this release's defaults, which had not been measured.
 
 **Seen.** With 4,000 topics at 60,000 writes/s, the p99 was 17 s on the embedded broker, and 2.9, 2.9 and 21 s on three stock brokers. 0.4.0 had 3.2 s and 0.7 s.
-All output was exact. [Benchmarks](../../docs/benchmarks.md#lag-in-050) has the runs.
+All output was exact. [Benchmarks](../figures-0.5.0.md#lag-in-050) has the runs.
 
 **Cause.** Output goes in transactions [again](held-up-request-repeated-records.md). Each waits for several writes in turn, and for its markers in every partition. The run of 21 s was not traced.
 
