@@ -4,6 +4,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.config.Sources;
 import dev.tidemark.control.Allowance;
+import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.recovery.KafkaFate;
@@ -11,6 +12,7 @@ import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
 import dev.tidemark.source.gate.Gates;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Option;
     name = "new-epoch",
     description = "After a lost history, lists the tables to copy again, or starts that.")
 final class NewEpochCommand implements Runnable {
+  private static final int MOST_TRIES = 3;
+
   @Mixin private Terminal terminal;
   @Mixin private ConfigOption configOption;
 
@@ -61,9 +65,36 @@ final class NewEpochCommand implements Runnable {
       }
       try (Session session = source.connect(Source.COMMAND)) {
         describeRestricted(config, session, pipeline);
-        run(new NewEpoch(config, pipeline, session, source.address(), System::currentTimeMillis));
+        runUntilSettled(
+            pipeline,
+            new NewEpoch(config, pipeline, session, source.address(), System::currentTimeMillis));
       }
     }
+  }
+
+  /** Roles that are still finding the loss can get in before the command's first write. */
+  private void runUntilSettled(Pipeline pipeline, NewEpoch epoch) {
+    for (int tries = 1; ; tries++) {
+      Binding before = pipeline.binding().orElse(null);
+      try {
+        run(epoch);
+        return;
+      } catch (SourceException e) {
+        if (tries == MOST_TRIES
+            || before == null
+            || pipeline.binding().filter(now -> isLaterInTheSameStop(now, before)).isEmpty()) {
+          throw e;
+        }
+        terminal.say("Nothing was changed yet, as nodes have found more meanwhile.");
+      }
+    }
+  }
+
+  private static boolean isLaterInTheSameStop(Binding now, Binding before) {
+    return now.halt().isPresent()
+        && now.revision() > before.revision()
+        && now.epoch() == before.epoch()
+        && now.history().seqBase() == before.history().seqBase();
   }
 
   private void run(NewEpoch epoch) {

@@ -115,6 +115,7 @@ class RetentionIT extends OnGuardedKafka {
     await("replaced", "live");
     assertThat(operator.run("verify").code()).isOne();
     assertThat(kafka.read(topic("expired"))).hasSize(5);
+    long emptiedAt = kafka.read(topic("expired")).getLast().offset();
 
     sql("DELETE FROM expired WHERE id > 2");
     operator.ok("resnapshot", "--fresh", "--emptied", "expired");
@@ -122,7 +123,7 @@ class RetentionIT extends OnGuardedKafka {
     assertThat(operator.ok("verify")).contains("2 tables, 12 rows");
     Map<String, String> sink = new HashMap<>();
     kafka.read(topic("expired")).stream()
-        .skip(5)
+        .filter(record -> record.offset() > emptiedAt)
         .forEach(record -> sink.compute(record.key(), (_, _) -> record.value()));
     assertThat(sink).containsOnlyKeys("{\"id\":1}", "{\"id\":2}");
   }

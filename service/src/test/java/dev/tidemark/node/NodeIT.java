@@ -63,7 +63,8 @@ class NodeIT {
       assertRefuses(toml("a", "postgresql://u:hunter2@" + nowhere + "/d", kafka), 1, nowhere);
       assertRefuses(toml("b", server.url("absent"), kafka), 1, "\"absent\" does not exist");
       assertRefuses(
-          toml("c", server.url(), kafka) + "shards = 2\n[tables.'public.t']\npartitions = 3",
+          toml("c", server.url(), kafka)
+              + "shards = 2\noutput.topics = 'shared'\n[tables.'public.t']\npartitions = 3",
           2,
           "partitions");
     }
