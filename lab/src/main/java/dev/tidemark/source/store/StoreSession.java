@@ -11,6 +11,7 @@ import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.Occasion;
@@ -39,6 +40,7 @@ final class StoreSession implements Session {
   private final StoreClient client;
   private final Replicas replicas;
   private final SourceOptions options;
+  private String readAddress = PRIMARY;
 
   StoreSession(StoreClient client, Replicas replicas, SourceOptions options) {
     this.client = client;
@@ -168,6 +170,11 @@ final class StoreSession implements Session {
   }
 
   @Override
+  public String readsFrom() {
+    return readAddress.equals(PRIMARY) ? Source.PRIMARY : readAddress;
+  }
+
+  @Override
   public Protection protection() {
     return new StoreProtection(client, options);
   }
@@ -190,6 +197,7 @@ final class StoreSession implements Session {
         default -> throw new SourceException(String.valueOf(e.getMessage()), e);
       };
     }
+    readAddress = placed.address();
     StoreSnapshot snapshot = placed.snapshot();
     Projection projection = new Projection(snapshot.table(), Set.copyOf(shape.omitted()));
     Shape now = projection.shape();

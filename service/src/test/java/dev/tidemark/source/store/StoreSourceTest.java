@@ -128,6 +128,27 @@ class StoreSourceTest {
     }
   }
 
+  /** A read is held to the cap of the server that its session names. */
+  @Test
+  void onlyReadsOnThePrimaryComeUnderItsBrake() {
+    try (StoreFixture database = new StoreFixture(directory, 1)) {
+      database.store().create(EmbeddedStore.keyedSpec("orders"));
+      EmbeddedStore replica = database.replicas().getFirst();
+      try (Session session = database.source().connect("node");
+          Session helper = database.source().connect("other")) {
+        Shape shape = shape(session);
+        try (Snapshot snapshot = session.snapshot(shape);
+            var _ = helper.join(shape, snapshot.share()).orElseThrow()) {
+          assertThat(List.of(session.readsFrom(), helper.readsFrom()))
+              .containsOnly(replica.url().address());
+        }
+        replica.close();
+        session.snapshot(shape).close();
+        assertThat(session.readsFrom()).isEqualTo(Source.PRIMARY);
+      }
+    }
+  }
+
   @Test
   void anotherStoreAtAReplicasAddressIsNotBelieved() {
     try (StoreFixture database = new StoreFixture(directory, 0);
