@@ -25,8 +25,11 @@ A report's `intake` has the relation, the layout and the cells that pick the lan
 A change in another layout, or one that is too large, goes to all. A merger passes over a change that is not its lane's before anything else looks at it, so a superset has no effect.
 Invalid UTF-8 therefore fails only the row's lanes, as it did in a chunk, and `changes` counts a change once, or twice if it passes between shards.
 
-I had overlooked that a merger compares two runs of the source by the last transaction that gave it an entry. A batch now ends with the last one that it was spared, empty.
-A relay also spares no shard until that has gone beyond the journal's former head. If a former relay's batch lands even later, across a restart of the source, the comparison can fail and announce a gap that was none. I have not seen that happen.
+I had overlooked that a merger compares two runs of the source by the last transaction that gave it an entry. So a shard gets each transaction that it was spared, empty, which takes about 20 bytes.
+At first only a batch's last one was written. But a former relay's batch can land after a restart of the source, and is then compared where the new relay's has ended, which can be anywhere in it. `DealsTest` showed a gap that was none.
+To pass over the former run's batches instead is unsafe, as runs have no order: a shard that has met a late one would pass over the present one for good. The numbers below are from before this change.
+
+The simulator did not catch a relay that kept its routes after DDL in 1,000 seeds, as few dropped a wide table's key. A third of the seeds now do if they have one, and 3 of 600 catch it.
 
 A shard that has no row of a commit now hears of its position within 200 ms, as idle shards always did, and not at once. A cut of a seldom written wide table can be that much later.
 
@@ -59,3 +62,5 @@ The profile had journal polls and commits, and marks were 2% of it. So high mark
 
 Two changes follow from that run, and neither has been timed by itself. A table spreads over its share of the shards, or 8 if that is more, and its further lanes go into those.
 And its least allowance of chunks grows with its shards, since each round waits for the slowest of them.
+
+The first change had a bug. A shared topic has one lane in a shard, so `partitions = 16` gave a small table 8 there, which a node takes for a request to widen it. Such a table now gets further shards (`PlacementsTest`).

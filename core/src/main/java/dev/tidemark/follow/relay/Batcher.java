@@ -39,8 +39,8 @@ final class Batcher {
     Cursor from;
     boolean open;
 
-    /** The latest commit of which it was spared every entry, if none has had one for it since. */
-    Entry.@Nullable Begin spared;
+    /** Whether a whole transaction in its builder has an entry. Empty ones can wait. */
+    boolean awaited;
 
     Feed(int shard, Batch.Lineage lineage, long start) {
       this.lineage = lineage;
@@ -140,26 +140,27 @@ final class Batcher {
 
   /**
    * Another relay may give the shard an entry of this transaction. A merger compares two runs of
-   * the source by its last transaction, so a batch must end in the same one either way.
+   * the source by its last transaction, and another relay's batch can end at any. So the shard gets
+   * this one all the same, empty.
    */
   void spare(int shard) {
     spared.set(shard);
   }
 
   void commit() {
-    for (int shard = spared.nextSetBit(0); shard >= 0; shard = spared.nextSetBit(shard + 1)) {
-      feeds[shard].spared = transaction;
-    }
-    spared.clear();
     committedPos = transaction.pos();
     committedStamp = transaction.stamp();
+    for (int shard = spared.nextSetBit(0); shard >= 0; shard = spared.nextSetBit(shard + 1)) {
+      if (!feeds[shard].open) {
+        open(feeds[shard]);
+        close(feeds[shard]);
+      }
+    }
+    spared.clear();
     for (Feed feed : inTransaction) {
       feed.open = false;
-      feed.spared = null;
-      feed.builder.commit();
-      if (feed.builder.bytes() >= BATCH_BYTES) {
-        send(feed, Cursor.after(committedPos), committedStamp);
-      }
+      feed.awaited = true;
+      close(feed);
     }
     inTransaction.clear();
   }
@@ -167,13 +168,7 @@ final class Batcher {
   /** Sends the whole transactions that wait; with {@code all}, tells idle shards the position. */
   void flush(boolean all) {
     for (Feed feed : feeds) {
-      if (!feed.open && (feed.builder.bytes() > 0 || (all && feed.from.pos() < committedPos))) {
-        Entry.Begin last = feed.spared;
-        if (last != null) {
-          feed.builder.begin(last.pos(), last.txid(), last.commitMicros());
-          feed.builder.commit();
-          feed.spared = null;
-        }
+      if (!feed.open && (feed.awaited || (all && feed.from.pos() < committedPos))) {
         send(feed, Cursor.after(committedPos), committedStamp);
       }
     }
@@ -183,9 +178,17 @@ final class Batcher {
     feed.builder.begin(transaction.pos(), transaction.txid(), transaction.commitMicros());
   }
 
+  private void close(Feed feed) {
+    feed.builder.commit();
+    if (feed.builder.bytes() >= BATCH_BYTES) {
+      send(feed, Cursor.after(committedPos), committedStamp);
+    }
+  }
+
   private void send(Feed feed, Cursor to, long stamp) {
     Batch.Lineage lineage = feed.lineage.journaled(journaledPos);
     outbox.append(feed.shard, feed.builder.finish(lineage, floor, feed.from, to, stamp), to);
     feed.from = to;
+    feed.awaited = false;
   }
 }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.follow.journal.OtherRuns;
+import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.MergerState;
@@ -32,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A relay feeds real mergers. Each change must be one event, however often it is journaled. */
 class DealsTest implements JournalWriter {
   private static final int ROWS = 60;
+  private static final long BOOT = 2;
   private static final Placement TABLE = Samples.placement("p", "t", 0, 1, 2, 0, 1);
   private static final Capture BY_ID = Samples.capture(TABLE, Format.JSON);
   private static final Capture BY_NOTE =
@@ -43,6 +48,7 @@ class DealsTest implements JournalWriter {
   private final long[] lastTransactions = new long[shards()];
   private Router router;
   private Batcher batcher;
+  private Batch latest;
   private long pos = 10;
   private long appends;
   private int journaled;
@@ -62,7 +68,7 @@ class DealsTest implements JournalWriter {
               1 << 20,
               spills));
     }
-    beginRelay();
+    beginRelay(BOOT);
     start(BY_ID, 0);
   }
 
@@ -102,7 +108,7 @@ class DealsTest implements JournalWriter {
   void aNewRelayTrustsNoReportFromBeforeItsLog() {
     report(0, 1, 2);
     start(BY_NOTE, pos);
-    beginRelay();
+    beginRelay(BOOT);
     report();
     assertThat(insert()).isEqualTo(3 * ROWS);
 
@@ -128,6 +134,46 @@ class DealsTest implements JournalWriter {
     assertThat(mergers.stream().mapToLong(one -> one.report(pos, false).changes()).sum()).isOne();
   }
 
+  @Test
+  void aBatchThatLandsAfterARestartOfTheSourceIsNoGap() {
+    report(0, 1, 2);
+    long from = pos;
+    List<Slice> rows = Samples.images(ROWS);
+    Batch late = commitEach(rows);
+
+    for (int read = 1; read < ROWS; read++) {
+      pos = from;
+      beginRelay(BOOT + 1);
+      Sequencer sequencer = new Sequencer(0, BOOT, Cursor.after(from), null, OtherRuns.NONE);
+      for (Batch batch : List.of(commitEach(rows.subList(0, read)), late)) {
+        sequencer.accept(batch, new NoGaps());
+      }
+      assertThat(sequencer.cursor()).isEqualTo(late.to());
+    }
+  }
+
+  private static final class NoGaps implements Sequencer.Listener {
+    @Override
+    public void accept(Entry entry) {}
+
+    @Override
+    public void gap(long from, long to) {
+      throw new AssertionError("a gap from " + from + " to " + to);
+    }
+  }
+
+  /** Returns the one batch that the last shard gets for a transaction of each row. */
+  private Batch commitEach(List<Slice> rows) {
+    for (Slice row : rows) {
+      pos++;
+      router.begin(pos, pos, 0);
+      router.change(RELATION, BY_ID.shape().layout(), null, row);
+      router.commit();
+    }
+    batcher.flush(true);
+    return latest;
+  }
+
   /** Returns how many entries the rows took in the journal. */
   private int insert() {
     long emitted = emitted();
@@ -143,8 +189,8 @@ class DealsTest implements JournalWriter {
     return mergers.stream().mapToLong(Merger::emitted).sum();
   }
 
-  private void beginRelay() {
-    var lineages = Collections.nCopies(shards(), Fixtures.lineage(0, 2, 3, 4, 5));
+  private void beginRelay(long boot) {
+    var lineages = Collections.nCopies(shards(), Fixtures.lineage(0, boot, pos, 4, 5));
     batcher = new Batcher(new Outbox(this, spills), lineages, pos, 1 << 20, () -> {});
     List<Route> routes = List.of(new Route(RELATION, TABLE));
     router =
@@ -175,7 +221,8 @@ class DealsTest implements JournalWriter {
   @Override
   public void append(int shard, byte[] batch) {
     appends++;
-    for (Entry entry : BatchParser.parse(Slice.of(batch)).entries()) {
+    latest = BatchParser.parse(Slice.of(batch));
+    for (Entry entry : latest.entries()) {
       mergers.get(shard).accept(entry);
       journaled += entry instanceof Entry.Row ? 1 : 0;
       if (entry instanceof Entry.Begin begin) {
