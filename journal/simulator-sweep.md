@@ -89,3 +89,34 @@ The first three failed at 163ee8ba too, and passed there with the fixes below, w
 | 91949 | The simulator's. It drew a patience of 0, so the merger made 14,505 commits inside transactions, and went live only after 165 s. | At least 100 ms once the faults are over. |
 | 99045 | The product's. `Takeover.checkParkedStart` gives up all of a shard's parked records when one table's are lost. | Fail only the tracks whose backlog begins before the start. |
 | 15491, 27451, 50336 | Rows go that a detached partition was to leave. The last two match `KeptDebtTest`. The first is a truncate, for a partition that is detached just after a new epoch. | [Kept rows go only for a stored copy](kept-rows.md). |
+
+## The sweeps for 0.6.0
+
+At 52f3375c, 21 of the seeds from 0 to 99,999 failed. 2067 and 16991 failed once torn commits were simulated. Each cause was read from a trace.
+
+| seeds | cause | fix | test |
+|---|---|---|---|
+| 55481 | **A start brought other lane columns, and one lane ignored it as stale.** The lanes then dealt rows out differently, so early events could repeat or be missing. | A lane that follows the table takes any start's lane columns. | `UnlikeLanesTest` |
+| 70103 | **Kept rows were truncated for a chunk that Kafka had lost.** | The chunk is fetched first. | `KeptDebtTest` |
+| 49761, 77536 | **Only a later lane had kept rows to replace, so the first planned no scan.** Those rows went with no stored copy, or the table started again for ever. | It is scanned if any other lane is replacing. | `OneBlankLaneTest` |
+| 39996, 55611 | The planner took a first copy that was cut off for one with deletes to come, and waited for ever. | It waits for the reports to pass the scan's mark. | `OneBlankLaneTest` |
+| 2067, 16991 | A copy was given up while a refusal waited for its end. The failed lane kept it, which stopped the node. | It ends like any other. | `KeptDebtTest` |
+| 20176, 33606, 86151 | A dropped leaf's lane followed a namesake, and so passed for one that had missed the drop. The catch-all asked needlessly. | Its report says that it follows a namesake. | `FamilyBarrierTest` |
+| 15571 and five more | After a failover, an unstarted lane asked about rows that no answer could delete. | It does not ask. | `UndoneTableTest` |
+
+Three causes were the oracle's.
+
+- 26079, 29483, 90623: records ran ahead of a lost history's last report, and the kept table was dropped before its new copy. It says that it is incomplete.
+- 74951: a kept table was truncated between a new epoch and its start, and then dropped. That is the listed limit of a `TRUNCATE` in a gap.
+- 95643: after its deletes, a lane reports the scan's position as its generation, so the oracle missed the scan.
+
+At 7f61e143, 4 of the 100,000 failed, in 484 s on 12 threads. None of these is fixed, nor is 66930 of 52f3375c, whose gap began at 0 after three restores.
+
+| seed | what is known |
+|---|---|
+| 25072 | An early event "is no change of its table", just after the output went back. It may be a repeat. |
+| 22193 | A table stops for lost records after torn commits, a restore of Kafka and a trim. |
+| 99776 | A kept `debezium` leaf stops for `--emptied` after shards start blank. |
+| 97191 | As 26079, with a namesake that a gap then interrupts, so that the report has no `error`. |
+
+Of that range's 7,899 family runs under `keep`, none needed the excuse of `Edges.settled` for two lost histories, though its cause remains. 15 needed the one for a catch-all that asks after a loss.

@@ -21,7 +21,24 @@ The halt needs a standby that lacks a table's whole life, and the 5 to 10 s afte
 | Go by the lane's generation | That is the position of its retirement. Each failover just after a drop would ask or halt. |
 | Bring a forgotten lane back by a mark | It would spare the other tables their copy, but needs debts and bases in mid-epoch. Not built. |
 
+## Tables of earlier releases
+
+0.4.0 and 0.5.0 recorded no debut, so a failover to before an upgrade passed in silence. What `upgrade` does know is that each table began at or before the journal's end.
+`LatestDebuts` records that as the debut of each kept lane. A debut that is too late only widens the question, and no row goes without an answer.
+Forgotten tables share one debut, in the binding's history, if any has left rows. A failover below it halts the pipeline, and a new epoch clears it.
+
+| turned down | why |
+|---|---|
+| A debut in each old tombstone | An archived one has only its last report, which is not written again. |
+| Halt at any failover to before an upgrade | It would copy every table again, where one lane can ask. |
+| Take the position of the topic's first record | It may have expired, or be a namesake's. |
+
+The cost: a failover to before the upgrade asks about a kept table that was truly dropped, too, and halts if the old release forgot any, however long ago.
+`OldStateTest`, `RestoreDetectorTest` and `UpgradeIT` test the parts. `upgrade-failover.sh` is meant to run both cases on the real releases, and only `live` passes.
+Four runs ended in its own set-up, as 0.5.0 needs a grant and the full identity for a new table.
+It also counted deletes by tombstones, which its config had left off. **The `forgotten` case still fails:** the pipeline announces a gap and does not halt. The cause is not known.
+
 ## What is not covered
 
-Lanes of 0.5.0 and earlier have no debut until their next start, so a failover to before an upgrade can still pass. The simulator's oracles did not see this bug, and still have no rule for it.
+The simulator's oracles did not see this bug, and still have no rule for it.
 A failover that loses commits now reads all of `schemas` once. That was not timed.

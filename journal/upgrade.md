@@ -89,3 +89,23 @@ A transaction can make a table before the script and commit after the first roll
 
 `UpgradeIT` restores the topics that each real release left when its nodes were killed under writes (`save-release.sh`), upgrades, merges the rest, and compares each record's bytes
 with those that the old release went on to write. `upgrade.sh` runs the real releases under 1,000 writes a second.
+
+## The runs before 0.6.0
+
+At 52f3375c, on PostgreSQL 18, each run once:
+
+| from | `json` | `debezium` | `arrow` | `upgrade-partitions.sh` |
+|---|---|---|---|---|
+| 0.5.0 | passed, 80 s | passed, 71 s | passed, 70 s | `keys` passed |
+| 0.4.0 | passed, 80 s | passed, 75 s | passed, 64 s | `apart` passed |
+
+`UpgradeIT.outputGoesOnAsThatReleaseWouldHave` passed for 0.1.0 to 0.5.0 after feb1f0e2. It now also asserts that an upgraded pipeline does not size its tables.
+Not run: the six upgrades after the change for [torn commits](torn-commits.md), `pg-upgrade.sh`, a large table in an upgraded pipeline, and the client library of 0.5.0 on this output.
+
+## Two limits that were none
+
+Both are now open bugs with marked tests.
+
+- **Forgery in the backlog.** The first relay could refuse while `keyless_pos` is 1, the slot exists and `ServerChecks` finds a reader of the secret. The remedies would be to accept `secret_readers`, or to drop the slot for a gap and a repair.
+  That is not built. Only a role that has since lost its membership would then be left, as that leaves no evidence.
+- **Kept rows after a lost swap and a drop.** The topic had them, and Tidemark removed them. [Replacing rows in place](kept-rows.md#options) would keep them, and is no small change.

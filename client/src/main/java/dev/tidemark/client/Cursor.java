@@ -253,7 +253,7 @@ final class Cursor {
     return Math.max(jumpPos, laneReport.gapPos());
   }
 
-  private long reported(boolean early) {
+  long reported(boolean early) {
     return early ? laneReport.earlySeq() : laneReport.seq();
   }
 

@@ -230,6 +230,22 @@ final class Feed {
         });
   }
 
+  /** Whether a lane's last reported record is not at hand. */
+  boolean fallsShort() {
+    return cursors.values().stream()
+        .filter(lane -> lane.owes(early))
+        .anyMatch(lane -> {
+          Deque<LaneRecord> own = byLane.get(lane.laneReport.id());
+          return own == null || own.isEmpty() || own.getLast().lastSeq() < lane.reported(early);
+        });
+  }
+
+  /** Call it only while it has a lane. */
+  int shard() {
+    LaneReport any = cursors.values().iterator().next().laneReport;
+    return any.shards().get(any.id().lane());
+  }
+
   /** Whether a lane is owed records, and has none at hand. */
   boolean lacksALane() {
     return nextParcels().size() < owedLanes();

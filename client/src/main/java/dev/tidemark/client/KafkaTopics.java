@@ -138,6 +138,11 @@ final class KafkaTopics implements Topics {
   }
 
   @Override
+  public boolean endCommitted(Map<TopicPartition, Long> ends) {
+    return LastRecords.areCommitted(consuming, ends);
+  }
+
+  @Override
   public void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver) {
     consumer.resume(consumer.paused().stream().filter(one -> !paused.contains(one)).toList());
     consumer.pause(paused);

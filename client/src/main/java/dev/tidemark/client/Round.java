@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,10 @@ final class Round {
   private boolean endsConfirmed;
 
   private final Set<Feed> searched = new HashSet<>();
+
+  /** A partition ends short of its reports, perhaps inside a transaction that others go on with. */
+  private boolean endsShort;
+
   private boolean awaitsFetch;
   private boolean over;
 
@@ -76,6 +81,8 @@ final class Round {
     feeds.emptyFormerLanes(changes);
     starved.removeIf(this::place);
     awaitsFetch = false;
+    endsShort =
+        !endsConfirmed && owing.stream().anyMatch(feed -> feed.isFetched() && feed.fallsShort());
 
     for (long bytes = 0; isReady() && bytes < BATCH_BYTES; ) {
       Head head = due.first();
@@ -84,7 +91,7 @@ final class Round {
       bytes += table == null ? take(head, changes) : braid(table, head.laneRecord.place(), changes);
     }
 
-    return starved.isEmpty() && due.isEmpty()
+    return starved.isEmpty() && due.isEmpty() && !endsShort
         ? lookAhead().flatMap(next -> end(next, changes))
         : Optional.empty();
   }
@@ -232,16 +239,24 @@ final class Round {
     return owing.stream().map(feed -> feed.partition).toList();
   }
 
+  /** The partitions that have yet to give a reported record, with their shards. */
+  Map<TopicPartition, Integer> suspects() {
+    return owing.stream()
+        .filter(Feed::fallsShort)
+        .collect(Collectors.toMap(feed -> feed.partition, Feed::shard));
+  }
+
   /** Whether it can go on without a fetch. */
   boolean isReady() {
-    return starved.isEmpty() && !due.isEmpty() && !awaitsFetch;
+    return starved.isEmpty() && !due.isEmpty() && !awaitsFetch && !endsShort;
   }
 
   /** Whether it waits for a partition that seems to end short of the records that were reported. */
   boolean suspectsLoss() {
     return !endsConfirmed
-        && starved.stream()
-            .anyMatch(feed -> feed.isFetched() && (feed.head() == null || feed.lacksALane()));
+        && (endsShort
+            || starved.stream()
+                .anyMatch(feed -> feed.isFetched() && (feed.head() == null || feed.lacksALane())));
   }
 
   /** Takes the ends that are beyond doubt. */

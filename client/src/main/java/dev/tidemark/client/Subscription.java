@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -44,6 +45,7 @@ public final class Subscription implements AutoCloseable {
   private final Schemas schemas = new Schemas();
   private final List<SchemaTally> tallies = new ArrayList<>();
   private final Feeds feeds;
+  private final FinalEnds finalEnds;
   private final List<TopicPartition> progressPartitions = new ArrayList<>();
   private final List<TopicPartition> schemaPartitions = new ArrayList<>();
   private final Map<TopicPartition, Long> fetchedTo = new HashMap<>();
@@ -84,6 +86,7 @@ public final class Subscription implements AutoCloseable {
   Subscription(String pipeline, Topics topics, Selection selection, @Nullable Bookmark bookmark) {
     this.topics = topics;
     this.selection = selection;
+    finalEnds = new FinalEnds(topics);
     identity = topics.identity();
     if (bookmark != null) {
       bookmark.requireFit(identity.id(), selection);
@@ -228,7 +231,7 @@ public final class Subscription implements AutoCloseable {
     if (!claims.isEmpty() && hasAwaited()) {
       confirmSchemas();
     }
-    if (round == null || !hasAwaited() || !verify()) {
+    if (round == null || !claims.isEmpty() || !hasAwaited() || !verify()) {
       return Optional.empty();
     }
     Optional<Cut> cut = round.advance(changes);
@@ -254,7 +257,14 @@ public final class Subscription implements AutoCloseable {
                         fetchedTo.getOrDefault(schemaPartitions.get(shard), 0L)))
             .toList();
     if (!doubted.isEmpty()) {
-      awaited = topics.confirmedEnds(awaited.keySet());
+      Optional<Map<TopicPartition, Long>> ends =
+          finalEnds.of(
+              awaited.keySet(),
+              doubted.stream().collect(Collectors.toMap(schemaPartitions::get, shard -> shard)));
+      if (ends.isEmpty()) {
+        return;
+      }
+      awaited = ends.get();
       doubted.forEach(
           shard -> tallies.get(shard).confirm(claims.getOrDefault(shard, SchemaTally.Claim.NONE)));
       round = null;
@@ -268,7 +278,7 @@ public final class Subscription implements AutoCloseable {
     Duration wait = left;
     if (round != null) {
       if (round.suspectsLoss()) {
-        round.confirm(topics.confirmedEnds(round.partitions()));
+        finalEnds.of(round.partitions(), round.suspects()).ifPresent(round::confirm);
       } else if (++idleFetches % PATIENT_FETCHES == 0) {
         round.shorten(topics.ends(round.partitions()));
       }
@@ -287,6 +297,7 @@ public final class Subscription implements AutoCloseable {
     awaited = new HashMap<>(ends);
     awaited.keySet().retainAll(described);
     owing.forEach(feed -> feed.endsAt(ends.get(feed.partition)));
+    finalEnds.beginRound();
     round = new Round(target, selection, feeds, owing);
     target.shards().forEach(shard -> claims.put(shard, progress.schemas(shard)));
     reached = target.place();
@@ -319,7 +330,10 @@ public final class Subscription implements AutoCloseable {
         feeds.add(partition, records, nextOffset);
       } else if (progressPartitions.contains(partition)) {
         int epoch = progress.epoch(partition.partition());
-        own(records).forEach(record -> progress.add(partition.partition(), record.value()));
+        for (ConsumerRecord<byte[], byte[]> record : own(records)) {
+          progress.add(partition.partition(), record.value());
+          finalEnds.reported(partition.partition());
+        }
         missedReports |= progress.epoch(partition.partition()) != epoch;
       } else {
         for (ConsumerRecord<byte[], byte[]> record : own(records)) {

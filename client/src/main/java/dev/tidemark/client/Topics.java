@@ -38,6 +38,11 @@ interface Topics extends AutoCloseable {
   /** As {@link #ends}, but it takes seconds, so as not to go by a deposed broker. */
   Map<TopicPartition, Long> confirmedEnds(Collection<TopicPartition> partitions);
 
+  /**
+   * Whether no partition's last record below these offsets is aborted, or in an open transaction.
+   */
+  boolean endCommitted(Map<TopicPartition, Long> ends);
+
   void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver);
 
   @Override

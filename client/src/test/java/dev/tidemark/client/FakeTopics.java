@@ -33,6 +33,9 @@ final class FakeTopics {
   /** The ends that a deposed broker gives. */
   final Map<TopicPartition, Long> staleEnds = new HashMap<>();
 
+  /** Partitions whose last records are aborted. */
+  final Set<TopicPartition> endAborted = new HashSet<>();
+
   /** Partitions from which no fetch returns. */
   final Set<TopicPartition> stalled = new HashSet<>();
 
@@ -70,6 +73,18 @@ final class FakeTopics {
 
   void trim(TopicPartition partition, long below) {
     starts.merge(partition, below, Math::max);
+  }
+
+  /** Aborts the partition's last records, and returns what writes them again. */
+  Runnable tear(TopicPartition partition, int records) {
+    var tail = log(partition).subList((int) end(partition) - records, (int) end(partition));
+    var aborted = List.copyOf(tail);
+    tail.clear();
+    endAborted.add(partition);
+    return () -> {
+      log(partition).addAll(aborted);
+      endAborted.remove(partition);
+    };
   }
 
   /** As if the topic were deleted and made again. */
@@ -111,6 +126,11 @@ final class FakeTopics {
       return partitions.stream()
           .filter(one -> !gone.contains(one))
           .collect(Collectors.toMap(one -> one, FakeTopics.this::end));
+    }
+
+    @Override
+    public boolean endCommitted(Map<TopicPartition, Long> ends) {
+      return ends.keySet().stream().noneMatch(endAborted::contains);
     }
 
     @Override

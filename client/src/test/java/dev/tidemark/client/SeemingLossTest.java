@@ -19,6 +19,57 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeemingLossTest {
   private final Script script = new Script();
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aTornCommitIsAwaited(int aborted) {
+    Table table = script.table("s.t");
+    table.insert(1);
+    table.insert(2);
+    script.report();
+    Runnable finish = script.topics.tear(table.partition, aborted);
+    script.open(wanted().events());
+    script.drain();
+    assertThat(script.cuts).isEmpty();
+
+    finish.run();
+    script.drain();
+    assertThat(script.values()).containsExactly(1L, 2L);
+    assertThat(script.cuts).hasSize(1);
+  }
+
+  @Test
+  void alsoInTheSchemas() {
+    Table table = script.table("s.t");
+    script.report();
+    script.open(wanted());
+    script.drain();
+    table.describe("renamed", "json");
+    table.insert(1);
+    script.report();
+    Runnable finish = script.topics.tear(new TopicPartition("p.schemas", 0), 1);
+    script.drain();
+    assertThat(script.changes).isEmpty();
+
+    finish.run();
+    script.drain();
+    assertThat(script.changes)
+        .extracting(change -> change.schema().columns().getFirst().name())
+        .containsExactly("renamed");
+  }
+
+  @Test
+  void butNotOnceItsShardHasReportedAgain() {
+    Table table = script.table("s.t");
+    table.insert(1);
+    script.report();
+    var _ = script.topics.tear(table.partition, 1);
+    script.open(wanted().events());
+    script.drain();
+
+    script.report();
+    assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
+  }
+
   @Test
   void aDeposedBrokersEndIsNoLoss() {
     Table table = script.table("s.t");

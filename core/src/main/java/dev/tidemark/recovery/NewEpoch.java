@@ -277,7 +277,8 @@ public final class NewEpoch {
                 true,
                 meanwhile,
                 Shards.of(remains.preparedShards()),
-                last.filter(bound -> bound.history().sized()).isPresent()));
+                last.filter(bound -> bound.history().sized()).isPresent(),
+                null));
     if (last.isPresent()) {
       new Turn(catalog, last.get()).bind(next);
     } else {
@@ -311,6 +312,7 @@ public final class NewEpoch {
 
   private ShardProgress fence(int shard) {
     try (ShardLog log = remains.openShard(shard, OWNER)) {
+      log.finishCommit();
       return log.lastReport().orElse(ShardProgress.none(shard));
     }
   }

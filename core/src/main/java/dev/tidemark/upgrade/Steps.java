@@ -6,7 +6,7 @@ import java.util.List;
 final class Steps {
   private Steps() {}
 
-  static List<Step> all() {
+  static List<Step> all(long journaledPos) {
     return List.of(
         new GatesFromExclusions(),
         new CountedKeptRows(),
@@ -14,6 +14,7 @@ final class Steps {
         new OneRecordEach(),
         new RecordedLanes(),
         new LaneMachines(),
+        new LatestDebuts(journaledPos),
         new OverwrittenKeys(),
         new UnannouncedTables());
   }

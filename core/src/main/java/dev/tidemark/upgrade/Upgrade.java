@@ -43,9 +43,9 @@ public final class Upgrade {
             .toList();
     old = new OldData(config, catalog, shards, schemas, store);
     NoPendingLoss.require(old, records, store.receipts());
-    Steps.all().forEach(step -> step.apply(old));
 
     long journaledPos = store.journaledPos();
+    Steps.all(journaledPos).forEach(step -> step.apply(old));
     shards.forEach(shard -> shard.merger().put("numberedAbove", journaledPos));
   }
 

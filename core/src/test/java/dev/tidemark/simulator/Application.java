@@ -169,13 +169,29 @@ final class Application {
       case 3 -> drop(relation);
       case 4 -> swap(relation, spare);
       case 5 -> refuse(relation);
-      case 6 -> {
-        // The same rows now hash to other lanes.
-        relation.keyed = false;
-        commitDdl(List.of(altered(relation, false)), name);
-      }
+      case 6 -> dropKey(relation);
       default -> truncate(relation);
     }
+  }
+
+  /** Drops the table's key, if it has one, as soon as no writer holds it. */
+  void dropKeySoon(TableName name) {
+    Relation relation = database.find(name).filter(table -> table.keyed).orElse(null);
+    if (relation == null || !world.stormy) {
+      return;
+    }
+    if (world.now() >= database.downUntil && lock(relation)) {
+      world.count("key of a wide table dropped");
+      dropKey(relation);
+    } else {
+      world.after(20, () -> dropKeySoon(name));
+    }
+  }
+
+  /** The same rows now hash to other lanes. */
+  private void dropKey(Relation relation) {
+    relation.keyed = false;
+    commitDdl(List.of(altered(relation, false)), relation.name);
   }
 
   /** Gives a table the other name or has it refused, unless a writer holds it. */

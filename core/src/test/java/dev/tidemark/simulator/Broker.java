@@ -45,6 +45,7 @@ final class Broker {
     final Map<Placement.Slot, LaneProgress> lanes = new TreeMap<>();
 
     final Map<Destination, OutputPartition> output = new TreeMap<>();
+    final Tears tears = new Tears();
     ShardProgress report;
     int reportedShards;
     byte[] state;

@@ -42,7 +42,8 @@ final class Faults {
     OUTPUT_GOES_BACK,
     RENAME_OR_REFUSE,
     RESTORE_KAFKA,
-    REFUSE_WRITES
+    REFUSE_WRITES,
+    TEAR_COMMITS
   }
 
   private static final double SHARE_OF_KINDS = 0.25;
@@ -64,6 +65,16 @@ final class Faults {
   /** Only the slot shows that Kafka has gone back, so these never meet that. */
   private static final Set<Kind> LOSE_SLOT =
       Set.of(Kind.RESTORE, Kind.LOG_EXPIRY, Kind.RENAME_OR_REFUSE);
+
+  /** A tear is a passing fault only while its records can be read and written again. */
+  private static final Set<Kind> HINDER_FINISHING =
+      Set.of(
+          Kind.LOSE_CHECKPOINTS,
+          Kind.LOSE_CHECKPOINTS_AND_JOURNAL,
+          Kind.DELETE_TAIL,
+          Kind.OUTPUT_GOES_BACK,
+          Kind.RESTORE_KAFKA,
+          Kind.REFUSE_WRITES);
 
   private final Simulation simulation;
   private final World world;
@@ -126,6 +137,11 @@ final class Faults {
   }
 
   private void inject(Kind kind) {
+    if (HINDER_FINISHING.contains(kind)
+        && broker.shards.stream().anyMatch(one -> one.tears.isTorn())) {
+      return;
+    }
+
     Host host = world.pick(simulation.nodes).host;
     long until = world.now() + world.random.nextInt(3000);
     Broker.Topics shard = world.pick(broker.shards);
@@ -136,6 +152,7 @@ final class Faults {
       case CUT_FROM_SOURCE -> host.cutFromSourceUntil = until;
       case CUT_FROM_KAFKA -> host.cutFromKafkaUntil = until;
       case KAFKA_DOWN -> broker.downUntil = until;
+      case TEAR_COMMITS -> shard.tears.due = 1 + world.random.nextInt(3);
       case SOURCE_CRASH -> database.crash();
       case LOG_EXPIRY -> database.expireLog();
       case ALTER -> simulation.application.alter(world.pick(simulation.setup.names()));

@@ -25,10 +25,10 @@ final class Growing {
             .matcher(more.toml())
             .replaceAll(found -> "partitions = " + (Integer.parseInt(found.group(1)) + 1));
 
-    if (!setup.hasFamilies() || setup.keepsOnDrop() || setup.hasTopicByPattern()) {
+    if (!setup.hasFamilies() || setup.hasTopicByPattern()) {
       world.count("more shards");
       deploy.accept(more);
-    } else if (setup.canTruncate()) {
+    } else if (setup.canTruncate() && !setup.keepsOnDrop()) {
       world.count("more partitions");
       deploy.accept(setup.edited(wider));
     } else {
@@ -37,7 +37,10 @@ final class Growing {
           more,
           broker,
           () -> {
-            world.count("more partitions in another topic");
+            world.count(
+                setup.keepsOnDrop()
+                    ? "more partitions for kept rows"
+                    : "more partitions in another topic");
             deploy.accept(setup.edited(wider.replace("simulated.{root}", WIDER + "{root}")));
           });
     }

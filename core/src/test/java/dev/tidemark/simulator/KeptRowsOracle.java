@@ -10,7 +10,6 @@ import dev.tidemark.output.OutputRow;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -69,9 +68,13 @@ final class KeptRowsOracle {
   private boolean wasScannedBeforeItsDrop(LaneProgress lane) {
     long droppedPos = database.droppedAt.get(lane.relation());
     return lane.state() == TableState.REPAIRING
-        && database.scannedAt.getOrDefault(
-                List.of(lane.placement().table(), lane.generation()), Long.MAX_VALUE)
-            < droppedPos;
+        && database.scannedAt.entrySet().stream()
+            .filter(scan -> scan.getKey().getFirst().equals(lane.placement().table()))
+            // A lane that has deleted its old rows for a scan reports the position of that.
+            .filter(scan ->
+                scan.getKey().getLast().equals(lane.generation())
+                    || (lane.replacing() && scan.getValue() == lane.generation()))
+            .anyMatch(scan -> scan.getValue() < droppedPos);
   }
 
   /** Whether the source deleted all of the lane's rows between these positions. */
@@ -153,7 +156,19 @@ final class KeptRowsOracle {
         && (database.histories.size() > 1
             || database.unlogged.contains(wipe.pos())
             || excuses.givenUp.covers(wipe.table(), wipe.pos())
+            || precedesItsFirstStart(wipe, lane)
             || excuses.hasLostSince(lane.placement().shards().get(lane.lane()), wipe.micros()));
+  }
+
+  /** A blank lane knows no relation until then. It must report both the gap and the doubt. */
+  private boolean precedesItsFirstStart(Database.Wipe wipe, LaneProgress lane) {
+    return excuses.hasBeenBlank(lane.placement().shards().get(lane.lane()))
+        && lane.error() != null
+        && lane.relation() == wipe.relation()
+        && lane.debut() != null
+        && wipe.pos() < lane.debut().pos()
+        && lane.gap() != null
+        && lane.gap().stretches().anyMatch(gap -> gap.from() == 0 && wipe.pos() <= gap.to());
   }
 
   private long relationAt(LaneProgress lane, long pos) {

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** A simulated partition of output. A transaction's records reach it together with their marker. */
 final class OutputPartition {
   /** What one offset holds. A marker has no record. */
-  record Stored(Oracle.Sent record, boolean aborted) {}
+  record Stored(Oracle.Sent record, boolean aborted, int producer, int sequence) {}
 
   final Partition<Stored> log = new Partition<>();
 
@@ -22,6 +22,12 @@ final class OutputPartition {
 
   /** The records that its owner has written in a transaction that is yet to be committed. */
   final List<Oracle.Sent> uncommitted = new ArrayList<>();
+
+  /** The epoch of the owner that has last written here. */
+  int producer;
+
+  /** The next record's sequence number. */
+  int sequence;
 
   private final World world;
 
@@ -39,13 +45,13 @@ final class OutputPartition {
   void commit(List<Oracle.Sent> records) {
     append(records);
     uncommitted.clear();
-    log.append(new Stored(null, false));
+    log.append(new Stored(null, false, producer, -1));
   }
 
   void abort() {
     if (!uncommitted.isEmpty()) {
-      uncommitted.forEach(record -> log.append(new Stored(record, true)));
-      log.append(new Stored(null, true));
+      uncommitted.forEach(record -> log.append(new Stored(record, true, producer, sequence++)));
+      log.append(new Stored(null, true, producer, -1));
     }
     uncommitted.clear();
   }
@@ -90,7 +96,7 @@ final class OutputPartition {
       if (consumer != null) {
         consumer.accept(record);
       }
-      log.append(new Stored(record, false));
+      log.append(new Stored(record, false, producer, sequence++));
     }
   }
 }

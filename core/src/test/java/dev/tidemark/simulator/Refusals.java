@@ -25,6 +25,10 @@ final class Refusals {
     (world.chance(0.5) ? deniedUntil : limitedUntil).put(topic, untilMillis);
   }
 
+  boolean takesAll(Destination to) {
+    return !denies(to) && world.now() >= limitedUntil.getOrDefault(to.topic(), 0L);
+  }
+
   boolean denies(Destination to) {
     return world.now() < deniedUntil.getOrDefault(to.topic(), 0L);
   }

@@ -40,6 +40,7 @@ class ShortcutsTest {
     START_BEFORE_THE_FAMILYS_DELETES(
         "cluster/coordinator/tables/FamilyBarrier", "owed.departed()", "false"),
     ROUTE_BY_THE_NEW_ROW("follow/relay/Router", "shard != from &&", ""),
+    KEEP_ROUTES_AFTER_DDL("follow/relay/Router", "deals.doubt(relation, pos);", ""),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",

@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.HoleException;
+import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Outlet;
 import dev.tidemark.merge.delivery.Track;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** One owner's open transaction. Its records reach their partitions together with its marker. */
@@ -65,7 +67,7 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
     return store(parked(), records.stream().map(Item::record).toList());
   }
 
-  private Written store(Destination to, List<Oracle.Sent> records) {
+  Written store(Destination to, List<Oracle.Sent> records) {
     OutputPartition partition = broker.partition(to);
     if (!transaction.containsKey(to)) {
       intend(to);
@@ -75,6 +77,7 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
     all.addAll(records);
     if (producer.isOwner()) {
       partition.uncommitted.addAll(records);
+      partition.producer = producer.epoch;
     }
     return new Written(partition.topicId, offset, offset + records.size(), partition.elections);
   }
@@ -90,8 +93,30 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
     }
   }
 
-  /** Call within a request to the broker. */
-  void commit(Offsets offsets) {
+  /** Where the open transaction's records will be. */
+  SortedMap<Destination, Manifest.Part> parts() {
+    SortedMap<Destination, Manifest.Part> parts = new TreeMap<>();
+    transaction.forEach((to, records) -> {
+      OutputPartition partition = broker.partition(to);
+      long from = partition.log.end();
+      int count = records.size();
+      if (count > 0) {
+        parts.put(
+            to, new Manifest.Part(from, from + count - 1, count, partition.sequence + count - 1));
+      }
+    });
+    return parts;
+  }
+
+  /** Whether the partition still has what the open transaction gave it, and would take it again. */
+  boolean isSound(Destination to, Offsets offsets) {
+    return !transaction.containsKey(to)
+        || (broker.refusals.takesAll(to)
+            && offsets.next().get(to).topicId() == broker.partition(to).topicId);
+  }
+
+  /** Call within the request that ends the transaction. */
+  void requireWhole(Offsets offsets) {
     producer.checkOwner();
     transaction.forEach((to, records) -> {
       Offsets.Next end = offsets.next().get(to);
@@ -102,9 +127,16 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
         throw new Broker.Unreachable("the partition has gone back under the transaction");
       }
     });
+  }
+
+  void end(Offsets offsets, Set<Destination> aborted) {
     transaction.forEach((to, records) -> {
       OutputPartition partition = broker.partition(to);
-      partition.commit(records);
+      if (aborted.contains(to)) {
+        partition.abort();
+      } else {
+        partition.commit(records);
+      }
       if (!records.isEmpty() && offsets.next().get(to).topicId() != partition.topicId) {
         // They were written before the topic was made again, and have gone with the old one.
         partition.log.trim(partition.log.end());

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 /** One epoch of a shard's transactional id, and its requests to the partitions of output. */
 final class SimulatedProducer implements Takeover.Partitions {
 
+  final int epoch;
   List<Placement> started = List.of();
 
   private final Broker broker;
@@ -22,7 +23,6 @@ final class SimulatedProducer implements Takeover.Partitions {
   private final Host host;
   private final int shard;
   private final Broker.Topics topics;
-  private final int epoch;
 
   SimulatedProducer(Broker broker, Host host, int shard) {
     this.broker = broker;
@@ -91,6 +91,7 @@ final class SimulatedProducer implements Takeover.Partitions {
         () -> {
           checkOwner();
           topics.offsets = offsets.encode();
+          topics.tears.attempts.clear();
           return offsets;
         });
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.HoleException;
@@ -30,6 +31,7 @@ final class SimulatedSender {
   private final Host host;
   private final Broker.Topics topics;
   private final SimulatedOutlet outlet;
+  private final SimulatedCommitter committer;
   private final Delivery<Oracle.Sent> delivery;
   private final World.Bell changed;
   private final Deque<Runnable> turns = new ArrayDeque<>();
@@ -40,6 +42,7 @@ final class SimulatedSender {
     this.broker = broker;
     this.host = host;
     outlet = new SimulatedOutlet(broker, host, shard, producer);
+    committer = new SimulatedCommitter(broker, host, shard, producer, outlet);
     delivery = new Delivery<>(outlet);
     world = broker.world;
     topics = broker.shards.get(shard);
@@ -49,6 +52,10 @@ final class SimulatedSender {
 
   Delivery<Oracle.Sent> delivery() {
     return delivery;
+  }
+
+  void finishCommit() {
+    committer.finish();
   }
 
   /** As a full batch does, a record may leave before the next flush. */
@@ -135,18 +142,23 @@ final class SimulatedSender {
     }
 
     private Void store(Offsets offsets) {
-      outlet.commit(offsets);
-      topics.place = commit.place();
-      topics.offsets = offsets.encode();
-      topics.state = commit.state() == null ? topics.state : commit.state();
+
       ShardProgress progress =
           commit.progress() == null ? null : delivery.correct(commit.progress());
+      return committer.end(
+          offsets,
+          Slice.of(commit.place()),
+          commit.state() == null ? null : Slice.of(commit.state()),
+          progress == null ? null : new Tears.Report(() -> show(progress), () -> judge(progress)),
+          false);
+    }
+
+    private void show(ShardProgress progress) {
       if (host.name.startsWith(Operator.NAME)) {
         topics.report = progress;
         topics.lanes.clear();
         progress.lanes().forEach(lane -> topics.lanes.put(lane.slot(), lane));
-        broker.oracle.blanked(progress);
-      } else if (progress != null) {
+      } else {
         topics.report = progress;
         if (progress.full()) {
           // As in LatestProgress, but that the final check wants a dropped table's last report.
@@ -158,6 +170,13 @@ final class SimulatedSender {
         }
         progress.lanes().forEach(lane -> topics.lanes.put(lane.slot(), lane));
         topics.reportedShards = broker.shardCounts(host).merged();
+      }
+    }
+
+    private void judge(ShardProgress progress) {
+      if (host.name.startsWith(Operator.NAME)) {
+        broker.oracle.blanked(progress);
+      } else {
         broker.judge.reported(progress, Places.boot(commit.place()));
         if (commit.state() != null) {
           boolean allLive =
@@ -165,7 +184,6 @@ final class SimulatedSender {
           broker.oracle.excuses.saved(progress, allLive);
         }
       }
-      return null;
     }
   }
 }

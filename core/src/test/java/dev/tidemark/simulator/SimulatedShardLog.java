@@ -58,7 +58,13 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   }
 
   @Override
+  public void finishCommit() {
+    sender.finishCommit();
+  }
+
+  @Override
   public Optional<Saved> recover() {
+    finishCommit();
     return broker.call(
         host,
         () -> {

@@ -34,6 +34,7 @@ public final class Simulation {
   final List<SimulatedNode> nodes = new ArrayList<>();
 
   private final Network network;
+  private final boolean dropsKeys;
   private int started;
 
   private Simulation(long seed, Path spills) {
@@ -41,6 +42,7 @@ public final class Simulation {
     world = new World(seed);
     setup = Setup.draw(world, seed % 4 == 3, seed % 3 == 1);
     setup = seed % 7 == 5 ? setup.edited(setup.toml()) : setup;
+    dropsKeys = seed % 3 == 0;
     database = new Database(world);
     database.hasSecrets = setup.config().excludesColumns();
     broker =
@@ -110,6 +112,10 @@ public final class Simulation {
       }
       if (setup.keepsOnDrop()) {
         world.after(1000 + world.random.nextInt(5000), () -> application.replace(name));
+      }
+      if (dropsKeys && setup.config().table(name).partitions() > 1) {
+        // By then a relay often gives each shard only its own rows.
+        world.after(2500, () -> application.dropKeySoon(name));
       }
     }
     application.write(world.pick(List.of(10, 40, 200)), world.pick(List.of(0.0, 0.03, 0.2)));

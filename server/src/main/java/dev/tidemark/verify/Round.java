@@ -51,6 +51,8 @@ final class Round {
       tables.forEach(TableAudit::limitToSnapshot);
       access.control().apply(List.of(), timeout);
       List<List<LaneProgress>> reached = tables.stream().map(this::progress).toList();
+      // Kafka can commit a report before its records. They are there once another has followed it.
+      access.control().apply(List.of(), timeout);
       join(each(partitions, PartitionAudit::readRest, threads));
       for (int index = 0; index < tables.size(); index++) {
         tables.get(index).finish(reached.get(index), access.topics());

@@ -20,6 +20,7 @@ import dev.tidemark.merge.shard.ShardRunner;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.testbed.Brokers;
@@ -112,9 +113,15 @@ class UpgradeIT {
     assertThat(lane("keyed").gap()).isNull();
     assertThat(lane("times").settings().plainKeys()).isFalse();
     assertThat(lane("keyed").settings().pipeline()).isEqualTo(PIPELINE);
+    Catalog.Binding binding = pipeline.catalog().binding().orElseThrow();
+    assertThat(binding.history().sized()).isFalse();
     if (release.compareTo("0.4.0") >= 0) {
       assertThat(pipeline.catalog().tombstones().get(new TableName("public", "kept")).keptIn(0))
           .hasValueSatisfying(kept -> assertThat(kept.digest().rows()).isEqualTo(9));
+      assertThat(binding.history().unrecorded())
+          .isEqualTo(new Debut(binding.epoch(), Math.max(journalPos(0), journalPos(1))));
+    } else {
+      assertThat(binding.history().unrecorded()).isNull();
     }
   }
 

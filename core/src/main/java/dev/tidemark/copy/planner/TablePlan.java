@@ -54,6 +54,7 @@ final class TablePlan {
   private final ScanPlan scans;
   private final long readyMillis;
   private final Map<Long, Long> orphanedMillis = new HashMap<>();
+  private final SettledRepair settled = new SettledRepair();
   private CopyView table;
   private long mergedPos;
   private int unmerged;
@@ -185,27 +186,30 @@ final class TablePlan {
         table.repair()
             || table.capture().chunkColumns().isEmpty()
             || table.regions().map(List::isEmpty).orElse(false);
-    return unordered
-        && table.readable()
+    return table.readable()
         && !table.retracting()
         && !table.uncovered().isEmpty()
-        && ((table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes && !ranges.hasHugeRows(table))
+        && ((unordered
+                && table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes
+                && !ranges.hasHugeRows(table))
             || !table.scans().isEmpty()
             || mustStoreItsRead())
         && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
   }
 
-  /** The old rows go once the new are stored, which a lone chunk is only if they go at once. */
+  /**
+   * The old rows go once the new are stored, which a lone chunk is only if they go at once. Should
+   * that prove too large, only a lane that is replacing leaves it uncovered, so that must be this
+   * one.
+   */
   private boolean mustStoreItsRead() {
     Placement placement = table.capture().placement();
-    boolean replacing =
-        table.replacing()
-            || (placement.lanes() > 1
-                && progress.lanes(placement).stream().anyMatch(LaneProgress::replacing));
-    return replacing
-        && !(tiny()
+    return table.replacing()
+        ? !(tiny()
             && ranges.issued() <= BATCH_ATTEMPTS
-            && table.capture().settings().format().hasTruncate());
+            && table.capture().settings().format().hasTruncate())
+        : placement.lanes() > 1
+            && progress.lanes(placement).stream().anyMatch(LaneProgress::replacing);
   }
 
   /** A gap can hide other chunks from each lane, so those that must finish plan in turn. */
@@ -219,24 +223,31 @@ final class TablePlan {
             .anyMatch(lane -> table.finishing() ? lane.lane() < own : lane.lane() != own);
   }
 
-  /** A chunk would be lost on a lane that is still deleting the rows that it replaces. */
-  private boolean awaitsRetractions() {
+  /**
+   * Only their reports tell whether other lanes have kept rows to replace, and a chunk would be
+   * lost on one that is still deleting those.
+   */
+  private boolean awaitsKeptLanes() {
     Capture capture = table.capture();
     if (table.retracting()
         || capture.placement().lanes() == 1
-        || !capture.settings().keepOnDrop()
-        || capture.settings().format().hasTruncate()) {
+        || !capture.settings().keepOnDrop()) {
       return false;
     }
-    List<LaneProgress> lanes = progress.lanes(capture.placement());
-    boolean begun =
-        lanes.stream().anyMatch(lane -> lane.replacing() && lane.generation() > generation);
-    return progress.pos(capture.placement()) < generation
-        || lanes.stream().anyMatch(LaneProgress::retracting)
-        || (!table.scans().isEmpty()
-            && lanes.stream()
-                .filter(lane -> lane.replacing() && lane.generation() == generation)
-                .anyMatch(lane -> begun || lane.disowned()));
+    // First, so that the lanes are at least as new.
+    long reportedPos = progress.pos(capture.placement());
+    if (reportedPos < generation || capture.settings().format().hasTruncate()) {
+      return reportedPos < generation;
+    }
+    // All lanes begin their deletes at the scan's mark, which then is their generation.
+    return progress.lanes(capture.placement()).stream()
+        .anyMatch(lane ->
+            lane.retracting()
+                || (!table.scans().isEmpty()
+                    && lane.replacing()
+                    && (lane.generation() == generation
+                        ? lane.disowned()
+                        : lane.generation() > reportedPos)));
   }
 
   /** Whether there may be a scan of this table, whose runs must be left alone. */
@@ -262,7 +273,7 @@ final class TablePlan {
    * @param limit how many the table may have, counting those that wait for its slowest lane
    */
   int issue(Urgency urgency, int room, int limit, boolean mayScan) {
-    if (!table.readable() || dispatcher.nowMillis() < readyMillis || awaitsRetractions()) {
+    if (!table.readable() || dispatcher.nowMillis() < readyMillis || awaitsKeptLanes()) {
       return 0;
     }
     int allowed =
@@ -310,11 +321,11 @@ final class TablePlan {
 
   /** A retraction is for this shard's lane alone. */
   private Optional<Repair> frozen() {
-    Placement placement = table.capture().placement();
+    Placement whole = table.capture().placement();
+    Placement placement = table.retracting() ? whole.only(dispatcher.shard(), table.lane()) : whole;
     return new Generation(table.epoch(), generation, table.retracting())
-        .repair(
-            table.retracting() ? placement.only(dispatcher.shard(), table.lane()) : placement,
-            progress)
+        .repair(placement, progress)
+        .filter(repair -> settled.allows(repair, placement, progress))
         .map(repair -> table.abandoned().map(repair::of).orElse(repair));
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.follow.journal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.model.table.Debut;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,32 +14,34 @@ import org.jspecify.annotations.Nullable;
  * @param shards null while they are as many as the topics were made for
  * @param sized whether tables get partitions by their size. The consumers of a pipeline that began
  *     before 0.6.0 may count on one.
+ * @param unrecorded no forgotten table whose ending lacks a debut came later than this; null if
+ *     none has left rows
  */
 public record History(
     long seqBase,
     boolean isNew,
     @Nullable Halt halt,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shards shards,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean sized) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean sized,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debut unrecorded) {
   public static final History UNBROKEN = new History(0, false, null, null);
 
   /** Of a pipeline that begins now. */
-  public static final History FIRST = new History(0, true, null, null, true);
+  public static final History FIRST = new History(0, true, null, null, true, null);
 
   public History(long seqBase, boolean isNew, @Nullable Halt halt, @Nullable Shards shards) {
-    this(seqBase, isNew, halt, shards, false);
+    this(seqBase, isNew, halt, shards, false, null);
   }
 
   public History with(@Nullable Halt other) {
-    return new History(seqBase, isNew, other, shards, sized);
+    return new History(seqBase, isNew, other, shards, sized, unrecorded);
   }
 
   public History with(long base, boolean isNewNow) {
-    return new History(base, isNewNow, halt, shards, sized);
+    return new History(base, isNewNow, halt, shards, sized, unrecorded);
   }
 
   public History withShards(Shards others) {
-    return new History(seqBase, isNew, halt, others, sized);
+    return new History(seqBase, isNew, halt, others, sized, unrecorded);
   }
 }

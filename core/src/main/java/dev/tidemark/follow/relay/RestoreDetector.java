@@ -147,7 +147,7 @@ final class RestoreDetector {
       throw halt(binding.with(tail.identity()), loss.get());
     }
     undone = heads.stream().filter(head -> head.forkPos(tail) != 0).toList();
-    if (!undone.isEmpty() && forgottenDebuts().anyMatch(debut -> isUndone(debut, tail))) {
+    if (!undone.isEmpty() && forgottenDebuts(binding).anyMatch(debut -> isUndone(debut, tail))) {
       throw halt(binding, UNDONE_TABLE);
     }
     heads.stream()
@@ -166,13 +166,15 @@ final class RestoreDetector {
   }
 
   /** No lane is left to ask about these tables' rows, and only a new epoch brings one back. */
-  private Stream<Debut> forgottenDebuts() {
+  private Stream<Debut> forgottenDebuts(Catalog.Binding binding) {
     // A tombstone comes before its lanes' last reports, and is archived after them.
-    return Stream.concat(
-        catalog.tombstones().values().stream().flatMap(dead -> Stream.ofNullable(dead.debut())),
-        catalog.endings().stream()
-            .flatMap(last -> last.lanes().stream())
-            .flatMap(lane -> Stream.ofNullable(lane.debut())));
+    return Stream.of(
+            Stream.ofNullable(binding.history().unrecorded()),
+            catalog.tombstones().values().stream().flatMap(dead -> Stream.ofNullable(dead.debut())),
+            catalog.endings().stream()
+                .flatMap(last -> last.lanes().stream())
+                .flatMap(lane -> Stream.ofNullable(lane.debut())))
+        .flatMap(debuts -> debuts);
   }
 
   private boolean isUndone(Debut debut, LogTail tail) {

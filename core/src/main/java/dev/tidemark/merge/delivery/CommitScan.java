@@ -21,7 +21,7 @@ import java.util.Set;
  * records its intent before each write, outside the transaction. It does not where the marker has
  * already expired, as no committed record is left to lose there.
  */
-public final class CommitScan {
+public final class CommitScan implements Scan {
   private final Offsets.Next saved;
   private final Offsets.Next end;
   private final Set<Long> openProducers = new HashSet<>();
@@ -36,12 +36,12 @@ public final class CommitScan {
     next = saved.offset() - 1;
   }
 
-  /** The offset to read from. */
+  @Override
   public long from() {
     return next;
   }
 
-  /** Reading begins here: at {@link #from}, or at the nearest offset that the partition has. */
+  @Override
   public void begin(long offset) {
     wentBack |= offset > Math.max(next, saved.seen()) && !end.hasLeadersOf(saved);
     next = offset;
@@ -59,13 +59,14 @@ public final class CommitScan {
     next = lastOffset + 1;
   }
 
+  @Override
   public void marker(long offset, long producerId, boolean commits) {
     wentBack |= offset < saved.offset() && !commits;
     isOvertaken |= openProducers.remove(producerId) && commits;
     next = offset + 1;
   }
 
-  /** Whether to stop before this offset. */
+  @Override
   public boolean isDone(long offset) {
     return wentBack || offset >= end.offset();
   }

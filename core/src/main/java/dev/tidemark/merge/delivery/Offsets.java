@@ -49,6 +49,11 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
       return new Next(topicId, offset, offset - 1, isReleased, elections);
     }
 
+    /** A partition of the same topic ends before this, however it is filled. */
+    Next outOfReach() {
+      return new Next(topicId, Long.MAX_VALUE);
+    }
+
     Next released() {
       return new Next(topicId, offset, seen, true, elections);
     }

@@ -74,7 +74,7 @@ public final class Takeover {
       cut.addAll(backlogs.keySet());
     }
     // What shows a hole, or that there is none, may be deleted before this owner's first commit.
-    counted.replaceAll((one, at) -> wentBack.contains(one) ? outOfReach(at) : at);
+    counted.replaceAll((one, at) -> wentBack.contains(one) ? at.outOfReach() : at);
     if (saved != null && !counted.equals(saved.next())) {
       partitions.save(new Offsets(new TreeMap<>(counted), new TreeMap<>(backlogs)));
     }
@@ -150,11 +150,6 @@ public final class Takeover {
       partitions.read(Map.of(one, scan));
     }
     return now.topicId() != 0 && !scan.wentBack() && !scan.isOvertaken();
-  }
-
-  /** A partition of the same topic ends before this, however it is filled. */
-  private static Offsets.Next outOfReach(Offsets.Next at) {
-    return new Offsets.Next(at.topicId(), Long.MAX_VALUE);
   }
 
   private Holes holes() {

@@ -11,7 +11,8 @@
  * partitions end, which shows when Kafka has lost something that it had acknowledged.
  *
  * <p>{@link dev.tidemark.merge.delivery.Delivery} holds an owner's rules, and {@link
- * dev.tidemark.merge.delivery.Takeover} a successor's first steps. They reach Kafka through
+ * dev.tidemark.merge.delivery.Takeover} a successor's first steps, once a {@link
+ * dev.tidemark.merge.delivery.Finisher} has made the last commit whole. They reach Kafka through
  * interfaces, so the simulator runs them unchanged.
  */
 @NullMarked

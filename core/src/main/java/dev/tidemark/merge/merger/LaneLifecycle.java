@@ -132,7 +132,7 @@ final class LaneLifecycle {
   private static void giveUp(LaneState lane, long read) {
     lane.copies().forEach(copy -> copy.windows.close(read));
     if (lane.copies().anyMatch(copy -> copy.isCutOff() && copy.scans().isEmpty())) {
-      lane.freeze();
+      lane.endCopy();
     }
   }
 

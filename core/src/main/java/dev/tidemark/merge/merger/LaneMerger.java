@@ -192,8 +192,7 @@ final class LaneMerger {
     // A table that was taken for tiny may prove too large for one chunk, and is then scanned.
     boolean unstored =
         copy.scans().isEmpty() && !high.chunk().equals(Chunk.of(high.chunk().range()));
-    return !copy.replacing()
-        || (!unstored && lane.retraction() == null && LaneStarter.replace(lane));
+    return !copy.replacing() || (!unstored && lane.retraction() == null);
   }
 
   private static void emit(LaneState lane, LaneCopy copy, Mark.High high) {
@@ -206,14 +205,15 @@ final class LaneMerger {
       output.foundEmpty();
       return;
     }
+    // Kept rows go only once the chunk that replaces them is in hand.
+    Optional<List<Segment>> rows = fetch(lane, copy, high);
+    if (rows.isEmpty() || (copy.replacing() && !LaneStarter.replace(lane))) {
+      return;
+    }
     if (copy.capture().chunkColumns().isEmpty() && !high.chunk().range().equals(Range.ALL)) {
       // This lane began by waiting for a whole copy, and so cannot place a row between bounds. The
       // planning lane had no rows to protect, as after the loss of its shard. Now neither has.
       lane.endCopy();
-      return;
-    }
-    Optional<List<Segment>> rows = fetch(lane, copy, high);
-    if (rows.isEmpty()) {
       return;
     }
     output.note(Rows.Fact.WRITTEN);

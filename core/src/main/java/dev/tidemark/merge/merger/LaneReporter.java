@@ -65,11 +65,14 @@ final class LaneReporter {
   }
 
   private static LaneProgress.@Nullable Intake intake(LaneState lane) {
-    if (lane.placement.lanes() == 1 || !lane.hasTable()) {
+    if (!lane.hasTable()) {
       return null;
     }
     Shape shape = lane.table().capture().shape();
-    return lane.follows(shape.relation()) && lane.isKnownToBeAttached()
+    boolean isNamesake = lane.output.isStarted() && !lane.output.isOf(shape.relation());
+    return (lane.placement.lanes() > 1 || isNamesake)
+            && lane.follows(shape.relation())
+            && lane.isKnownToBeAttached()
         ? new LaneProgress.Intake(
             shape.relation(), shape.layout(), lane.table().hasher().laneCells())
         : null;

@@ -27,8 +27,30 @@ final class LaneStarter {
   private LaneStarter() {}
 
   static void start(LaneState lane, Mark.Start start) {
-    if (start.epoch() != lane.shard.epoch
-        || !LaneLifecycle.heeds(lane, start.basis())
+    if (start.epoch() == lane.shard.epoch) {
+      obey(lane, start);
+      takeLaneColumns(lane, start.capture());
+    }
+  }
+
+  /**
+   * The table's other lanes may obey a start that this one does not. Each change is an event of
+   * exactly one lane only if all deal the rows out alike.
+   */
+  private static void takeLaneColumns(LaneState lane, Capture next) {
+    if (!lane.follows(next.shape().relation())) {
+      return;
+    }
+    Capture own = lane.table().capture();
+    if (own.shape().layout() == next.shape().layout() && !next.hasLanesOf(own)) {
+      lane.freeze();
+      lane.setTable(
+          new Capture(own.shape(), own.placement(), own.settings(), List.of(), next.hashes()));
+    }
+  }
+
+  private static void obey(LaneState lane, Mark.Start start) {
+    if (!LaneLifecycle.heeds(lane, start.basis())
         || !hasWatched(lane, start.relation(), start.describedAfter())) {
       return;
     }

@@ -299,7 +299,8 @@ final class LaneState {
     freeze();
     boolean mayKeepRows =
         work instanceof Work.Retired ? output.rows().dropped() : output.rows() != Rows.NONE;
-    if (pos < debutPos && mayKeepRows) {
+    // Rows that only a tombstone tells of are an earlier table's, and no answer could delete them.
+    if (pos < debutPos && mayKeepRows && (output.isStarted() || output.isInherited())) {
       verdict = verdict.afterALostDebut();
       output.note(Rows.Fact.UNDONE);
       if (work instanceof Work.Retired) {

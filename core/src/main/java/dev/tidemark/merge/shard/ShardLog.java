@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  * a call has thrown, close it and open another.
  */
 public interface ShardLog extends AutoCloseable {
-  /** The latest saved state and the latest commit's place; empty if they are not both there. */
+  /**
+   * The latest saved state and the latest commit's place; empty if they are not both there. A
+   * commit that Kafka has torn is finished first.
+   */
   Optional<Saved> recover();
+
+  /** Only finishes a torn commit, for an owner that will not go on from the checkpoints. */
+  default void finishCommit() {}
 
   /**
    * Compares the partitions of these tables with the last commit. Call it once, after {@link

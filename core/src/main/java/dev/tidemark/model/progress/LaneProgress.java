@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  *     names parents that came and went before any start. Null if there were none.
  * @param doubted whether a sink may hold keys of records that Kafka has lost
  * @param finishing whether it emits a stored copy that takes no more changes, and then stands still
- * @param intake null unless it is one of several lanes, and heeds only the changes of its own rows
+ * @param intake null unless it is one of several lanes or follows a namesake, and heeds only the
+ *     changes of its own rows
  * @param debut null unless it has retired with rows that are kept
  */
 public record LaneProgress(
@@ -244,6 +245,11 @@ public record LaneProgress(
   /** Whether the lane is deleting what it has emitted, row by row. */
   public boolean retracting() {
     return state == TableState.REPAIRING && relation == 0;
+  }
+
+  /** Whether its events are those of a new table, while its rows are still the last one's. */
+  public boolean followsANamesake() {
+    return relation != 0 && intake != null && intake.relation() != relation;
   }
 
   public boolean beingRead() {

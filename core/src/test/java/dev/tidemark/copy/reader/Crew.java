@@ -90,6 +90,7 @@ final class Crew implements RunStore {
   void runUntil(BooleanSupplier done) {
     for (long deadline = nowMillis + 600_000; !done.getAsBoolean(); nowMillis += TICK_MILLIS) {
       assertThat(nowMillis).as("the copy makes progress").isLessThan(deadline);
+      copy.pos++; // A heartbeat.
       eachTick.run();
       List<CopyView> copies =
           Stream.of(copy, neighbour)

@@ -188,6 +188,19 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     assertThat(binding.halt().isPresent()).isEqualTo(halts);
   }
 
+  @ParameterizedTest
+  @CsvSource({"151,true", "150,false"})
+  void orOneThatWasForgottenBeforeAnUpgrade(long upgradePos, boolean halts) {
+    binding = binding.with(new History(0, false, null, null, false, new Debut(1, upgradePos)));
+    last = Fixtures.lineage(1, 1, 0, 0, 0, 1, 0);
+
+    Throwable stop =
+        catchThrowable(() -> new RestoreDetector(this, this).open("address", new Promoted(100)));
+
+    assertThat(stop != null).isEqualTo(halts);
+    assertThat(binding.halt().isPresent()).isEqualTo(halts);
+  }
+
   @Override
   public Map<TableName, Tombstone> tombstones() {
     return buried;

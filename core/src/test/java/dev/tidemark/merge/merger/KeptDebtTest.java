@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -193,6 +194,20 @@ class KeptDebtTest {
   }
 
   @Test
+  @KnownIssue(
+      "kept rows that go for a stored copy are lost with it, if their table is then dropped")
+  void thatDropLeavesTheRowsThatTheTopicHad() {
+    start(false);
+    shard.scan();
+    boolean removed = shard.lane().retracting() || shard.records.contains("truncate 5001");
+    Debt debt = new Debt(kept(), shard.lane(), new Abandoned(1, null, false, 0));
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 9000));
+    assertRetiresWithAnError();
+
+    assertThat(removed && shard.records.isEmpty()).as("rows went, and none came back").isFalse();
+  }
+
+  @Test
   void andOneWhoseNameIsTakenBeforeItRetires() {
     start(false);
     replaceTable();
@@ -228,6 +243,31 @@ class KeptDebtTest {
     finish(shard.scan());
 
     assertThat(shard.lane().seq()).isBetween(5000L, 5001L);
+  }
+
+  @Test
+  void aChunkThatKafkaHasLostTakesNoRow() {
+    start(false);
+    long generation = shard.pos;
+    shard.mark(new Mark.Heartbeat(new Token(shard.pos + 2, List.of()), generation));
+    shard.mark(new Mark.Low(LEAF, generation, 1, Range.ALL));
+    Token token = new Token(shard.pos + 1, List.of());
+    List<Staged> lost = List.of(new Staged(1, 2));
+    shard.mark(new Mark.High(LEAF, generation, 1, token, Chunk.of(Range.ALL), lost, false, true));
+
+    assertThat(shard.lane().error()).startsWith("Kafka has lost a part of its copy");
+    assertThat(shard.records).isEmpty();
+  }
+
+  @Test
+  void aRefusalThatHasWaitedForTheCopyHoldsOnceThatIsGivenUp() {
+    start(false);
+    Mark.Scanned scan = shard.scan();
+    shard.mark(new Mark.Refuse(LEAF, shard.pos, "refused", true, 7));
+    shard.mark(new Mark.GiveUp(LEAF, scan.read()));
+
+    assertThat(shard.lane().error()).isEqualTo("refused");
+    assertThat(shard.merger.copies()).isEmpty();
   }
 
   private void assertRetiresWithAnError() {

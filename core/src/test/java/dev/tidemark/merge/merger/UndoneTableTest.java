@@ -81,6 +81,17 @@ class UndoneTableTest {
         .isEqualTo(new Debut(0, debutPos));
   }
 
+  @Test
+  void nothingIsAskedOfTheRowsThatAForgottenNamesakeHasLeft(@TempDir Path spills) {
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    Tombstone earlier = Tombstone.of(TABLE, List.of()).raised(0, 5, 0, true);
+    shard.mark(new Mark.Created(capture, false, false, false, earlier));
+    failOverAt(shard.pos - 1);
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.records).isEmpty();
+  }
+
   private void failOverAt(long forkPos) {
     shard.reopen();
     shard.merger.gap(forkPos, shard.pos += 50);

@@ -8,10 +8,13 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.delivery.Attempt;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.shard.SavedTables;
 import dev.tidemark.merge.shard.ShardLog;
@@ -26,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -36,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * key says which a record is. The value of the first two is an envelope around the id of the
  * journal topic, 16 bytes, and the caller's bytes: offsets mean nothing in a journal that has been
  * created anew. Each owner first writes a claim, whose value is an envelope around bytes of its
- * own. An intent is an envelope around {@link Destination}s, and is in no transaction.
+ * own. An intent is an envelope around {@link Destination}s, and is in no transaction. A
+ * transaction with records elsewhere ends with its {@link Manifest}.
  */
 public final class Checkpoints {
   private static final int VERSION = 1;
@@ -47,11 +52,12 @@ public final class Checkpoints {
    */
   private static final int WITH_OFFSETS = 3;
 
-  private static final Slice OFFSETS = Slice.utf8("offsets");
-  private static final Slice STATE = Slice.utf8("state");
+  static final Slice OFFSETS = Slice.utf8("offsets");
+  static final Slice STATE = Slice.utf8("state");
   private static final Slice CLAIM = Slice.utf8("claim");
-  private static final Slice INTENT = Slice.utf8("intent");
-  private static final Slice PLACE = Slice.utf8("place");
+  static final Slice INTENT = Slice.utf8("intent");
+  static final Slice MANIFEST = Slice.utf8("manifest");
+  static final Slice PLACE = Slice.utf8("place");
 
   /** {@code journal} is zero if the state and the place refer to different journals. */
   record Found(ShardLog.Saved saved, Uuid journal, Uuid placeJournal, @Nullable Offsets offsets) {}
@@ -70,6 +76,29 @@ public final class Checkpoints {
 
   static void writeOffsets(BatchBuilder batch, Offsets offsets) {
     batch.add(OFFSETS, Slice.of(offsets.encode()));
+  }
+
+  static void writeManifest(BatchBuilder batch, Manifest manifest) {
+    batch.add(MANIFEST, Slice.of(manifest.encode()));
+  }
+
+  /** The records with which a torn commit is finished. */
+  static List<LooseRecord> again(Attempt torn, Offsets offsets, Manifest manifest) {
+    return Stream.of(
+            new LooseRecord(STATE, torn.state(), List.of()),
+            new LooseRecord(PLACE, torn.place(), List.of()),
+            new LooseRecord(OFFSETS, Slice.of(offsets.encode()), List.of()),
+            new LooseRecord(MANIFEST, Slice.of(manifest.encode()), List.of()))
+        .filter(record -> record.value() != null)
+        .toList();
+  }
+
+  static Set<Destination> intents(Slice sealed) {
+    Set<Destination> intents = new HashSet<>();
+    for (var in = new ByteReader(Envelope.open("an intent", VERSION, sealed)); in.hasMore(); ) {
+      intents.add(Destination.read(in));
+    }
+    return intents;
   }
 
   static Slice newClaim() {
@@ -133,9 +162,7 @@ public final class Checkpoints {
       if (key.equals(OFFSETS)) {
         intents.clear();
       } else if (key.equals(INTENT)) {
-        for (var in = new ByteReader(Envelope.open("an intent", VERSION, value)); in.hasMore(); ) {
-          intents.add(Destination.read(in));
-        }
+        intents.addAll(intents(value));
       }
       return true;
     });

@@ -61,17 +61,21 @@ record KafkaOutlet(
 
   @Override
   public Written park(List<Item<LooseRecord>> records) {
-    TopicPartition parked = partition(Topic.PARKED);
-    List<LooseRecord> pieces =
-        records.stream().flatMap(item -> ParkedRecords.cut(item).stream()).toList();
-    Deque<PendingBatch> left = batches(parked, pieces);
+    return store(
+        partition(Topic.PARKED),
+        records.stream().flatMap(item -> ParkedRecords.cut(item).stream()).toList());
+  }
+
+  /** Throws unless the partition takes them all. */
+  Written store(TopicPartition to, List<LooseRecord> records) {
+    Deque<PendingBatch> left = batches(to, records);
     List<Written> stored = new ArrayList<>();
     while (!left.isEmpty()) {
       Deque<PendingBatch> some = new ArrayDeque<>();
       while (some.size() < BATCHES_AT_ONCE && !left.isEmpty()) {
         some.add(left.remove());
       }
-      stored.addAll(transaction.store(new HashMap<>(Map.of(parked, some)), _ -> {}).values());
+      stored.addAll(transaction.store(new HashMap<>(Map.of(to, some)), _ -> {}).values());
     }
     return stored.stream().reduce(Written::and).orElseThrow();
   }

@@ -5,6 +5,7 @@ import static dev.tidemark.kafka.protocol.send.Destinations.partitions;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.read.StoredBatch;
 import dev.tidemark.kafka.protocol.read.TailReader;
 import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.Elections;
@@ -15,7 +16,6 @@ import dev.tidemark.merge.delivery.CommitScan;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,9 +70,7 @@ record KafkaPartitions(
 
   @Override
   public void read(Map<Destination, CommitScan> scans) {
-    Map<TopicPartition, CommitScan> byPartition = new HashMap<>();
-    scans.forEach((destination, scan) -> byPartition.put(partition(destination), scan));
-    new TailReader(brokerClient, topics, byPartition).read();
+    new TailReader<>(brokerClient, topics, scans, StoredBatch::showOutput).read();
   }
 
   @Override

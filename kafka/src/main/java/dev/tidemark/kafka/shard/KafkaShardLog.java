@@ -2,6 +2,7 @@ package dev.tidemark.kafka.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Catalog;
@@ -29,7 +30,11 @@ import dev.tidemark.kafka.staging.Prefetcher;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Delivery;
+import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Findings;
+import dev.tidemark.merge.delivery.FirstWrites;
+import dev.tidemark.merge.delivery.Holes;
+import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
 import dev.tidemark.merge.merger.WindowStore;
@@ -71,6 +76,7 @@ public final class KafkaShardLog implements ShardLog {
   private final Elections elections;
   private final OpenTransaction transaction;
   private final Delivery<LooseRecord> delivery;
+  private final KafkaTornLog torn;
   private final Sender sender;
   private final PendingBatches pendingBatches;
   private final Commits commits;
@@ -79,6 +85,7 @@ public final class KafkaShardLog implements ShardLog {
   private final Prefetcher staging;
   private final WindowStore windowStore;
   private Checkpoints.@Nullable Found found;
+  private Optional<Manifest.Producer> lastOwner = Optional.empty();
 
   public KafkaShardLog(
       int shard,
@@ -110,9 +117,9 @@ public final class KafkaShardLog implements ShardLog {
       elections = new Elections(brokerClient, partition(Topic.CHECKPOINTS));
       var intents = new Intents(brokerClient, this::committedEnd, this::storeIntent);
       transaction = new OpenTransaction(brokerClient, transactions, upkeep, elections, intents);
-      delivery =
-          new Delivery<>(
-              new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports));
+      var outlet = new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports);
+      delivery = new Delivery<>(outlet);
+      torn = new KafkaTornLog(brokerClient, outlet, partition(Topic.CHECKPOINTS));
       var bookkeeping =
           new Committer.Bookkeeping(
               partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
@@ -153,7 +160,7 @@ public final class KafkaShardLog implements ShardLog {
     Slice claim = Checkpoints.newClaim();
     PendingBatch claiming = PendingBatch.uncompressed(checkpoints, clients.encoders());
     claiming.add(claim.length(), false, batch -> Checkpoints.writeClaim(batch, claim));
-    transaction.commitAlone(claiming);
+    lastOwner = torn.finishBelow(transaction.commitAlone(claiming).end());
     Optional<Checkpoints.Found> read =
         Checkpoints.readThrough(claim, visitor -> reads.committed(checkpoints, 0, visitor));
     read.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
@@ -162,12 +169,25 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
+  public void finishCommit() {
+    TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
+    try {
+      if (topics.exists(checkpoints.topic())) {
+        var _ = torn.finishBelow(topics.extent(checkpoints).end());
+      }
+    } catch (DamagedDataException e) {
+      // A blank start is the remedy for that, so it must not be held up.
+    }
+  }
+
+  @Override
   public Findings takeOver(List<Placement> started) {
     Checkpoints.Found last = found;
     found = null;
     Function<Offsets, PendingBatch> save =
         offsets -> {
-          PendingBatch pendingBatch = pendingBatchOf(offsets);
+          PendingBatch pendingBatch =
+              pendingBatchOf(offsets, transaction.manifest(Map.of(), /* finishes= */ false));
           byte[] place = requireNonNull(last).saved().place().toArray();
           pendingBatch.add(
               place.length,
@@ -186,14 +206,29 @@ public final class KafkaShardLog implements ShardLog {
               partition(Topic.PARKED),
               partition(Topic.JOURNAL),
               save);
-      Findings findings =
-          new Takeover(partitions, delivery).run(last == null ? null : last.offsets());
+      Offsets saved = last == null ? null : last.offsets();
+      // First, as anything that this owner saves would hide it from the next.
+      Set<String> overtaken = overtakenAtFirst(saved);
+      if (!overtaken.isEmpty()) {
+        return new Findings(Holes.NONE, overtaken, partitions.journalEnd());
+      }
+      Findings findings = new Takeover(partitions, delivery).run(saved);
       TopicPartition schemas = partition(Topic.SCHEMAS);
       output.countSchemasFrom(topics.exists(schemas.topic()) ? topics.extent(schemas).end() : 0);
       return findings;
     } catch (RuntimeException e) {
       throw PipelineException.of("take over shard " + shard, e);
     }
+  }
+
+  private Set<String> overtakenAtFirst(@Nullable Offsets saved) {
+    if (saved == null || lastOwner.isEmpty()) {
+      return Set.of();
+    }
+    Set<Destination> unsaved = new HashSet<>();
+    partitions(placed(), Topic.EARLY).forEach(one -> unsaved.add(Destinations.of(one)));
+    unsaved.removeAll(saved.next().keySet());
+    return FirstWrites.overtaken(torn, lastOwner.get(), unsaved);
   }
 
   private Map<TopicPartition, Set<String>> tablesByPartition(List<Placement> started) {
@@ -223,6 +258,15 @@ public final class KafkaShardLog implements ShardLog {
             partition(Topic.CHECKPOINTS), clients.settings().compression(), clients.encoders());
     pendingBatch.add(
         64 + 48L * offsets.next().size(), true, batch -> Checkpoints.writeOffsets(batch, offsets));
+    return pendingBatch;
+  }
+
+  private PendingBatch pendingBatchOf(Offsets offsets, Manifest manifest) {
+    PendingBatch pendingBatch = pendingBatchOf(offsets);
+    pendingBatch.add(
+        64 + 48L * manifest.parts().size(),
+        true,
+        batch -> Checkpoints.writeManifest(batch, manifest));
     return pendingBatch;
   }
 
@@ -367,9 +411,12 @@ public final class KafkaShardLog implements ShardLog {
 
   /** Every partition that an owner of this shard can have written to. */
   private Set<TopicPartition> written() {
-    List<Placement> tables = catalog.routes().stream().map(Catalog.Route::placement).toList();
     return partitions(
-        tables, Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY, Topic.PARKED);
+        placed(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY, Topic.PARKED);
+  }
+
+  private List<Placement> placed() {
+    return catalog.routes().stream().map(Catalog.Route::placement).toList();
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -92,6 +93,21 @@ class InstallationUpgradeIT {
         .filteredOn(Marked.class::isInstance)
         .containsExactly(
             new Marked(Slice.of(new byte[] {1, 7})), new Marked(Slice.of(new byte[] {8})));
+  }
+
+  @Test
+  @KnownIssue("a reader of the secret can forge marks in the log that an upgrade finds unread")
+  void butNotOneThatAReaderOfTheSecretHasForged() throws IOException {
+    install("0.4.0", administrator.role());
+    administrator.setUp();
+    run("CREATE ROLE @name@_reader IN ROLE pg_read_all_data");
+    database
+        .client()
+        .execute(
+            names.sql("SET ROLE @name@_reader"),
+            names.sql(ForgeryIT.FORGERY).formatted("M", "decode('0109', 'hex')"));
+
+    assertThat(database.events()).doesNotContain(new Marked(Slice.of(new byte[] {1, 9})));
   }
 
   @Test

@@ -145,7 +145,7 @@ final class Departures {
   /** With no word of its departure, even its last changes can be delivered after an heir's. */
   private static boolean mayHitTakenKeys(LaneProgress lane) {
     Settings settings = lane.settings();
-    return lane.eventsTo() == null
+    return (lane.eventsTo() == null && !lane.followsANamesake())
         || lane.parked() != null
         || (settings != null && settings.plainKeys());
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -84,16 +85,27 @@ public final class Families {
    */
   Placement place(TableName table, List<TableName> parents, List<Integer> chosen) {
     TopicNaming topics = config.topics();
-    Placement meant = topics.place(table, parents, chosen);
+    Placement meant = withAllLanes(chosen, lanes -> topics.place(table, parents, lanes));
     if (!parents.isEmpty()) {
       return fit(meant);
     }
     if (shutsOut(meant)) {
-      return topics.aside(table, chosen);
+      return withAllLanes(chosen, lanes -> topics.aside(table, lanes));
     }
     return sharingSection(meant).filter(section -> !section.matches("(.*\\.)?\\*")).isPresent()
         ? topics.place(table, parents, shardsOfTopic(meant)).with(Placement.Tie.ROOT)
         : meant;
+  }
+
+  /** A shared topic has room for one lane in each shard, so the others need further shards. */
+  private Placement withAllLanes(List<Integer> chosen, Function<List<Integer>, Placement> place) {
+    Placement placed = place.apply(chosen);
+    if (placed.lanes() == chosen.size()) {
+      return placed;
+    }
+    List<Integer> all = ShardChooser.byName(placed.table().toString(), shards, shards);
+    return place.apply(
+        Stream.concat(chosen.stream(), all.stream()).distinct().limit(chosen.size()).toList());
   }
 
   /**

@@ -4,20 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Admission;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Listing;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new leaf comes to a topic in which an older one has rows. */
 class FamilyBarrierTest {
@@ -72,6 +83,47 @@ class FamilyBarrierTest {
     assertThat(departures.holds(old.placement())).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyADropThatTheLogLacksExposesAKeptCatchAll(boolean logged, @TempDir Path spills) {
+    Settings kept =
+        new Settings(Format.DEBEZIUM, false, false, false, false, false, true, "n", false);
+    Capture gone = new Capture(leaf("gone").shape(), leaf("gone").placement(), kept, List.of());
+    Capture rest = leaf("rest").keepingOnDrop();
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(gone));
+    shard.cover();
+    shard.commit(new Entry.Row(1, 7, gone.shape().layout(), null, Samples.image("1", "a", "t")));
+    if (logged) {
+      Shape namesake = new Shape(gone.name(), 8, 1, gone.shape().columns(), List.of(0), List.of());
+      shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+      shard.mark(new Mark.Created(gone.with(namesake, List.of()), false, false, false, null));
+    }
+    FakeWorld world = new FakeWorld();
+    world.write(List.of(admitted(gone, OLD), admitted(rest, REST)));
+    world.lanes.put(gone.name(), List.of(shard.lane()));
+    world.lanes.put(rest.name(), List.of(FakeWorld.lane(rest, 0, TableState.LIVE, 1)));
+    List<Listing> listed =
+        List.of(
+            new Listing(gone.name(), 8, 1, 1, 0),
+            new Listing(rest.name(), 7, 1, 1, 0, false, List.of(ROOT), REST));
+    Departures departures =
+        new Departures(new Placements(world, 1), world, new Sightings(world, world));
+
+    departures.look(listed);
+    world.merge();
+    departures.look(listed);
+
+    assertThat(departures.isExposed(rest.name())).isEqualTo(!logged);
+  }
+
+  private static TableRecord admitted(Capture leaf, Attachment attachment) {
+    return TableRecord.of(leaf.placement(), false)
+        .withRelation(7)
+        .with(new Admission(7, attachment, List.of()))
+        .withVersion(1);
+  }
+
   private static boolean starts(TableName rootOfOlder, Attachment attachment) {
     return starts(rootOfOlder, OLD, TableState.LIVE, 3, attachment);
   }
@@ -87,11 +139,7 @@ class FamilyBarrierTest {
     TableRecord record = TableRecord.of(newer.placement(), false).withRelation(8);
     FakeWorld world = new FakeWorld();
     world.reports = true;
-    TableRecord admitted =
-        TableRecord.of(older.placement(), false)
-            .withRelation(7)
-            .with(new Admission(7, ofOlder, List.of()));
-    world.write(List.of(admitted.withVersion(1), record.withVersion(1)));
+    world.write(List.of(admitted(older, ofOlder), record.withVersion(1)));
     LaneProgress live = FakeWorld.lane(older, 0, TableState.LIVE, 1);
     world.lanes.put(older.name(), List.of(FakeWorld.with(live, state, rows, 0)));
     Listing stayer = new Listing(older.name(), 7, 1, 1, 0, false, List.of(rootOfOlder), ofOlder);

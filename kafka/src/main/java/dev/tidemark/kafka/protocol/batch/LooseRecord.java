@@ -30,14 +30,16 @@ public record LooseRecord(
 
   public static List<LooseRecord> allOf(MemoryRecords batch) {
     List<LooseRecord> records = new ArrayList<>();
-    for (Record record : batch.records()) {
-      List<Map.Entry<Slice, Slice>> headers = new ArrayList<>();
-      for (Header header : record.headers()) {
-        headers.add(Map.entry(Slice.utf8(header.key()), Slice.of(header.value())));
-      }
-      records.add(new LooseRecord(slice(record.key()), slice(record.value()), headers));
-    }
+    batch.records().forEach(record -> records.add(of(record)));
     return records;
+  }
+
+  public static LooseRecord of(Record record) {
+    List<Map.Entry<Slice, Slice>> headers = new ArrayList<>();
+    for (Header header : record.headers()) {
+      headers.add(Map.entry(Slice.utf8(header.key()), Slice.of(header.value())));
+    }
+    return new LooseRecord(slice(record.key()), slice(record.value()), headers);
   }
 
   /** Takes all that is left. */

@@ -2,21 +2,19 @@ package dev.tidemark.kafka.protocol.read;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Retries;
-import dev.tidemark.kafka.protocol.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.merge.delivery.CommitScan;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Scan;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -27,26 +25,30 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /** Reads the tails of many partitions side by side. A consumer would show no producer or marker. */
-public final class TailReader {
+public final class TailReader<S extends Scan> {
   private static final int PARTITION_BYTES = 1 << 20;
   private static final int ANSWER_BYTES = 2 << 20;
 
-  /** A record without them is another program's. */
-  private static final List<Slice> OWN_HEADERS = List.of(Headers.TABLE, Headers.SEQ, Headers.POS);
-
   private final BrokerClient brokerClient;
   private final Topics topics;
-  private final Map<TopicPartition, CommitScan> scans;
+  private final Map<Destination, S> scans;
+  private final BiConsumer<StoredBatch, S> records;
 
   /** The next offset of each partition that is still being read. */
   private final Map<TopicPartition, Long> left = new LinkedHashMap<>();
 
+  /** {@code records} gives a scan a batch that is no marker, and may begin below its offset. */
   public TailReader(
-      BrokerClient brokerClient, Topics topics, Map<TopicPartition, CommitScan> scans) {
+      BrokerClient brokerClient,
+      Topics topics,
+      Map<Destination, S> scans,
+      BiConsumer<StoredBatch, S> records) {
     this.brokerClient = brokerClient;
     this.topics = topics;
     this.scans = scans;
-    scans.forEach((partition, scan) -> left.put(partition, scan.from()));
+    this.records = records;
+    scans.forEach(
+        (one, scan) -> left.put(new TopicPartition(one.topic(), one.partition()), scan.from()));
   }
 
   public void read() {
@@ -81,7 +83,7 @@ public final class TailReader {
   }
 
   private void take(TopicPartition partition, FetchResponseData.PartitionData result) {
-    CommitScan scan = requireNonNull(scans.get(partition));
+    S scan = requireNonNull(scans.get(new Destination(partition.topic(), partition.partition())));
     long offset = requireNonNull(left.get(partition));
     Errors error = Errors.forCode(result.errorCode());
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
@@ -98,32 +100,17 @@ public final class TailReader {
       }
     } else if (error == Errors.NONE) {
       for (RecordBatch batch : FetchResponse.recordsOrFail(result).batches()) {
-        take(batch, offset, scan);
+        if (batch.isControlBatch()) {
+          scan.marker(batch.lastOffset(), batch.producerId(), !aborts(batch));
+        } else {
+          records.accept(new StoredBatch(batch), scan);
+        }
         offset = batch.nextOffset();
       }
       left.put(partition, offset);
       if (scan.isDone(offset)) {
         left.remove(partition);
       }
-    }
-  }
-
-  private static void take(RecordBatch batch, long from, CommitScan scan) {
-    if (batch.isControlBatch()) {
-      scan.marker(batch.lastOffset(), batch.producerId(), !aborts(batch));
-    } else if (batch.isTransactional()) {
-      StoredRecords.visit(
-          batch,
-          record -> {
-            RecordHeaders headers = new RecordHeaders(record.headers());
-            if (record.offset() >= from
-                && OWN_HEADERS.stream().allMatch(name -> headers.lastHeader(name.text()) != null)) {
-              scan.record(record.offset(), batch.producerId());
-            }
-            return true;
-          });
-    } else {
-      scan.skip(batch.lastOffset());
     }
   }
 

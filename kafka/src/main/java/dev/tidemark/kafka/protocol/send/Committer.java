@@ -5,6 +5,7 @@ import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.Outcome;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Outlet;
 import dev.tidemark.merge.delivery.Track;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -29,12 +30,12 @@ public record Committer(
    *
    * @param partitions those of checkpoints, reports and schemas
    * @param reports the one of them that is written last, when it is known what has been parked
-   * @param offsets makes the pending batch that saves them
+   * @param offsets makes the pending batch that saves them, with the manifest
    */
   public record Bookkeeping(
       Set<TopicPartition> partitions,
       TopicPartition reports,
-      Function<Offsets, PendingBatch> offsets) {}
+      BiFunction<Offsets, Manifest, PendingBatch> offsets) {}
 
   /** A large row may yet be parked, so its merger keeps the {@link LargeRowLock} to the end. */
   @Override
@@ -104,7 +105,10 @@ public record Committer(
 
     @Override
     public void commit(Offsets offsets) {
-      turn.add(bookkeeping.offsets().apply(offsets));
+      turn.add(
+          bookkeeping
+              .offsets()
+              .apply(offsets, transaction.manifest(turn.queues(), /* finishes= */ false)));
       transaction.store(turn.queues(), turn.release());
       transaction.commit(turn.afterCommit());
     }

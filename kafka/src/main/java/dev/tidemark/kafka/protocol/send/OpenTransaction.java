@@ -8,6 +8,7 @@ import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Outcome;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Written;
 import java.util.ArrayDeque;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -47,6 +50,10 @@ public final class OpenTransaction implements AutoCloseable {
   private final Intents intents;
   private final Map<TopicPartition, Long> ends = new HashMap<>();
   private final Set<TopicPartition> vetted = new HashSet<>();
+  private final Map<Destination, Manifest.Part> parts = new HashMap<>();
+
+  /** Where this owner's records end, in whichever transaction. */
+  private final Map<TopicPartition, Long> reached = new HashMap<>();
 
   /** Takes over the client, which is that of the transactions, and the intents. */
   public OpenTransaction(
@@ -101,6 +108,15 @@ public final class OpenTransaction implements AutoCloseable {
       Written at = outcome.written();
       if (at != null) {
         ends.put(partition, at.end());
+        reached.put(partition, at.end());
+        parts.merge(
+            Destinations.of(partition),
+            new Manifest.Part(
+                Math.max(0, at.offset()),
+                at.end() - 1,
+                at.end() - at.offset(),
+                transactions.lastSequence(partition, 0)),
+            Manifest.Part::and);
         // A spare client may have last heard of an earlier topic of that name.
         at =
             new Written(
@@ -125,11 +141,36 @@ public final class OpenTransaction implements AutoCloseable {
     return stored;
   }
 
+  /** Lists what has been stored, and these batches, which are to be stored last. */
+  public Manifest manifest(Map<TopicPartition, Deque<PendingBatch>> coming, boolean finishes) {
+    // The producer can change as a transaction opens.
+    var _ = join(Set.of(), coming.keySet());
+    SortedMap<Destination, Manifest.Part> all = new TreeMap<>(parts);
+    coming.forEach((partition, queue) -> {
+      if (!partition.equals(elections.checkpoints())) {
+        int records = queue.stream().mapToInt(batch -> batch.batch().records()).sum();
+        long from = reached.getOrDefault(partition, 0L);
+        all.merge(
+            Destinations.of(partition),
+            new Manifest.Part(from, from, records, transactions.lastSequence(partition, records)),
+            Manifest.Part::and);
+      }
+    });
+    all.remove(Destinations.of(elections.checkpoints()));
+    return new Manifest(transactions.producer(), finishes, all);
+  }
+
+  /** Call it only before the first turn. */
+  public void commit() {
+    commit(List.of());
+  }
+
   /** Returns once the next may begin. The actions run as soon as the commit is certain. */
   void commit(List<Runnable> actions) {
     transactions.commit(ends);
     intents.committed(ends.keySet());
     ends.clear();
+    parts.clear();
     actions.forEach(Runnable::run);
     // Before the next turn is taken, so that it carries what arrives meanwhile.
     transactions.awaitCompletion();
@@ -140,7 +181,7 @@ public final class OpenTransaction implements AutoCloseable {
     Map<TopicPartition, Deque<PendingBatch>> queues = new HashMap<>();
     queues.put(batch.partition(), new ArrayDeque<>(List.of(batch)));
     Written written = requireNonNull(store(queues, _ -> {}).get(batch.partition()));
-    commit(List.of());
+    commit();
     return written;
   }
 

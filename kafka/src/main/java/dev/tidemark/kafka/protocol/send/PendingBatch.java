@@ -106,7 +106,10 @@ public final class PendingBatch {
   }
 
   EncodedBatch batch() {
-    return encoding == null ? encode() : encoding.join();
+    if (encoding == null) {
+      encoding = CompletableFuture.completedFuture(encode());
+    }
+    return encoding.join();
   }
 
   /** Encodes it, for a writer that must choose among its records. */

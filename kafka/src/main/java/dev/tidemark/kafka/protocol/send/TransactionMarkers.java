@@ -89,6 +89,14 @@ final class TransactionMarkers {
     return open;
   }
 
+  /** Whether a leader that answers has had a marker or a record of a later producer epoch. */
+  boolean haveFenced(Set<TopicPartition> partitions, ProducerEpoch own) {
+    return describe(partitions).values().stream()
+        .flatMap(result -> result.activeProducers().stream())
+        .anyMatch(state ->
+            state.producerId() == own.producerId() && state.producerEpoch() > own.producerEpoch());
+  }
+
   private Map<TopicPartition, PartitionResponse> describe(Set<TopicPartition> partitions) {
     Map<TopicPartition, PartitionResponse> described = new HashMap<>();
     var leaders = brokerClient.leaders(partitions);

@@ -8,6 +8,7 @@ import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.OffsetLookup;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import dev.tidemark.merge.delivery.Manifest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -74,6 +75,7 @@ public final class Transactions {
   /** Where the last commit's records end, in the partitions that may yet lose its marker. */
   private final Map<TopicPartition, Long> unsettled = new HashMap<>();
 
+  private Set<TopicPartition> committedIn = Set.of();
   private long committedNanos;
 
   /** Whether there has been a commit, and no transaction has begun since. */
@@ -151,6 +153,16 @@ public final class Transactions {
     }
   }
 
+  Manifest.Producer producer() {
+    return new Manifest.Producer(own.producerId(), own.producerEpoch());
+  }
+
+  /** The sequence number of the partition's last record, once so many more have been numbered. */
+  int lastSequence(TopicPartition partition, int more) {
+    return DefaultRecordBatch.decrementSequence(
+        DefaultRecordBatch.incrementSequence(own.sequences().getOrDefault(partition, 0), more), 1);
+  }
+
   /** For a batch of the open transaction. */
   MemoryRecords number(TopicPartition partition, EncodedBatch batch) {
     int sequence = own.sequences().getOrDefault(partition, 0);
@@ -181,6 +193,7 @@ public final class Transactions {
         throw retries.fatal(error);
       } else if (error == Errors.NONE) {
         unsettled.putAll(ends);
+        committedIn = Set.copyOf(ends.keySet());
         committedNanos = System.nanoTime();
         lookMillis = Math.min(MAX_LOOK_MILLIS, (committedNanos - startNanos) / 6_000_000);
         lastWasCommit = true;
@@ -263,6 +276,11 @@ public final class Transactions {
   }
 
   private void changeOver(Set<TransactionMarkers.Open> open) {
+    // A commit also sticks where a former coordinator has aborted it, and nothing may follow that.
+    if (markers.haveFenced(committedIn, own)) {
+      throw new PipelineException("Kafka aborted part of a commit for " + id());
+    }
+
     LOG.warn("A commit for {} waits for a dead broker; going on under its spare id", id());
     open.forEach(one -> markers.write(one, true));
     own = requireNonNull(spare);

@@ -1,0 +1,131 @@
+package dev.tidemark.merge.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.merge.delivery.PartScan.Ending;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finishes a torn commit, which has commit markers in some partitions and abort markers in others.
+ * Kafka can leave one when a transaction's coordinator is killed.
+ *
+ * <p>An owner asks to commit only when every record is replicated, so one commit marker proves that
+ * the aborted records exist. They are written again, in a transaction with a {@link Manifest} of
+ * its own, which can be finished in the same way. See journal/torn-commits.md.
+ */
+public final class Finisher {
+  /** A shard's partitions, for an owner that has just fenced all earlier ones. */
+  public interface Log {
+    /** Leaves out those that are missing or denied. */
+    Map<Destination, Offsets.Next> ends(Set<Destination> destinations);
+
+    /** Reads each partition until its scan is done, unless it is missing or denied. */
+    void find(Map<Destination, ? extends BatchScan> scans);
+
+    /** The partition of parked records. */
+    Destination parked();
+
+    /** Stores these aborted records again. Throws unless it finds them all below {@code end}. */
+    Written copy(Destination in, Manifest.Producer producer, Manifest.Part part, long end);
+
+    /** Commits the copies, with these offsets and the torn commit's place and state. */
+    void commit(Offsets offsets, Attempt torn);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Finisher.class);
+
+  private final Log log;
+  private final Attempt attempt;
+  private final Manifest manifest;
+  private final Map<Destination, Offsets.Next> ends;
+
+  private Finisher(Log log, Attempt attempt) {
+    this.log = log;
+    this.attempt = attempt;
+    manifest = attempt.manifest();
+    ends = log.ends(manifest.parts().keySet());
+  }
+
+  /**
+   * Returns the manifest of the one that it has finished, if one was torn.
+   *
+   * @param attempts as {@link Attempt#addTo} leaves them
+   */
+  public static Optional<Manifest> run(Log log, List<Attempt> attempts) {
+    for (Attempt attempt : attempts.reversed()) {
+      Finisher finisher = new Finisher(log, attempt);
+      Map<Destination, PartScan> scans = finisher.scan(finisher.ends.keySet(), Manifest.Part::last);
+      Set<Ending> endings = EnumSet.of(attempt.isCommitted() ? Ending.COMMITTED : Ending.ABORTED);
+      scans.values().forEach(scan -> endings.add(scan.ending()));
+      if (endings.contains(Ending.OVERTAKEN) || !endings.contains(Ending.ABORTED)) {
+        break;
+      } else if (endings.contains(Ending.COMMITTED)) {
+        scans.values().removeIf(scan -> scan.ending() == Ending.COMMITTED);
+        finisher.finish(scans.keySet());
+        return Optional.of(attempt.manifest());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Map<Destination, PartScan> scan(
+      Set<Destination> partitions, ToLongFunction<Manifest.Part> from) {
+    Map<Destination, PartScan> scans = new TreeMap<>();
+    for (Destination one : partitions) {
+      long end = requireNonNull(ends.get(one)).offset();
+      scans.put(
+          one, new PartScan(manifest.producer(), part(one), from.applyAsLong(part(one)), end));
+    }
+    log.find(scans);
+    return scans;
+  }
+
+  /** What can no longer be copied is left as a hole, for the {@link Takeover} to find. */
+  private void finish(Set<Destination> lacking) {
+    LOG.warn(
+        "Kafka committed only part of a transaction; finishing it in {} partitions",
+        lacking.size() + (attempt.isCommitted() ? 0 : 1));
+    SortedMap<Destination, Offsets.Next> next = new TreeMap<>(attempt.offsets().next());
+    SortedMap<Track, Backlog> backlogs = new TreeMap<>(attempt.offsets().backlogs());
+    Ledger ledger = new Ledger();
+    scan(lacking, Manifest.Part::from)
+        .forEach((one, scan) -> {
+          Offsets.Next end = requireNonNull(ends.get(one));
+          if (scan.isAllAborted()) {
+            Written copy = log.copy(one, manifest.producer(), part(one), end.offset());
+            if (next.containsKey(one)) {
+              ledger.note(one, copy);
+            }
+            if (one.equals(log.parked())) {
+              backlogs.replaceAll((_, backlog) -> moved(backlog, part(one).from(), copy.offset()));
+            }
+          } else {
+            next.computeIfPresent(one, (_, at) -> end.isInTopicOf(at) ? at.outOfReach() : at);
+          }
+        });
+    ledger.goOnFrom(next, Map.of());
+    log.commit(new Offsets(ledger.close(), backlogs), attempt);
+  }
+
+  /** The parked records that began at {@code from} now begin at {@code to}. */
+  private static Backlog moved(Backlog backlog, long from, long to) {
+    return new Backlog(
+        backlog.from() + (backlog.from() >= from ? to - from : 0),
+        backlog.end() + (backlog.end() > from ? to - from : 0),
+        backlog.bytes(),
+        backlog.reason());
+  }
+
+  private Manifest.Part part(Destination in) {
+    return requireNonNull(manifest.parts().get(in));
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tidemark.merge.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** The checkpoints have committed a transaction with records 1 and 2 of one partition. */
+class FinisherTest {
+  private static final Destination TOPIC = new Destination("p._parked", 0);
+  private static final Manifest.Producer PRODUCER = new Manifest.Producer(7, 1);
+  private static final Track OLD = new Track(TOPIC, "old");
+  private static final Track GROWN = new Track(TOPIC, "grown");
+  private static final Track NEW = new Track(TOPIC, "new");
+
+  @Test
+  void offsetsAndBacklogsMoveWithTheCopies() {
+    Offsets saved = finish("0C12A");
+
+    assertThat(saved.next().get(TOPIC).offset()).isEqualTo(8);
+    assertThat(saved.backlogs())
+        .isEqualTo(Map.of(OLD, backlog(0, 1), GROWN, backlog(0, 7), NEW, backlog(5, 6)));
+  }
+
+  @Test
+  void aWholeCommitIsLeftAlone() {
+    assertThat(finish("0C12C3A")).isNull();
+  }
+
+  @Test
+  void soIsAHoleThatOtherRecordsHaveFilled() {
+    assertThat(finish("0C34A")).isNull();
+  }
+
+  @Test
+  void andATearWhoseRepairTheCheckpointsHaveLost() {
+    assertThat(finish("0C12A34C")).isNull();
+  }
+
+  @Test
+  void aPartThatHasLostARecordIsAHole() {
+    assertThat(new Offsets.Next(1, 5).lacks(finish("---2A").next().get(TOPIC))).isTrue();
+  }
+
+  @Test
+  void aCommitInAPartitionWithNoSavedOffsetShowsOlderCheckpoints() {
+    Set<Destination> unsaved = Set.of(TOPIC);
+    assertThat(FirstWrites.overtaken(new Kafka("0C1234AA"), PRODUCER, unsaved))
+        .containsExactly(TOPIC.topic());
+    assertThat(FirstWrites.overtaken(new Kafka("01AC"), PRODUCER, unsaved)).isEmpty();
+    assertThat(FirstWrites.overtaken(new Kafka("0C"), new Manifest.Producer(7, 2), unsaved))
+        .isEmpty();
+  }
+
+  /** Returns what was committed, or null. */
+  private static Offsets finish(String log) {
+    Kafka kafka = new Kafka(log);
+    var parts = new TreeMap<>(Map.of(TOPIC, new Manifest.Part(2, 3, 2, 2)));
+    var offsets =
+        new Offsets(
+            new TreeMap<>(Map.of(TOPIC, new Offsets.Next(1, 5))),
+            new TreeMap<>(Map.of(OLD, backlog(0, 1), GROWN, backlog(0, 4), NEW, backlog(2, 3))));
+    var manifest = new Manifest(PRODUCER, false, parts);
+    Finisher.run(kafka, List.of(new Attempt(manifest, offsets, Slice.utf8("place"), null, true)));
+    return kafka.saved;
+  }
+
+  private static Backlog backlog(long from, long end) {
+    return new Backlog(from, end, 0, "");
+  }
+
+  /** Each character is a record's sequence number, a marker's initial, or a deleted offset. */
+  private static final class Kafka implements Finisher.Log {
+    private final String log;
+    private Offsets saved;
+
+    Kafka(String log) {
+      this.log = log;
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
+      return Map.of(TOPIC, new Offsets.Next(1, log.length()));
+    }
+
+    @Override
+    public void find(Map<Destination, ? extends BatchScan> scans) {
+      for (BatchScan scan : scans.values()) {
+        for (int at = (int) scan.from(); !scan.isDone(at); at++) {
+          char stored = log.charAt(at);
+          if (Character.isDigit(stored)) {
+            scan.batch(PRODUCER, 1, stored - '0');
+          } else if (stored != '-') {
+            scan.marker(at, PRODUCER.id(), stored == 'C');
+          }
+        }
+      }
+    }
+
+    @Override
+    public Destination parked() {
+      return TOPIC;
+    }
+
+    @Override
+    public Written copy(Destination in, Manifest.Producer producer, Manifest.Part part, long end) {
+      return new Written(1, end, end + part.records());
+    }
+
+    @Override
+    public void commit(Offsets offsets, Attempt torn) {
+      saved = offsets;
+    }
+  }
+}
