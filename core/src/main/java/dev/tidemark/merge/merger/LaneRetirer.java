@@ -106,15 +106,15 @@ final class LaneRetirer {
     if (retire.moves()
         && !retire.detached()
         && !retire.rejoins()
-        && lane.verdict() == Verdict.DETACHED
+        && (lane.verdict() == Verdict.DETACHED || lane.verdict() == Verdict.TRUNCATED)
         && !lane.output.keepsOnDrop()) {
       // The config has given the topic up, and nobody has asked to keep these rows.
       return false;
     }
 
-    // The mark speaks of the table that was last started, whose rows may be gone already.
+    // The mark speaks of the table as it was last started, whose rows may be gone already.
     boolean emptied =
-        lane.output.rows() == Rows.NONE && lane.output.isStarted() && !isOfItsTable(lane);
+        lane.output.rows() == Rows.NONE && lane.output.isStarted() && hasANewcomer(lane);
     if (retire.detached() && lane.placement.isTiedLeaf() && !emptied) {
       lane.setVerdict(lane.verdict().afterDetach());
     }
@@ -123,6 +123,12 @@ final class LaneRetirer {
     }
     lane.verdict().question().ifPresent(lane::stop);
     return lane.verdict().question().isPresent();
+  }
+
+  /** Whether another table has taken the name since the last start, or the same in another root. */
+  private static boolean hasANewcomer(LaneState lane) {
+    return !isOfItsTable(lane)
+        || (lane.hasTable() && lane.output.capture().endsAt(lane.table().capture().shape()));
   }
 
   private static boolean isOfItsTable(LaneState lane) {

@@ -33,6 +33,8 @@ final class SourceChanges {
       }
       disown(lane, relation);
     } else if (lane.verdict() == Verdict.OPEN
+        // After a move, the truncate is for the new lanes alone.
+        && !lane.events().left(Events.Departure.MOVED)
         && (swaps
             || (output.isOf(relation)
                 && output.rows().mayHaveTable()

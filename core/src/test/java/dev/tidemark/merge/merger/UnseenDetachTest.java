@@ -214,6 +214,55 @@ class UnseenDetachTest {
     assertThat(shard.lane().error()).contains("may be incomplete");
   }
 
+  @Test
+  void aTopicThatTheConfigGivesUpAsksNothingOfRowsThatAreNotKept() {
+    afterAGap();
+    truncate();
+    shard.mark(Mark.Retire.ofAbandoned(LEAF, true));
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error()).contains("out of date");
+    assertThat(shard.records).containsExactly("change 1");
+  }
+
+  @Test
+  void oneThatChangedItsRootUnderAnotherNameAsksNothingWhenItIsBack() {
+    live(ATTACHED);
+    rename(ATTACHED);
+    shard.mark(new Mark.Retire(LEAF, shard.pos, false, true));
+    if (shard.lane().retracting()) {
+      shard.cover();
+    }
+    Capture back = capture(new Attachment(6, "2", false, true)).keepingOnDrop();
+    shard.mark(new Mark.Created(back, false, true, false, null));
+
+    assertThat(keepsItsRows()).isTrue();
+  }
+
+  @Test
+  void aTruncateAfterItsMoveRaisesNoQuestionWhileItsStoredCopyEnds() {
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    Capture kept = capture(ATTACHED).keepingOnDrop();
+    shard.mark(shard.startOf(kept));
+    shard.cover();
+    shard.insert(kept);
+    Shape was = kept.shape();
+    Shape narrower =
+        new Shape(was.name(), RELATION, was.layout() + 1, List.of(), List.of(), List.of());
+    shard.mark(shard.startOf(kept.with(narrower.withAttachment(ATTACHED), List.of())));
+    Mark.Scanned scan = shard.scan();
+    if (format == Format.DEBEZIUM) {
+      shard.cover();
+    }
+    shard.mark(Mark.Retire.ofAbandoned(LEAF, true));
+    assertThat(shard.lane().finishing()).isTrue();
+    truncate();
+    shard.fold(scan);
+    shard.mark(Mark.Retire.ofAbandoned(LEAF, true));
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
   /** It must stop with nothing emitted, and take no other mark for the answer. */
   private boolean keepsItsRowsAfterTheAnswer(boolean keep, String question) {
     List<String> before = List.copyOf(shard.records);
