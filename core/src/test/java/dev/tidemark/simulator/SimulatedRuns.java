@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.model.mark.RunAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,11 +32,17 @@ record SimulatedRuns(Broker broker, Host host) implements RunStore {
   }
 
   @Override
-  public CompletableFuture<Void> clear(int shard) {
+  public CompletableFuture<Map<Integer, Long>> ends(int shard) {
+    return broker.reachable(host)
+        ? CompletableFuture.completedFuture(Map.of(shard, runs(shard).end()))
+        : CompletableFuture.failedFuture(new IllegalStateException("Kafka is out of reach"));
+  }
+
+  @Override
+  public void trim(Map<Integer, Long> ends) {
     if (broker.reachable(host)) {
-      runs(shard).trim(Long.MAX_VALUE);
+      ends.forEach((shard, end) -> runs(shard).trim(end));
     }
-    return CompletableFuture.completedFuture(null);
   }
 
   private Partition<byte[]> runs(int shard) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 
@@ -49,7 +50,7 @@ public final class Planner implements Planning {
 
   private final int shard;
   private final ProgressView progress;
-  private final RunStore runs;
+  private final RunSweeper sweeper;
   private final long chunkBytes;
   private final int addedLagMillis;
   private final TaskDispatcher dispatcher;
@@ -62,7 +63,6 @@ public final class Planner implements Planning {
   private long passMillis;
   private long restEndMillis = Long.MIN_VALUE;
   private long nextShareMillis = Long.MIN_VALUE;
-  private boolean mayHoldRuns = true;
 
   public Planner(
       int shard,
@@ -75,7 +75,7 @@ public final class Planner implements Planning {
     this.addedLagMillis = addedLagMillis;
     this.shard = shard;
     this.progress = progress;
-    this.runs = runs;
+    sweeper = new RunSweeper(shard, runs, this::lendsRuns);
     this.chunkBytes = chunkBytes;
     pace = new InFlightLimit(addedLagMillis, chunkBytes);
     mergedSmall = new UnstoredBytes(chunkBytes);
@@ -91,8 +91,7 @@ public final class Planner implements Planning {
   public void plan(List<CopyView> copies, long pos, long storedPos, long nowMillis) {
     long gapMillis = startedMillis.isPresent() ? nowMillis - passMillis : PASS_MILLIS;
     boolean quiet =
-        inbox.isEmpty()
-            && (gapMillis < PASS_MILLIS || (copies.isEmpty() && tables.isEmpty() && !mayHoldRuns));
+        inbox.isEmpty() && (gapMillis < PASS_MILLIS || (copies.isEmpty() && tables.isEmpty()));
     if (quiet || gapMillis < Math.min(tables.size() / TABLES_PER_MILLI, LONGEST_GAP_MILLIS)) {
       return;
     }
@@ -101,8 +100,7 @@ public final class Planner implements Planning {
     long unwatchedMillis = gapMillis > STANDSTILL_MILLIS && !tables.isEmpty() ? gapMillis : 0;
     passMillis = nowMillis;
     dispatcher.begin(nowMillis);
-    Turns turns = Turns.among(copies);
-    see(turns.present(), pos);
+    see(Turns.among(copies), pos);
     readInbox(caughtUp);
     tables.values().forEach(table -> table.review(pos, storedPos, unwatchedMillis));
     pace.setWidth(tables.values().stream().mapToInt(TablePlan::width).max().orElse(1));
@@ -113,12 +111,7 @@ public final class Planner implements Planning {
       pace.setPartitions(LagShare.partitions(progress, dispatcher.shards()));
       pace.setAlone(LagShare.isAlone(progress, shard, dispatcher.shards()));
     }
-    Optional<TablePlan> next = scanner();
-    boolean lent =
-        (mayHoldRuns || next.isPresent())
-            && next.filter(TablePlan::scanning).isEmpty()
-            && lendsRuns(turns);
-    Optional<TablePlan> scanner = next.filter(_ -> !lent);
+    Optional<TablePlan> scanner = scanner();
     if (scanner.isPresent()) {
       // An earlier planner's scan may be heard of late, and must not keep the readers.
       tables.values().stream()
@@ -129,19 +122,19 @@ public final class Planner implements Planning {
     if (dispatcher.readerCount() > 0 && nowMillis >= restEndMillis) {
       issue(scanner);
     }
-    if (scanner.isPresent() || lent) {
-      mayHoldRuns = true;
-    } else if (mayHoldRuns && caughtUp) {
-      // If this fails, the shard's next scan or next planner clears them.
-      var _ = runs.clear(shard);
-      mayHoldRuns = false;
-    }
     dispatcher.end();
   }
 
-  /** Whether a lane that is not planned here may yet have to finish from this shard's runs. */
-  private boolean lendsRuns(Turns turns) {
-    return turns.keepRuns()
+  @Override
+  public Runnable beforeCommit(Set<Long> reads, long pos, long nowMillis) {
+    return sweeper.beforeCommit(reads, pos, nowMillis);
+  }
+
+  /**
+   * Whether another shard's lane may have to finish from runs that were let go at this position.
+   */
+  private boolean lendsRuns(long pos) {
+    return progress.pos(shard) < pos
         || progress.shard(shard).stream()
             .flatMap(report -> report.lanes().stream())
             .filter(own -> own.lane() == 0 && own.placement().lanes() > 1)
@@ -153,7 +146,7 @@ public final class Planner implements Planning {
 
   private boolean mayBeCutOffUnreported(LaneProgress own, LaneProgress other) {
     return other.keepsOnDrop()
-        && other.state() == TableState.REPAIRING
+        && (other.state() == TableState.REPAIRING || other.parked() != null)
         && (progress.pos(own.placement()) < own.generation()
             || (own.replacing() && !tables.containsKey(own.placement().table())));
   }
@@ -172,7 +165,7 @@ public final class Planner implements Planning {
         gone.remove(name);
         table.see(view);
       } else {
-        table = new TablePlan(view, dispatcher, progress, chunkBytes, pace);
+        table = new TablePlan(view, dispatcher, progress, chunkBytes, pace, sweeper);
       }
       tables.put(name, table);
     }

@@ -42,12 +42,15 @@ final class ScanPlan {
 
   private final IssuedTasks issuedTasks;
   private final TaskDispatcher dispatcher;
+  private final RunSweeper sweeper;
   private final long chunkBytes;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private final Map<Long, Sent> sent = new HashMap<>();
   private @Nullable ScanState scan;
 
-  ScanPlan(IssuedTasks issuedTasks, TaskDispatcher dispatcher, long chunkBytes) {
+  ScanPlan(
+      IssuedTasks issuedTasks, TaskDispatcher dispatcher, RunSweeper sweeper, long chunkBytes) {
+    this.sweeper = sweeper;
     this.issuedTasks = issuedTasks;
     this.dispatcher = dispatcher;
     this.chunkBytes = chunkBytes;
@@ -79,12 +82,17 @@ final class ScanPlan {
       reset();
     }
     table.showScan(scan == null ? 0 : 100 * done.size() / scan.layout().pieces());
-    if (scan != null) {
+    if (scan != null && !sweeper.spares(scan.opened().read())) {
+      // Its window may never open, and it must not hold its snapshot for as long as a merger lags.
+      if (holders.stream().allMatch(IssuedTask::raced)) {
+        reset();
+      }
+    } else if (scan != null) {
       direct(table, repair, scan.layout(), scan.opened(), holders, readers);
     } else if (tasks().stream().allMatch(IssuedTask::raced) && !issuedTasks.backingOff()) {
       ScanLayout layout =
           ScanLayout.of(table.estimatedBytes() / chunkBytes, readers, repair != null);
-      issue(table, new Work.Scan(layout, repair, null, List.of(), List.of(0), List.of(), true));
+      issue(table, new Work.Scan(layout, repair, null, List.of(), List.of(), List.of(), true));
     }
   }
 

@@ -65,7 +65,8 @@ final class TablePlan {
       TaskDispatcher dispatcher,
       ProgressView progress,
       long chunkBytes,
-      InFlightLimit pace) {
+      InFlightLimit pace,
+      RunSweeper sweeper) {
     this.table = table;
     this.dispatcher = dispatcher;
     this.progress = progress;
@@ -75,7 +76,7 @@ final class TablePlan {
     this.pace = pace;
     issuedTasks = new IssuedTasks(dispatcher, this::merged);
     ranges = new RangePlan(issuedTasks, chunkBytes);
-    scans = new ScanPlan(issuedTasks, dispatcher, chunkBytes);
+    scans = new ScanPlan(issuedTasks, dispatcher, sweeper, chunkBytes);
     readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);
   }
 
@@ -250,7 +251,7 @@ final class TablePlan {
                         : lane.generation() > reportedPos)));
   }
 
-  /** Whether there may be a scan of this table, whose runs must be left alone. */
+  /** Whether there may be a scan of this table. */
   boolean scanning() {
     return dispatcher.nowMillis() < readyMillis
         || !table.scans().isEmpty()

@@ -83,8 +83,6 @@ final class ScanJob implements Job {
       source.join(toJoin, work.shared());
       opened = toJoin;
     } else if (read == 0) {
-      // A shard has one scan at a time, so whatever is there belongs to an earlier one.
-      context.ports().runs().clear(context.localTask().shard()).join();
       read = context.openWindow(Range.ALL);
       return TaskRunner.Step.BUSY;
     } else {

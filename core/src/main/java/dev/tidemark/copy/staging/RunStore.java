@@ -3,13 +3,14 @@ package dev.tidemark.copy.staging;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.RunAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Where a scan's sorted pieces wait until they are folded into chunks. Mergers never read it, so a
- * loss costs only another scan. Safe to share between threads. A passing failure throws.
+ * Where a scan's sorted pieces wait until they are folded into chunks. They can be the only copy of
+ * a table with {@code on_drop = "keep"}. Safe to share between threads. A passing failure throws.
  */
 public interface RunStore {
   /** Returns once all are durable. Blocks with different {@code spread} may go to other brokers. */
@@ -29,6 +30,9 @@ public interface RunStore {
     return get(address);
   }
 
-  /** Begins to delete all of the shard's blocks. */
-  CompletableFuture<Void> clear(int shard);
+  /** By partition, the offset below which all of the shard's blocks lie. It does not wait. */
+  CompletableFuture<Map<Integer, Long>> ends(int shard);
+
+  /** Begins to delete the blocks below these {@link #ends}. That may fail in silence. */
+  void trim(Map<Integer, Long> ends);
 }

@@ -2,13 +2,16 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -91,6 +94,23 @@ final class Lanes {
         .mapToLong(Windows.Window::lowPos)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** The open reads that may be scans whose runs are in this shard's room, planned now or not. */
+  Set<Long> scanReads() {
+    Set<Long> reads = new HashSet<>();
+    for (LaneState lane : all()) {
+      LaneCopy copy = lane.copy();
+      if (copy != null && lane.placement.shards().getFirst() == shard.index) {
+        copy.windows()
+            .forEach((read, range) -> {
+              if (range.equals(Range.ALL)) {
+                reads.add(read);
+              }
+            });
+      }
+    }
+    return reads;
   }
 
   private void sweep() {

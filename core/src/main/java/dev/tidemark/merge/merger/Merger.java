@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -243,6 +244,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** The copies that this shard plans. */
   public List<CopyView> copies() {
     return lanes.planned();
+  }
+
+  /** See {@link Lanes#scanReads}. */
+  public Set<Long> scanReads() {
+    return lanes.scanReads();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import dev.tidemark.merge.merger.CopyView;
 import java.util.List;
+import java.util.Set;
 
 /** Gets a shard's tables read. It cannot change the output except by having marks written. */
 public interface Planning {
@@ -13,4 +14,14 @@ public interface Planning {
    * @param storedPos the position up to which Kafka has stored the chunks that it emitted
    */
   void plan(List<CopyView> copies, long pos, long storedPos, long nowMillis);
+
+  /**
+   * Called on the shard's thread as it begins a commit. The result is run, on any thread, only if
+   * that commit goes through.
+   *
+   * @param reads those with open windows that may keep runs in this shard's room
+   */
+  default Runnable beforeCommit(Set<Long> reads, long pos, long nowMillis) {
+    return () -> {};
+  }
 }

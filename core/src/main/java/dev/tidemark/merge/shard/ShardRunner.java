@@ -295,6 +295,7 @@ public final class ShardRunner implements AutoCloseable {
     }
     Checkpoint checkpoint = save ? replayer.checkpoint() : null;
     merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
+    log.afterNextCommit(planning.beforeCommit(merger.scanReads(), pos(), nowMillis));
     log.commit(
         new Checkpoint.Place(here, merger.emitted()).encode(),
         checkpoint == null ? null : checkpoint.encode(),

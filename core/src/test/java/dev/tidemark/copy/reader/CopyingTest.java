@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.planner.Planner;
 import dev.tidemark.copy.task.Message;
 import dev.tidemark.copy.task.Task;
 import dev.tidemark.copy.task.Work;
@@ -18,6 +19,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -252,6 +255,55 @@ class CopyingTest {
     crew.runUntil(crew.neighbour::complete);
     finish(crew);
     assertThat(crew.neighbour.output).isEqualTo(crew.copy.output);
+  }
+
+  @Test
+  void anOwnerThatWakesAfterItsSuccessorsScanDeletesNoRun() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    Planner frozen =
+        new Planner(
+            0, crew.new Node("frozen"), crew.copy, crew, new Random(0), Crew.CHUNK_BYTES, 400);
+    frozen.plan(List.of(), 0, 0, 0);
+    crew.runUntil(() -> !crew.copy.scans().isEmpty());
+
+    for (long millis = 10_000; millis < 20_000; millis += 1_000) {
+      frozen.plan(List.of(), 0, 0, millis);
+      var _ = frozen.beforeCommit(Set.of(), 0, millis);
+    }
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aParkedTableKeepsItsRunsWhileAnotherIsScanned() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    crew.runUntil(() -> !crew.copy.scans().isEmpty());
+    crew.parked = crew.copy;
+    TableName name = new TableName("public", "other");
+    crew.neighbour =
+        new FakeCopy(
+            NO_INDEX, new Shape(name, 2, 1, FakeTable.SHAPE.columns(), List.of(), List.of()));
+    crew.neighbour.estimatedBytes = BYTES;
+    crew.runUntil(crew.neighbour::complete);
+    crew.runFor(10_000);
+
+    crew.parked = null;
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(2 * ROWS);
+    assertThat(crew.blocks).isEmpty();
+  }
+
+  @Test
+  void aScanStoresNothingUntilItsWindowIsCommitted() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    crew.commits = false;
+    crew.runFor(20_000);
+    assertThat(crew.blocks).isEmpty();
+    assertThat(crew.table.rowsRead).isZero();
+
+    crew.commits = true;
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
   }
 
   @Test

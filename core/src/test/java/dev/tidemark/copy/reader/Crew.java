@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ final class Crew implements RunStore {
   final Map<Long, byte[]> blocks = new HashMap<>();
   final Set<Object> closed = Collections.newSetFromMap(new IdentityHashMap<>());
   long nowMillis;
+  boolean commits = true;
+
+  /** If set, the planner is not shown this copy, as its records are parked. */
+  FakeCopy parked;
 
   /** If above zero, about one in this many snapshots fails. */
   int failEvery;
@@ -97,7 +102,17 @@ final class Crew implements RunStore {
               .filter(one -> one != null && !one.complete())
               .map(CopyView.class::cast)
               .toList();
-      planner.plan(copies, copy.pos, copy.pos(0), nowMillis);
+      planner.plan(
+          copies.stream().filter(one -> !one.equals(parked)).toList(),
+          copy.pos,
+          copy.pos(0),
+          nowMillis);
+      Set<Long> reads = new HashSet<>();
+      copies.forEach(one -> reads.addAll(one.windows().keySet()));
+      Runnable afterwards = planner.beforeCommit(reads, copy.pos, nowMillis);
+      if (commits) {
+        afterwards.run();
+      }
       while (!mail.isEmpty()) {
         mail.remove().run();
       }
@@ -131,9 +146,13 @@ final class Crew implements RunStore {
   }
 
   @Override
-  public CompletableFuture<Void> clear(int shard) {
-    blocks.clear();
-    return CompletableFuture.completedFuture(null);
+  public CompletableFuture<Map<Integer, Long>> ends(int shard) {
+    return CompletableFuture.completedFuture(Map.of(0, nextOffset));
+  }
+
+  @Override
+  public void trim(Map<Integer, Long> ends) {
+    blocks.keySet().removeIf(offset -> offset < ends.get(0));
   }
 
   /** Readers use only a few of a source's methods; any other call fails the test. */

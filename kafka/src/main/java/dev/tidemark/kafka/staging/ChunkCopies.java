@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,9 +104,10 @@ final class ChunkCopies {
 
   private void prepare() {
     try {
-      open =
-          topics.createUnreplicated(
-              topic, topics.shards() * PARTITIONS_PER_SHARD, KafkaRuns.SETTINGS);
+      // A chunk has its second copy in place of a flush.
+      Map<String, String> settings = new HashMap<>(KafkaRuns.SETTINGS);
+      settings.put(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE));
+      open = topics.createUnreplicated(topic, topics.shards() * PARTITIONS_PER_SHARD, settings);
     } catch (PipelineException e) {
       LOG.debug("Chunks go on being staged in the replicated topic", e);
     } finally {

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 
@@ -32,17 +32,18 @@ import org.apache.kafka.common.config.TopicConfig;
 public final class KafkaRuns implements RunStore {
   private static final int PARTITIONS_PER_SHARD = 4;
 
-  /** Not flushed to disk: a run that is lost is only read again, and a chunk has a second copy. */
   static final Map<String, String> SETTINGS =
       Map.of(
-          TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE),
-          TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(Topic.STAGING.segmentBytes()),
-          TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
+          TopicConfig.SEGMENT_BYTES_CONFIG,
+          String.valueOf(Topic.STAGING.segmentBytes()),
+          TopicConfig.FILE_DELETE_DELAY_MS_CONFIG,
+          "5000");
 
   private final RunIndexCache indexes = new RunIndexCache(Runtime.getRuntime().maxMemory() / 256);
   private final Clients clients;
   private final Topics topics;
   private final String topic;
+  private boolean created;
 
   public KafkaRuns(Clients clients, Topics topics) {
     this.clients = clients;
@@ -54,6 +55,14 @@ public final class KafkaRuns implements RunStore {
   public static Map<String, Integer> partitionsPerShard(TopicNames names) {
     return Map.of(
         names.runs(), PARTITIONS_PER_SHARD, names.chunks(), ChunkCopies.PARTITIONS_PER_SHARD);
+  }
+
+  /** That also corrects the settings of a topic that exists. */
+  private synchronized void createOnce() {
+    if (!created) {
+      create();
+      created = true;
+    }
   }
 
   private void create() {
@@ -120,22 +129,29 @@ public final class KafkaRuns implements RunStore {
     }
   }
 
-  /** Best effort. It also makes the topic, which a write would first wait seconds to hear of. */
+  /** It also makes the topic, which a write would first wait seconds to hear of. */
   @Override
-  public CompletableFuture<Void> clear(int shard) {
-    Map<TopicPartition, RecordsToDelete> ends = new HashMap<>();
+  public CompletableFuture<Map<Integer, Long>> ends(int shard) {
+    return CompletableFuture.supplyAsync(() -> listEnds(shard), Thread::startVirtualThread);
+  }
+
+  private Map<Integer, Long> listEnds(int shard) {
+    createOnce();
+    Map<TopicPartition, OffsetSpec> wanted = new HashMap<>();
     for (int index = 0; index < PARTITIONS_PER_SHARD; index++) {
-      ends.put(partition(shard, index), RecordsToDelete.beforeOffset(-1));
+      wanted.put(partition(shard, index), OffsetSpec.latest());
     }
-    Runnable empty =
-        () -> {
-          if (topics.exists(topic)) {
-            Futures.await("clear " + topic, clients.admin().deleteRecords(ends).all());
-          } else {
-            create();
-          }
-        };
-    return CompletableFuture.runAsync(empty, Thread::startVirtualThread).exceptionally(_ -> null);
+    Map<Integer, Long> ends = new HashMap<>();
+    Futures.await("find the end of " + topic, clients.admin().listOffsets(wanted).all())
+        .forEach((partition, end) -> ends.put(partition.partition(), end.offset()));
+    return ends;
+  }
+
+  @Override
+  public void trim(Map<Integer, Long> ends) {
+    Map<TopicPartition, Long> below = new HashMap<>();
+    ends.forEach((partition, offset) -> below.put(new TopicPartition(topic, partition), offset));
+    topics.trim(below);
   }
 
   private Map<TopicPartition, Long> append(Map<TopicPartition, EncodedBatch> batches) {
