@@ -19,8 +19,7 @@ class DeliveryShortcutsTest {
         "merge/delivery/Ledger",
         "begin.lacks(next.getOrDefault(to, begin))",
         "false"),
-    FINISH_WITHOUT_COPIES(
-        "TEAR_COMMITS", "merge/delivery/Finisher", "scan.isAllAborted()", "false"),
+    FINISH_WITHOUT_COPIES("TEAR_COMMITS", "merge/delivery/Finisher", "aborted != null", "false"),
     OVERTAKE_PARKED_RECORDS(
         "REFUSE_WRITES", "merge/delivery/Parking", "backlogs.containsKey(item.track())", "false"),
     FORGET_PARKED_RECORDS(

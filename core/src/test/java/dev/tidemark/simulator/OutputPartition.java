@@ -1,5 +1,7 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.merge.delivery.BatchScan;
+import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.output.Op;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,6 +56,19 @@ final class OutputPartition {
       log.append(new Stored(null, true, producer, -1));
     }
     uncommitted.clear();
+  }
+
+  void show(BatchScan scan) {
+    long from = Math.max(scan.from(), log.start());
+    scan.begin(from);
+    for (long at = from; at < log.end() && !scan.isDone(at); at++) {
+      Stored stored = log.get(at).orElseThrow();
+      if (stored.record() == null) {
+        scan.marker(at, 0, !stored.aborted());
+      } else {
+        scan.batch(new Manifest.Producer(0, stored.producer()), 1, stored.sequence());
+      }
+    }
   }
 
   /** Returns what puts it back to where it is now. */

@@ -55,11 +55,17 @@ final class SimulatedCommitter implements Finisher.Log {
 
     var manifest = new Manifest(new Manifest.Producer(0, producer.epoch), finishes, parts);
     boolean isSaved = !aborted.contains(CHECKPOINTS);
-    new Attempt(Manifest.decode(Slice.of(manifest.encode())), offsets, place, state, isSaved)
+    new Attempt(
+            Manifest.decode(Slice.of(manifest.encode())),
+            offsets,
+            place,
+            state,
+            isSaved ? Attempt.Markers.COMMIT : Attempt.Markers.ABORT)
         .addTo(tears.attempts);
     if (isSaved) {
       topics.place = place.toArray();
       topics.offsets = offsets.encode();
+      tears.savedBy = producer.epoch;
       topics.state = state == null ? topics.state : state.toArray();
     }
     if (report != null) {
@@ -121,16 +127,15 @@ final class SimulatedCommitter implements Finisher.Log {
         }
         return;
       }
-      Partition<OutputPartition.Stored> log = broker.partition(one).log;
-      for (long at = Math.max(scan.from(), log.start()); at < log.end() && !scan.isDone(at); at++) {
-        OutputPartition.Stored stored = log.get(at).orElseThrow();
-        if (stored.record() == null) {
-          scan.marker(at, 0, !stored.aborted());
-        } else {
-          scan.batch(new Manifest.Producer(0, stored.producer()), 1, stored.sequence());
-        }
-      }
+      broker.partition(one).show(scan);
     });
+  }
+
+  @Override
+  public void requireReadable(Set<Destination> destinations) {
+    if (destinations.stream().anyMatch(broker.refusals::denies)) {
+      throw new Broker.Unreachable("a part of a torn commit is denied");
+    }
   }
 
   @Override

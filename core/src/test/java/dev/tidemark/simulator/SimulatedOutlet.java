@@ -6,6 +6,7 @@ import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Outlet;
+import dev.tidemark.merge.delivery.PartitionReader;
 import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.delivery.Written;
 import dev.tidemark.model.progress.LaneProgress;
@@ -17,6 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /** One owner's open transaction. Its records reach their partitions together with its marker. */
 final class SimulatedOutlet implements Outlet<Oracle.Sent> {
@@ -79,7 +83,8 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
       partition.uncommitted.addAll(records);
       partition.producer = producer.epoch;
     }
-    return new Written(partition.topicId, offset, offset + records.size(), partition.elections);
+    return new Written(0, offset, offset + records.size())
+        .in(partition.topicId, partition.elections);
   }
 
   private void intend(Destination to) {
@@ -162,6 +167,21 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
       throw new HoleException(parked());
     }
     return broker.world.chance(0.1) ? List.of() : items;
+  }
+
+  @Override
+  public <T> Future<T> aside(Function<PartitionReader, T> look) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    broker.world.spawn(
+        host,
+        () -> {
+          try {
+            result.complete(look.apply(producer));
+          } catch (Broker.Unreachable e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
   }
 
   @Override

@@ -2,8 +2,11 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.merge.delivery.CommitScan;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.FirstWrites;
+import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
+import dev.tidemark.merge.delivery.Written;
 import dev.tidemark.model.table.Placement;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +95,7 @@ final class SimulatedProducer implements Takeover.Partitions {
           checkOwner();
           topics.offsets = offsets.encode();
           topics.tears.attempts.clear();
+          topics.tears.savedBy = epoch;
           return offsets;
         });
   }
@@ -113,6 +117,14 @@ final class SimulatedProducer implements Takeover.Partitions {
       }
     });
     broker.travel(host);
+  }
+
+  @Override
+  public Map<Destination, Written> firstWrites(Map<Destination, Offsets.Next> unsaved) {
+    return FirstWrites.ahead(
+        scans -> scans.forEach((one, scan) -> broker.partition(one).show(scan)),
+        new Manifest.Producer(0, topics.tears.savedBy),
+        unsaved);
   }
 
   @Override

@@ -20,6 +20,9 @@ final class Tears {
   final List<Attempt> attempts = new ArrayList<>();
   final List<Reported> reports = new ArrayList<>();
 
+  /** The epoch of the owner that has committed the saved offsets. */
+  int savedBy;
+
   /** So many of the next commits get their markers by chance. */
   int due;
 

@@ -164,7 +164,7 @@ class ShardLogIT extends OnOneBroker {
       commit(pipeline, log, 1);
     }
     var stored = committed(pipeline, name + "._checkpoints", 0);
-    assertThat(stored).map(record -> (int) record.value()[0]).containsExactly(1, 3, 2, 1);
+    assertThat(stored).map(record -> (int) record.value()[0]).containsExactly(1, 3, 1, 2);
     // The place "part" as 0.2.0 seals it inside a transaction, for a journal whose id is zero.
     byte[] part = HexFormat.of().parseHex("020000000000000000000000000000000070617274ecd7afd2");
     byte[] withoutOffsets = Envelope.seal(1, Envelope.open("a place", 2, Slice.of(part)));

@@ -1,7 +1,9 @@
 package dev.tidemark.merge.delivery;
 
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a partition against the last commit, as it is read on from that commit's marker.
@@ -13,7 +15,8 @@ import java.util.Set;
  *
  * <p>The partition's end alone proves nothing, as one that has gone back in time may have been
  * filled again. But nothing is ever committed on top of a hole, so the saved offset then follows no
- * commit marker. Committed records beyond it show that the checkpoints have gone back instead.
+ * commit marker. Committed records beyond it show that the checkpoints have gone back instead, or
+ * that a marker has come late.
  *
  * <p>Once offsets are deleted that no takeover has seen, nothing shows whether they filled a hole,
  * so they count as one if there has been an election. That includes the marker's own offset if a
@@ -27,13 +30,14 @@ public final class CommitScan implements Scan {
   private final Set<Long> openProducers = new HashSet<>();
   private long next;
   private boolean wentBack;
-  private boolean isOvertaken;
+  private @Nullable Written ahead;
 
   /** {@code end} is the word of the true leader, after all transactions have ended. */
   CommitScan(Offsets.Next saved, Offsets.Next end) {
     this.saved = saved;
     this.end = end;
     next = saved.offset() - 1;
+    wentBack = end.lacks(saved);
   }
 
   @Override
@@ -62,7 +66,9 @@ public final class CommitScan implements Scan {
   @Override
   public void marker(long offset, long producerId, boolean commits) {
     wentBack |= offset < saved.offset() && !commits;
-    isOvertaken |= openProducers.remove(producerId) && commits;
+    if (openProducers.remove(producerId) && commits) {
+      ahead = new Written(end.topicId(), saved.offset(), offset);
+    }
     next = offset + 1;
   }
 
@@ -75,8 +81,17 @@ public final class CommitScan implements Scan {
     return wentBack;
   }
 
-  boolean isOvertaken() {
-    return isOvertaken;
+  /** The stretch beyond the saved offset that has committed records. */
+  Optional<Written> ahead() {
+    return Optional.ofNullable(ahead);
+  }
+
+  boolean agrees() {
+    return !wentBack && ahead == null;
+  }
+
+  Offsets.Next saved() {
+    return saved;
   }
 
   /** The saved offset, with all that has been read as seen. */

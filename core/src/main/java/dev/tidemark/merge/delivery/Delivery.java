@@ -43,6 +43,7 @@ public final class Delivery<R> {
   private final Outlet<R> outlet;
   private final Ledger ledger = new Ledger();
   private final Parking<R> parking;
+  private final IdleWatch idleWatch;
 
   /** The partitions of the lanes in the latest full report, until the ledger has heard of it. */
   private final AtomicReference<@Nullable Set<Destination>> used = new AtomicReference<>();
@@ -53,12 +54,14 @@ public final class Delivery<R> {
   public Delivery(Outlet<R> outlet) {
     this.outlet = outlet;
     parking = new Parking<>(outlet, ledger);
+    idleWatch = new IdleWatch(outlet::aside, ledger);
     parkedLanes = new ParkedLanes(outlet, Map.of(), Optional.empty());
   }
 
   public void deliver(Turn<R> turn) {
     if (!inTransaction) {
       inTransaction = true;
+      idleWatch.step(outlet.nowMillis());
       parking.drain();
     }
     Sent<R> sent =

@@ -3,20 +3,19 @@ package dev.tidemark.merge.delivery;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.merge.delivery.PartScan.Ending;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finishes a torn commit, which has commit markers in some partitions and abort markers in others.
- * Kafka can leave one when a transaction's coordinator is killed.
+ * Kafka can leave one when a transaction's coordinator is killed, or a marker comes late.
  *
  * <p>An owner asks to commit only when every record is replicated, so one commit marker proves that
  * the aborted records exist. They are written again, in a transaction with a {@link Manifest} of
@@ -30,6 +29,9 @@ public final class Finisher {
 
     /** Reads each partition until its scan is done, unless it is missing or denied. */
     void find(Map<Destination, ? extends BatchScan> scans);
+
+    /** Throws if Kafka lets this user read one of these no longer. */
+    void requireReadable(Set<Destination> destinations);
 
     /** The partition of parked records. */
     Destination parked();
@@ -56,25 +58,50 @@ public final class Finisher {
   }
 
   /**
-   * Returns the manifest of the one that it has finished, if one was torn.
+   * Returns whether one was torn.
    *
    * @param attempts as {@link Attempt#addTo} leaves them
    */
-  public static Optional<Manifest> run(Log log, List<Attempt> attempts) {
+  public static boolean run(Log log, List<Attempt> attempts) {
     for (Attempt attempt : attempts.reversed()) {
       Finisher finisher = new Finisher(log, attempt);
-      Map<Destination, PartScan> scans = finisher.scan(finisher.ends.keySet(), Manifest.Part::last);
-      Set<Ending> endings = EnumSet.of(attempt.isCommitted() ? Ending.COMMITTED : Ending.ABORTED);
-      scans.values().forEach(scan -> endings.add(scan.ending()));
-      if (endings.contains(Ending.OVERTAKEN) || !endings.contains(Ending.ABORTED)) {
+      // Where nothing else shows a commit, a marker after any of the records does.
+      Map<Destination, PartScan> scans =
+          finisher.scan(
+              finisher.ends.keySet(),
+              attempt.isCommitted() ? Manifest.Part::last : Manifest.Part::from);
+      if (scans.values().stream().anyMatch(scan -> scan.ending() == Ending.OVERTAKEN)) {
         break;
-      } else if (endings.contains(Ending.COMMITTED)) {
-        scans.values().removeIf(scan -> scan.ending() == Ending.COMMITTED);
-        finisher.finish(scans.keySet());
-        return Optional.of(attempt.manifest());
+      }
+      if (attempt.isCommitted() || scans.values().stream().anyMatch(PartScan::hasCommitted)) {
+        return finisher.finishIfTorn(scans);
       }
     }
-    return Optional.empty();
+    return false;
+  }
+
+  private boolean finishIfTorn(Map<Destination, PartScan> scans) {
+    Set<Destination> lacking = new TreeSet<>(manifest.parts().keySet());
+    scans.forEach((one, scan) -> {
+      if (scan.ending() == Ending.COMMITTED) {
+        lacking.remove(one);
+      }
+    });
+    boolean isTorn =
+        !attempt.isCommitted()
+            || scans.values().stream().anyMatch(scan -> scan.ending() == Ending.ABORTED);
+    boolean mayBeTorn =
+        attempt.markers() == Attempt.Markers.BOTH
+            && scans.values().stream().noneMatch(PartScan::rulesOutAnAbort);
+    if (isTorn || mayBeTorn) {
+      // A denial passes, and going on would lose what it hides.
+      log.requireReadable(lacking);
+    }
+    if (isTorn) {
+      lacking.retainAll(ends.keySet());
+      finish(lacking);
+    }
+    return isTorn;
   }
 
   private Map<Destination, PartScan> scan(
@@ -100,13 +127,14 @@ public final class Finisher {
     scan(lacking, Manifest.Part::from)
         .forEach((one, scan) -> {
           Offsets.Next end = requireNonNull(ends.get(one));
-          if (scan.isAllAborted()) {
-            Written copy = log.copy(one, manifest.producer(), part(one), end.offset());
+          Manifest.Part aborted = scan.aborted().orElse(null);
+          if (aborted != null) {
+            Written copy = log.copy(one, manifest.producer(), aborted, end.offset());
             if (next.containsKey(one)) {
               ledger.note(one, copy);
             }
             if (one.equals(log.parked())) {
-              backlogs.replaceAll((_, backlog) -> moved(backlog, part(one).from(), copy.offset()));
+              backlogs.replaceAll((_, backlog) -> moved(backlog, aborted.from(), copy.first()));
             }
           } else {
             next.computeIfPresent(one, (_, at) -> end.isInTopicOf(at) ? at.outOfReach() : at);

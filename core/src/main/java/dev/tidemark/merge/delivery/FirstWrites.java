@@ -1,14 +1,13 @@
 package dev.tidemark.merge.delivery;
 
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
- * Finds commits that the checkpoints have lost, in partitions that have no saved offset. An owner
- * saves one for each partition that it has written to. So a committed record there is an earlier
- * owner's, unless the checkpoints have gone back.
+ * Finds records that are ahead of the checkpoints, in partitions that have no saved offset. An
+ * owner saves one for each partition that it has written to. So a committed record there is an
+ * earlier owner's, unless the checkpoints have gone back or a marker has come late.
  */
 public final class FirstWrites implements BatchScan {
   private final Manifest.Producer owner;
@@ -16,36 +15,42 @@ public final class FirstWrites implements BatchScan {
   private final long end;
   private boolean isWhole;
   private boolean isOpen;
-  private boolean isOvertaken;
+  private boolean hasBegun;
+  private long first;
+
+  /** The offset of the last marker that commits such records, or -1. */
+  private long marker = -1;
 
   private FirstWrites(Manifest.Producer owner, long offsets, long end) {
     this.owner = owner;
     this.end = end;
     from = Math.max(0, end - offsets);
+    first = from;
     isWhole = from == 0;
   }
 
-  /** The topics in which the last commit's {@code owner}, or a later one, has committed records. */
-  public static Set<String> overtaken(
-      Finisher.Log log, Manifest.Producer owner, Set<Destination> unsaved) {
+  /** Where the last commit's {@code owner}, or a later one, has committed records. */
+  public static Map<Destination, Written> ahead(
+      Consumer<Map<Destination, FirstWrites>> read,
+      Manifest.Producer owner,
+      Map<Destination, Offsets.Next> ends) {
     Map<Destination, FirstWrites> scans = new TreeMap<>();
-    log.ends(unsaved)
-        .forEach((one, end) -> scans.put(one, new FirstWrites(owner, 2, end.offset())));
+    ends.forEach((one, end) -> scans.put(one, new FirstWrites(owner, 2, end.offset())));
     scans.values().removeIf(scan -> scan.end == 0);
 
     // Any number of aborted records can follow, so it reads back until it meets an earlier owner.
-    Set<String> topics = new TreeSet<>();
+    Map<Destination, Written> ahead = new TreeMap<>();
     while (!scans.isEmpty()) {
-      log.find(scans);
+      read.accept(scans);
       scans.forEach((one, scan) -> {
-        if (scan.isOvertaken) {
-          topics.add(one.topic());
+        if (scan.marker >= 0) {
+          ahead.put(one, new Written(0, scan.first, scan.marker));
         }
       });
-      scans.values().removeIf(scan -> scan.isWhole || scan.isOvertaken);
+      scans.values().removeIf(scan -> scan.isWhole);
       scans.replaceAll((_, scan) -> new FirstWrites(owner, 8 * (scan.end - scan.from), scan.end));
     }
-    return topics;
+    return ahead;
   }
 
   @Override
@@ -56,25 +61,29 @@ public final class FirstWrites implements BatchScan {
   @Override
   public void begin(long offset) {
     isWhole |= offset > from;
+    first = offset;
   }
 
   @Override
   public void batch(Manifest.Producer of, int count, int lastSequence) {
     boolean isLate = of.id() == owner.id() && of.epoch() >= owner.epoch();
     isOpen |= isLate;
+    hasBegun |= isLate;
     isWhole |= !isLate;
   }
 
   @Override
   public void marker(long offset, long producerId, boolean commits) {
-    if (producerId == owner.id()) {
-      isOvertaken |= isOpen && commits;
+    if (!hasBegun) {
+      first = offset + 1;
+    } else if (producerId == owner.id()) {
+      marker = isOpen && commits ? offset : marker;
       isOpen = false;
     }
   }
 
   @Override
   public boolean isDone(long offset) {
-    return isOvertaken || offset >= end;
+    return offset >= end;
   }
 }

@@ -25,6 +25,20 @@ final class Ledger {
     return next.getOrDefault(in, Offsets.Next.START).offset();
   }
 
+  SortedMap<Destination, Offsets.Next> committed() {
+    return new TreeMap<>(next);
+  }
+
+  /** Takes in a scan, unless the partition has had a commit since. Call between transactions. */
+  void heed(Destination in, CommitScan scan) {
+    if (scan.saved().equals(next.get(in))) {
+      if (!scan.agrees()) {
+        throw new HoleException(in);
+      }
+      next.put(in, scan.checked());
+    }
+  }
+
   void note(Destination to, Written written) {
     uncommitted.merge(to, written, Written::and);
   }
@@ -48,15 +62,14 @@ final class Ledger {
           || (check != null && !check.test(written.offset()))) {
         throw new HoleException(to);
       }
-      // The commit's marker takes one more offset. One that ends no record is not made sure of.
+      // A marker that ends no record is not made sure of.
       if (written.offset() == written.end()) {
         next.computeIfPresent(to, (_, at) -> at.seenTo(written.end() + 1));
       } else {
-        next.put(
-            to, new Offsets.Next(written.topicId(), written.end() + 1).after(written.elections()));
+        next.put(to, written.committed());
       }
     });
     uncommitted.clear();
-    return new TreeMap<>(next);
+    return committed();
   }
 }

@@ -34,6 +34,11 @@ public record Manifest(Producer producer, boolean finishes, SortedMap<Destinatio
    * @param last at or below the last one's offset
    */
   public record Part(long from, long last, long records, int lastSequence) {
+    /** How many records follow the one with this sequence number. Those wrap at 2^31. */
+    long after(int sequence) {
+      return (lastSequence - sequence) & Integer.MAX_VALUE;
+    }
+
     public Part and(Part later) {
       return new Part(
           from, Math.max(from, later.last), records + later.records, later.lastSequence);

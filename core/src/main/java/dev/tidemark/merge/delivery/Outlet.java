@@ -5,6 +5,8 @@ import dev.tidemark.model.progress.ShardProgress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,9 @@ public interface Outlet<R> {
    */
   List<Item<R>> read(long from, long end);
 
+  /** Runs this beside the owner's writes, which must not wait for a partition that is idle. */
+  <T> Future<T> aside(Function<PartitionReader, T> look);
+
   /** Deletes the parked records below this offset. Best effort, and does not wait. */
   void trim(long offset);
 
@@ -74,6 +79,6 @@ public interface Outlet<R> {
     return new Destination(lane.placement().topic(), lane.placement().partition(lane.lane()));
   }
 
-  /** Decides only when a topic is tried again. */
+  /** Decides only when a topic is tried or looked at again. */
   long nowMillis();
 }

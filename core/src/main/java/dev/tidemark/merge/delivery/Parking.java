@@ -81,7 +81,7 @@ final class Parking<R> {
         .reasons()
         .forEach((track, reason) -> {
           LOG.warn("The records of {} are parked: {}", track.table(), reason);
-          backlogs.put(track, new Backlog(parked.offset(), parked.end(), 0, reason));
+          backlogs.put(track, new Backlog(parked.first(), parked.end(), 0, reason));
         });
     for (Item<R> item : waiting) {
       Backlog last = requireNonNull(backlogs.get(item.track()));

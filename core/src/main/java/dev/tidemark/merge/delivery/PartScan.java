@@ -1,6 +1,11 @@
 package dev.tidemark.merge.delivery;
 
-/** Finds how a transaction has ended in one partition. */
+import java.util.Optional;
+
+/**
+ * Finds how a transaction has ended in one partition. A late copy of an earlier marker can have
+ * committed its first records, and left the rest to be aborted.
+ */
 final class PartScan implements BatchScan {
   enum Ending {
     /** Its last record, or the marker after that, is not there. */
@@ -16,15 +21,24 @@ final class PartScan implements BatchScan {
   private final long from;
   private final long end;
   private Ending ending = Ending.UNKNOWN;
-  private long records;
-  private boolean hasLast;
+
+  /** The records that no marker has committed. */
+  private Manifest.Part rest;
+
+  /** How many of those it has met, and how many follow the last of them. */
+  private long met;
+
+  private long coming;
   private boolean isFollowed;
+  private boolean isAbortedToo;
 
   PartScan(Manifest.Producer producer, Manifest.Part part, long from, long end) {
     this.producer = producer;
     this.part = part;
     this.from = from;
     this.end = end;
+    rest = part;
+    coming = part.records();
   }
 
   @Override
@@ -37,8 +51,10 @@ final class PartScan implements BatchScan {
     if (ending != Ending.UNKNOWN) {
       isFollowed |= !of.equals(Manifest.Producer.NONE);
     } else if (of.equals(producer)) {
-      records += count;
-      hasLast = lastSequence == part.lastSequence();
+      // Where another transaction's records follow with no marker between, Kafka has lost that.
+      boolean isOwn = part.after(lastSequence) < part.records();
+      met = isOwn ? met + count : 0;
+      coming = isOwn ? part.after(lastSequence) : rest.records();
     }
   }
 
@@ -47,26 +63,42 @@ final class PartScan implements BatchScan {
     if (ending == Ending.ABORTED) {
       ending = commits && isFollowed ? Ending.OVERTAKEN : ending;
       isFollowed = false;
+    } else if (ending == Ending.COMMITTED) {
+      isAbortedToo |= !commits && !isFollowed;
     } else if (ending == Ending.UNKNOWN && producerId == producer.id()) {
-      if (hasLast) {
-        ending = commits ? Ending.COMMITTED : Ending.ABORTED;
+      if (coming == 0 && !commits) {
+        ending = Ending.ABORTED;
       } else {
-        records = 0;
+        coming = commits ? coming : rest.records();
+        rest = new Manifest.Part(offset + 1, part.last(), coming, part.lastSequence());
+        met = 0;
+        ending = coming == 0 ? Ending.COMMITTED : ending;
       }
     }
   }
 
   @Override
   public boolean isDone(long offset) {
-    return ending == Ending.COMMITTED || ending == Ending.OVERTAKEN || offset >= end;
+    return (ending == Ending.COMMITTED && isFollowed)
+        || ending == Ending.OVERTAKEN
+        || offset >= end;
   }
 
   Ending ending() {
     return ending;
   }
 
-  /** Whether it has met every one of the records, under one abort marker. */
-  boolean isAllAborted() {
-    return ending == Ending.ABORTED && records == part.records();
+  /** A coordinator that aborts a transaction also sends that marker where it was committed. */
+  boolean rulesOutAnAbort() {
+    return ending == Ending.COMMITTED && !isAbortedToo;
+  }
+
+  boolean hasCommitted() {
+    return rest.records() < part.records();
+  }
+
+  /** The records that are not committed, if it has met them all under one abort marker. */
+  Optional<Manifest.Part> aborted() {
+    return Optional.of(rest).filter(_ -> ending == Ending.ABORTED && met == rest.records());
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.merge.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -13,15 +15,12 @@ import org.slf4j.LoggerFactory;
 /** Compares a shard's partitions with the offsets that its last commit has saved. */
 public final class Takeover {
   /** A shard's partitions of output, for an owner that has just fenced all earlier ones. */
-  public interface Partitions {
+  public interface Partitions extends PartitionReader {
     /** All that an earlier owner can have written to. */
     Set<Destination> destinations();
 
     /** The tables whose rows are in this partition. */
     Set<String> tablesIn(Destination destination);
-
-    /** Leaves out those that are missing or denied. */
-    Map<Destination, Offsets.Next> ends(Set<Destination> destinations);
 
     /** The oldest offset of the partition of parked records, which is made if it is missing. */
     long parkedStart();
@@ -29,8 +28,18 @@ public final class Takeover {
     /** Commits these in place of the last commit's. */
     void save(Offsets offsets);
 
-    /** Reads each partition until its scan is done, unless it is missing or denied. */
-    void read(Map<Destination, CommitScan> scans);
+    /** What {@link FirstWrites} finds in the partitions with these ends. */
+    default Map<Destination, Written> firstWrites(Map<Destination, Offsets.Next> unsaved) {
+      return Map.of();
+    }
+
+    /**
+     * Has the owner make these committed records again, leave them out, and commit nothing before
+     * that. Returns false instead if the checkpoints may have gone back.
+     */
+    default boolean leaveOut(Map<Destination, Written> ahead) {
+      return false;
+    }
 
     /**
      * The partition's present topic has had a commit, so it is none that a broker has just made.
@@ -50,7 +59,7 @@ public final class Takeover {
   private final Map<Destination, Offsets.Next> ends = new TreeMap<>();
   private final Map<Destination, CommitScan> scans = new TreeMap<>();
   private final Set<Destination> wentBack = new TreeSet<>();
-  private final Set<String> overtaken = new TreeSet<>();
+  private final Map<Destination, Written> ahead = new TreeMap<>();
 
   /** The tracks that have lost parked records. */
   private final Set<Track> cut = new TreeSet<>();
@@ -70,14 +79,22 @@ public final class Takeover {
     checkParkedStart();
     compareEnds();
     scan();
+    if (saved != null) {
+      Map<Destination, Offsets.Next> unsaved = new TreeMap<>(ends);
+      unsaved.keySet().removeAll(saved.next().keySet());
+      unsaved.remove(parked);
+      ahead.putAll(partitions.firstWrites(unsaved));
+    }
     if (wentBack.contains(parked)) {
       cut.addAll(backlogs.keySet());
     }
     // What shows a hole, or that there is none, may be deleted before this owner's first commit.
     counted.replaceAll((one, at) -> wentBack.contains(one) ? at.outOfReach() : at);
-    if (saved != null && !counted.equals(saved.next())) {
+    // But a save would hide from the next owner whose records are ahead, and why.
+    if (saved != null && ahead.isEmpty() && !counted.equals(saved.next())) {
       partitions.save(new Offsets(new TreeMap<>(counted), new TreeMap<>(backlogs)));
     }
+    Set<String> overtaken = overtaken();
     Holes holes = holes();
     handOver();
     return new Findings(holes, overtaken, partitions.journalEnd());
@@ -120,12 +137,25 @@ public final class Takeover {
     scans.forEach((one, scan) -> {
       if (scan.wentBack()) {
         wentBack.add(one);
-      } else if (scan.isOvertaken()) {
-        overtaken.add(one.topic());
       } else {
-        counted.put(one, scan.checked());
+        scan.ahead()
+            .ifPresentOrElse(at -> ahead.put(one, at), () -> counted.put(one, scan.checked()));
       }
     });
+  }
+
+  /** A late copy of a marker commits what the next transaction has stored so far. */
+  private Set<String> overtaken() {
+    Set<String> topics = new TreeSet<>();
+    if (ahead.containsKey(parked) || !partitions.leaveOut(ahead)) {
+      ahead.keySet().forEach(one -> topics.add(one.topic()));
+    } else {
+      ahead.forEach((one, at) -> {
+        Offsets.Next end = requireNonNull(ends.get(one));
+        counted.put(one, at.in(end.topicId(), end.elections()).committed().seenTo(end.offset()));
+      });
+    }
+    return topics;
   }
 
   /** Nothing may follow a hole, and a fresh copy does not need what was parked before it. */
@@ -149,7 +179,7 @@ public final class Takeover {
     if (now.isInTopicOf(saved)) {
       partitions.read(Map.of(one, scan));
     }
-    return now.topicId() != 0 && !scan.wentBack() && !scan.isOvertaken();
+    return now.topicId() != 0 && scan.agrees();
   }
 
   private Holes holes() {

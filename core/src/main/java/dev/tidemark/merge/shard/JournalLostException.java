@@ -2,6 +2,8 @@ package dev.tidemark.merge.shard;
 
 import dev.tidemark.failure.Retryable;
 import dev.tidemark.follow.journal.Halt;
+import java.util.Collection;
+import java.util.TreeSet;
 
 /** A merger cannot go on, as Kafka has lost its checkpoint or a part of its journal. */
 public final class JournalLostException extends RuntimeException implements Retryable {
@@ -9,6 +11,11 @@ public final class JournalLostException extends RuntimeException implements Retr
 
   public JournalLostException(String message) {
     super(message);
+  }
+
+  public static JournalLostException ofOlderCheckpoints(Collection<String> topics) {
+    return new JournalLostException(
+        "the checkpoints in Kafka are older than the records in " + new TreeSet<>(topics));
   }
 
   static JournalLostException ofEnd() {

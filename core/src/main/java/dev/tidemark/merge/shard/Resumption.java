@@ -35,8 +35,7 @@ record Resumption(
     }
     Findings findings = log.takeOver(checkpoint.merger().started());
     if (!findings.overtaken().isEmpty()) {
-      throw new JournalLostException(
-          "the checkpoints in Kafka are older than the records in " + findings.overtaken());
+      throw JournalLostException.ofOlderCheckpoints(findings.overtaken());
     }
     return new Resumption(checkpoint, Checkpoint.Place.decode(saved.get().place()), findings, true);
   }

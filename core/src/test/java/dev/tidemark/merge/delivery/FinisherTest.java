@@ -1,15 +1,19 @@
 package dev.tidemark.merge.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.merge.delivery.Attempt.Markers;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The checkpoints have committed a transaction with records 1 and 2 of one partition. */
+/** The checkpoints end with a transaction with records 1 and 2 of one partition. */
 class FinisherTest {
   private static final Destination TOPIC = new Destination("p._parked", 0);
   private static final Manifest.Producer PRODUCER = new Manifest.Producer(7, 1);
@@ -34,6 +38,7 @@ class FinisherTest {
   @Test
   void soIsAHoleThatOtherRecordsHaveFilled() {
     assertThat(finish("0C34A")).isNull();
+    assertThat(finish("0C123A")).as("only the marker was lost").isNull();
   }
 
   @Test
@@ -48,24 +53,54 @@ class FinisherTest {
 
   @Test
   void aCommitInAPartitionWithNoSavedOffsetShowsOlderCheckpoints() {
-    Set<Destination> unsaved = Set.of(TOPIC);
-    assertThat(FirstWrites.overtaken(new Kafka("0C1234AA"), PRODUCER, unsaved))
-        .containsExactly(TOPIC.topic());
-    assertThat(FirstWrites.overtaken(new Kafka("01AC"), PRODUCER, unsaved)).isEmpty();
-    assertThat(FirstWrites.overtaken(new Kafka("0C"), new Manifest.Producer(7, 2), unsaved))
-        .isEmpty();
+    assertThat(firstWrites("0C1234AA", PRODUCER)).isEqualTo(new Written(0, 0, 1));
+    assertThat(firstWrites("01AC", PRODUCER)).isNull();
+    assertThat(firstWrites("0C", new Manifest.Producer(7, 2))).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyWhatFollowsALateMarkerIsCopied(Markers markers) {
+    Kafka kafka = new Kafka("0C1C2A");
+
+    assertThat(finish(kafka, markers).next().get(TOPIC).offset()).isEqualTo(8);
+    assertThat(kafka.copied.from()).isEqualTo(4);
+    assertThat(kafka.copied.records()).isOne();
+  }
+
+  @Test
+  void aLateMarkerBeforeAllItsRecordsCommitsNothing() {
+    assertThat(finish(new Kafka("0CC12A"), Markers.ABORT)).isNull();
+  }
+
+  @Test
+  void aDenialHoldsUpOnlyACommitThatMayBeTorn() {
+    Kafka kafka = new Kafka("0C12A");
+    kafka.denies = true;
+
+    assertThatThrownBy(() -> finish(kafka, Markers.BOTH)).hasMessage("denied");
+    assertThat(finish(kafka, Markers.COMMIT)).isNull();
+  }
+
+  private static Written firstWrites(String log, Manifest.Producer owner) {
+    Kafka kafka = new Kafka(log);
+    return FirstWrites.ahead(kafka::find, owner, kafka.ends(Set.of(TOPIC))).get(TOPIC);
+  }
+
+  private static Offsets finish(String log) {
+    return finish(new Kafka(log), Markers.COMMIT);
   }
 
   /** Returns what was committed, or null. */
-  private static Offsets finish(String log) {
-    Kafka kafka = new Kafka(log);
+  private static Offsets finish(Kafka kafka, Markers markers) {
     var parts = new TreeMap<>(Map.of(TOPIC, new Manifest.Part(2, 3, 2, 2)));
     var offsets =
         new Offsets(
             new TreeMap<>(Map.of(TOPIC, new Offsets.Next(1, 5))),
             new TreeMap<>(Map.of(OLD, backlog(0, 1), GROWN, backlog(0, 4), NEW, backlog(2, 3))));
     var manifest = new Manifest(PRODUCER, false, parts);
-    Finisher.run(kafka, List.of(new Attempt(manifest, offsets, Slice.utf8("place"), null, true)));
+    Finisher.run(
+        kafka, List.of(new Attempt(manifest, offsets, Slice.utf8("place"), null, markers)));
     return kafka.saved;
   }
 
@@ -77,6 +112,8 @@ class FinisherTest {
   private static final class Kafka implements Finisher.Log {
     private final String log;
     private Offsets saved;
+    private Manifest.Part copied;
+    private boolean denies;
 
     Kafka(String log) {
       this.log = log;
@@ -84,7 +121,14 @@ class FinisherTest {
 
     @Override
     public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
-      return Map.of(TOPIC, new Offsets.Next(1, log.length()));
+      return denies ? Map.of() : Map.of(TOPIC, new Offsets.Next(1, log.length()));
+    }
+
+    @Override
+    public void requireReadable(Set<Destination> destinations) {
+      if (denies && destinations.contains(TOPIC)) {
+        throw new IllegalStateException("denied");
+      }
     }
 
     @Override
@@ -108,6 +152,7 @@ class FinisherTest {
 
     @Override
     public Written copy(Destination in, Manifest.Producer producer, Manifest.Part part, long end) {
+      copied = part;
       return new Written(1, end, end + part.records());
     }
 

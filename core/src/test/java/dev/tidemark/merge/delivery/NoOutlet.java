@@ -4,6 +4,8 @@ import dev.tidemark.model.progress.ShardProgress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /** For an owner that ends before it has written anything. */
 record NoOutlet(Destination early) implements Outlet<String> {
@@ -19,6 +21,11 @@ record NoOutlet(Destination early) implements Outlet<String> {
 
   @Override
   public List<Item<String>> read(long from, long end) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <T> Future<T> aside(Function<PartitionReader, T> look) {
     throw new UnsupportedOperationException();
   }
 

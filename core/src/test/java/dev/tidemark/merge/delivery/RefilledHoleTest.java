@@ -1,6 +1,7 @@
 package dev.tidemark.merge.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
@@ -10,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A partition goes back, aborted records fill it up again, and then those are deleted. */
@@ -166,6 +170,66 @@ class RefilledHoleTest {
     kafka.log.clear();
 
     assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void aMarkerThatIsRepeatedUnderARunningOwnerIsNoHole() {
+    kafka.log.add(Stored.COMMIT);
+    runIdle();
+    kafka.deleteAll();
+    kafka.elections++;
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void norIsAWriteThatIsAbortedAfterAnElectionWhichItHasSeen() {
+    kafka.elections++;
+    runIdle();
+    kafka.abort(5);
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void aRunningOwnerEndsAtAnIdlePartitionsLoss() {
+    kafka.loseTheLastCommit();
+    assertThatThrownBy(this::runIdle).isInstanceOf(HoleException.class);
+
+    kafka.log.addAll(List.of(Stored.RECORD, Stored.ABORT));
+    assertThatThrownBy(this::runIdle).isInstanceOf(HoleException.class);
+  }
+
+  @Test
+  void butNotAtWhatItHasCommittedDuringALook() {
+    Ledger ledger = new Ledger();
+    ledger.goOnFrom(kafka.saved.next(), Map.of());
+    IdleWatch watch = new IdleWatch(this::lookAtOnce, ledger);
+    watch.step(0);
+    kafka.elections++;
+    kafka.log.addAll(List.of(Stored.RECORD, Stored.COMMIT));
+    watch.step(10_000);
+    ledger.note(TOPIC, new Written(1, 4, 5));
+    var committed = ledger.close();
+    watch.step(20_000);
+
+    assertThat(ledger.committed()).isEqualTo(committed);
+  }
+
+  /** The owner commits for ten seconds, with no record for the partition. */
+  private void runIdle() {
+    Ledger ledger = new Ledger();
+    ledger.goOnFrom(kafka.saved.next(), Map.of());
+    IdleWatch watch = new IdleWatch(this::lookAtOnce, ledger);
+    for (int second = 0; second < 10; second++) {
+      watch.step(second * 1000L);
+    }
+    kafka.save(new Offsets(ledger.close(), new TreeMap<>()));
+  }
+
+  private <T> Future<T> lookAtOnce(Function<PartitionReader, T> look) {
+    return CompletableFuture.completedFuture(look.apply(kafka));
   }
 
   /** The owner ends before it has merged anything. */

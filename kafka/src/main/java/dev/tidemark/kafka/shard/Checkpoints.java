@@ -4,13 +4,12 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
+import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
-import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Attempt;
 import dev.tidemark.merge.delivery.Destination;
@@ -26,11 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * journal topic, 16 bytes, and the caller's bytes: offsets mean nothing in a journal that has been
  * created anew. Each owner first writes a claim, whose value is an envelope around bytes of its
  * own. An intent is an envelope around {@link Destination}s, and is in no transaction. A
- * transaction with records elsewhere ends with its {@link Manifest}.
+ * transaction ends with its {@link Manifest} and then its offsets.
  */
 public final class Checkpoints {
   private static final int VERSION = 1;
@@ -54,7 +49,7 @@ public final class Checkpoints {
 
   static final Slice OFFSETS = Slice.utf8("offsets");
   static final Slice STATE = Slice.utf8("state");
-  private static final Slice CLAIM = Slice.utf8("claim");
+  static final Slice CLAIM = Slice.utf8("claim");
   static final Slice INTENT = Slice.utf8("intent");
   static final Slice MANIFEST = Slice.utf8("manifest");
   static final Slice PLACE = Slice.utf8("place");
@@ -74,12 +69,17 @@ public final class Checkpoints {
     batch.add(PLACE, seal(WITH_OFFSETS, journal, place));
   }
 
-  static void writeOffsets(BatchBuilder batch, Offsets offsets) {
+  /** Writes a transaction's last records. */
+  static void writeEnd(BatchBuilder batch, Offsets offsets, Manifest manifest) {
+    batch.add(MANIFEST, Slice.of(manifest.encode()));
     batch.add(OFFSETS, Slice.of(offsets.encode()));
   }
 
-  static void writeManifest(BatchBuilder batch, Manifest manifest) {
-    batch.add(MANIFEST, Slice.of(manifest.encode()));
+  /** Whether these are all of a transaction's records, by their keys. */
+  static boolean isWhole(Map<Slice, Slice> records) {
+    Slice place = records.get(PLACE);
+    return records.containsKey(OFFSETS)
+        || (place != null && new ByteReader(place).readByte() != WITH_OFFSETS);
   }
 
   /** The records with which a torn commit is finished. */
@@ -87,8 +87,8 @@ public final class Checkpoints {
     return Stream.of(
             new LooseRecord(STATE, torn.state(), List.of()),
             new LooseRecord(PLACE, torn.place(), List.of()),
-            new LooseRecord(OFFSETS, Slice.of(offsets.encode()), List.of()),
-            new LooseRecord(MANIFEST, Slice.of(manifest.encode()), List.of()))
+            new LooseRecord(MANIFEST, Slice.of(manifest.encode()), List.of()),
+            new LooseRecord(OFFSETS, Slice.of(offsets.encode()), List.of()))
         .filter(record -> record.value() != null)
         .toList();
   }
@@ -115,28 +115,11 @@ public final class Checkpoints {
     return EncodedBatch.of(INTENT, Slice.of(Envelope.seal(VERSION, out.slice())));
   }
 
-  /**
-   * A leader that has been replaced still answers reads, from its old copy, but can acknowledge no
-   * write. So this believes only records among which it finds the claim.
-   */
-  static Optional<Found> readThrough(
-      Slice claim, Consumer<Predicate<ConsumerRecord<byte[], byte[]>>> read) {
-    AtomicBoolean isClaimed = new AtomicBoolean();
-    Optional<Found> found =
-        latest(visitor ->
-            read.accept(record -> {
-              isClaimed.compareAndSet(false, claim.equals(Slice.of(record.value())));
-              return visitor.test(record);
-            }));
-    if (!isClaimed.get()) {
-      throw new PipelineException("a broker that is behind answered for a shard's checkpoints");
-    }
-    return found;
-  }
-
   /** For one who owns nothing. It waits for an open transaction. */
   static Optional<Found> read(CommittedReads reads, TopicPartition partition) {
-    return latest(visitor -> reads.committed(partition, 0, visitor));
+    Latest latest = new Latest();
+    reads.all(partition, record -> latest.take(Slice.of(record.key()), Slice.of(record.value())));
+    return latest.found();
   }
 
   /** The tables of every state that is left, committed or not, so it waits for no transaction. */
@@ -152,40 +135,41 @@ public final class Checkpoints {
     return tables;
   }
 
-  private static Optional<Found> latest(Consumer<Predicate<ConsumerRecord<byte[], byte[]>>> read) {
-    Map<Slice, Slice> latest = new HashMap<>();
-    Set<Destination> intents = new HashSet<>();
-    read.accept(record -> {
-      Slice key = Slice.of(record.key());
-      Slice value = Slice.of(record.value());
-      latest.put(key, value);
+  /** What committed records add up to. */
+  static final class Latest {
+    private final Map<Slice, Slice> records = new HashMap<>();
+    private final Set<Destination> intents = new HashSet<>();
+
+    void take(Slice key, Slice value) {
+      records.put(key, value);
       if (key.equals(OFFSETS)) {
         intents.clear();
-      } else if (key.equals(INTENT)) {
-        intents.addAll(intents(value));
       }
-      return true;
-    });
-    Slice sealedState = latest.get(STATE);
-    Slice sealedPlace = latest.get(PLACE);
-    if (sealedPlace == null || sealedState == null) {
-      return Optional.empty();
     }
-    Opened state = open(sealedState);
-    Opened place = open(sealedPlace);
-    boolean hasOffsets = new ByteReader(sealedPlace).readByte() == WITH_OFFSETS;
-    Slice offsets = latest.get(OFFSETS);
-    if (hasOffsets && offsets == null) {
-      return Optional.empty();
+
+    void intend(Set<Destination> partitions) {
+      intents.addAll(partitions);
     }
-    return Optional.of(
-        new Found(
-            new ShardLog.Saved(state.body(), place.body()),
-            state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID,
-            place.journal(),
-            offsets != null && Envelope.version(offsets) >= Offsets.VERSION
-                ? Offsets.decode(offsets).withIntents(intents)
-                : null));
+
+    Optional<Found> found() {
+      Slice sealedState = records.get(STATE);
+      Slice sealedPlace = records.get(PLACE);
+      if (sealedPlace == null || sealedState == null || !isWhole(records)) {
+        return Optional.empty();
+      }
+
+      Opened state = open(sealedState);
+      Opened place = open(sealedPlace);
+      Slice offsets = records.get(OFFSETS);
+      return Optional.of(
+          new Found(
+              new ShardLog.Saved(state.body(), place.body()),
+              state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID,
+              place.journal(),
+              offsets != null && Envelope.version(offsets) >= Offsets.VERSION
+                  ? Offsets.decode(offsets).withIntents(intents)
+                  : null));
+    }
   }
 
   private static Slice seal(int version, Uuid journal, byte[] body) {

@@ -84,6 +84,11 @@ final class JournalReader implements AutoCloseable {
     journal = saved;
   }
 
+  /** Whether all below this offset has been polled. */
+  boolean hasReached(long offset) {
+    return nextOffset >= offset;
+  }
+
   /** Where the journal may be trimmed, at or below this offset. */
   long trimPoint(long offset) {
     return starts.floor(offset);

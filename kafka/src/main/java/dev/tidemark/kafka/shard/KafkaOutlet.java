@@ -4,14 +4,16 @@ import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
-import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.kafka.protocol.send.Elections;
 import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Outlet;
+import dev.tidemark.merge.delivery.PartitionReader;
 import dev.tidemark.merge.delivery.Written;
 import dev.tidemark.model.progress.ShardProgress;
 import java.util.ArrayDeque;
@@ -21,6 +23,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 
@@ -92,6 +97,20 @@ record KafkaOutlet(
   }
 
   @Override
+  public <T> Future<T> aside(Function<PartitionReader, T> look) {
+    FutureTask<T> task =
+        new FutureTask<>(() ->
+            clients
+                .brokerClients()
+                .use(client -> {
+                  var elections = new Elections(client, partition(Topic.CHECKPOINTS));
+                  return look.apply(new KafkaPartitionReader(elections, topics));
+                }));
+    Thread.ofPlatform().name("idle-watch-" + shard).daemon().start(task);
+    return task;
+  }
+
+  @Override
   public void trim(long offset) {
     topics.trim(Map.of(partition(Topic.PARKED), offset));
   }
@@ -131,7 +150,7 @@ record KafkaOutlet(
     return batches;
   }
 
-  private TopicPartition partition(Topic topic) {
+  TopicPartition partition(Topic topic) {
     return topics.names().partition(topic, shard);
   }
 }

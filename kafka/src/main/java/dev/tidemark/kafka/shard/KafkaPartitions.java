@@ -1,22 +1,23 @@
 package dev.tidemark.kafka.shard;
 
-import static dev.tidemark.kafka.protocol.send.Destinations.partition;
-import static dev.tidemark.kafka.protocol.send.Destinations.partitions;
+import static dev.tidemark.kafka.protocol.connection.Destinations.partition;
+import static dev.tidemark.kafka.protocol.connection.Destinations.partitions;
 import static java.util.stream.Collectors.toSet;
 
-import dev.tidemark.kafka.protocol.connection.BrokerClient;
-import dev.tidemark.kafka.protocol.read.StoredBatch;
-import dev.tidemark.kafka.protocol.read.TailReader;
-import dev.tidemark.kafka.protocol.send.Destinations;
-import dev.tidemark.kafka.protocol.send.Elections;
-import dev.tidemark.kafka.protocol.send.OpenTransaction;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.protocol.batch.LooseRecord;
+import dev.tidemark.kafka.protocol.connection.Destinations;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
-import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.kafka.protocol.send.RecordsAhead;
 import dev.tidemark.merge.delivery.CommitScan;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Finisher;
+import dev.tidemark.merge.delivery.FirstWrites;
 import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.delivery.PartitionReader;
 import dev.tidemark.merge.delivery.Takeover;
-import java.util.List;
+import dev.tidemark.merge.delivery.Written;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -30,13 +31,12 @@ import org.apache.kafka.common.TopicPartition;
  * @param save makes the pending batch that saves offsets with the last commit's place
  */
 record KafkaPartitions(
-    BrokerClient brokerClient,
-    Topics topics,
-    OpenTransaction transaction,
-    Elections elections,
+    PartitionReader reader,
+    KafkaOutlet outlet,
+    Finisher.Log log,
+    CheckpointScan checkpoints,
+    RecordsAhead recordsAhead,
     Map<TopicPartition, Set<String>> tables,
-    TopicPartition parked,
-    TopicPartition journal,
     Function<Offsets, PendingBatch> save)
     implements Takeover.Partitions {
 
@@ -52,36 +52,66 @@ record KafkaPartitions(
 
   @Override
   public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
-    brokerClient.confirmLeaders(List.of(elections.checkpoints()));
-    Map<Destination, Offsets.Next> ends = Destinations.ends(brokerClient, destinations);
-    ends.replaceAll((one, end) -> end.after(elections.of(partition(one))));
-    return ends;
+    return reader.ends(destinations);
   }
 
   @Override
   public void save(Offsets offsets) {
-    transaction.commitAlone(save.apply(offsets));
+    outlet.transaction().commitAlone(save.apply(offsets));
   }
 
   @Override
   public void trust(Destination destination) {
-    transaction.trust(partition(destination));
+    outlet.transaction().trust(partition(destination));
   }
 
   @Override
   public void read(Map<Destination, CommitScan> scans) {
-    new TailReader<>(brokerClient, topics, scans, StoredBatch::showOutput).read();
+    reader.read(scans);
+  }
+
+  @Override
+  public Map<Destination, Written> firstWrites(Map<Destination, Offsets.Next> unsaved) {
+    return checkpoints
+        .owner()
+        .map(owner -> FirstWrites.ahead(log::find, owner, unsaved))
+        .orElse(Map.of());
+  }
+
+  @Override
+  public boolean leaveOut(Map<Destination, Written> ahead) {
+    if (checkpoints.hasKeptItsLeader()) {
+      ahead.forEach((one, at) -> leaveOut(partition(one), at));
+    }
+    return recordsAhead.unmatched().size() == ahead.size();
+  }
+
+  private void leaveOut(TopicPartition partition, Written at) {
+    outlet
+        .reads()
+        .exactly(
+            partition,
+            at.first(),
+            at.end(),
+            record -> {
+              if (ForeignRecords.isOwn(record)) {
+                recordsAhead.expect(partition, LooseRecord.of(record));
+              }
+              return true;
+            });
   }
 
   @Override
   public long parkedStart() {
-    topics.id(parked.topic());
-    return topics.extent(parked).start();
+    TopicPartition parked = outlet.partition(Topic.PARKED);
+    outlet.topics().id(parked.topic());
+    return outlet.topics().extent(parked).start();
   }
 
   @Override
   public long journalEnd() {
-    return topics.fromLeader(journal, fetches -> fetches.end(journal));
+    TopicPartition journal = outlet.partition(Topic.JOURNAL);
+    return outlet.topics().fromLeader(journal, fetches -> fetches.end(journal));
   }
 
   private static Set<Destination> destinations(Set<TopicPartition> partitions) {

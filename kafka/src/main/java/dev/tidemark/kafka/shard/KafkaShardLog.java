@@ -1,7 +1,5 @@
 package dev.tidemark.kafka.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
@@ -12,16 +10,17 @@ import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Committer;
-import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.Elections;
 import dev.tidemark.kafka.protocol.send.Intents;
 import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.kafka.protocol.send.ProducerFencer;
+import dev.tidemark.kafka.protocol.send.RecordsAhead;
 import dev.tidemark.kafka.protocol.send.Sender;
 import dev.tidemark.kafka.protocol.send.Transactions;
 import dev.tidemark.kafka.staging.KafkaStaging;
@@ -30,14 +29,12 @@ import dev.tidemark.kafka.staging.Prefetcher;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Delivery;
-import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Findings;
-import dev.tidemark.merge.delivery.FirstWrites;
-import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
 import dev.tidemark.merge.merger.WindowStore;
+import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ProgressJson;
@@ -56,7 +53,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -76,16 +72,18 @@ public final class KafkaShardLog implements ShardLog {
   private final Elections elections;
   private final OpenTransaction transaction;
   private final Delivery<LooseRecord> delivery;
+  private final KafkaOutlet outlet;
   private final KafkaTornLog torn;
   private final Sender sender;
+  private final RecordsAhead recordsAhead;
   private final PendingBatches pendingBatches;
   private final Commits commits;
   private final KafkaOutput output;
   private final JournalReader journal;
   private final Prefetcher staging;
   private final WindowStore windowStore;
-  private Checkpoints.@Nullable Found found;
-  private Optional<Manifest.Producer> lastOwner = Optional.empty();
+  private CheckpointScan recovered = new CheckpointScan(0);
+  private long journalEndAtTakeover;
 
   public KafkaShardLog(
       int shard,
@@ -117,15 +115,16 @@ public final class KafkaShardLog implements ShardLog {
       elections = new Elections(brokerClient, partition(Topic.CHECKPOINTS));
       var intents = new Intents(brokerClient, this::committedEnd, this::storeIntent);
       transaction = new OpenTransaction(brokerClient, transactions, upkeep, elections, intents);
-      var outlet = new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports);
+      outlet = new KafkaOutlet(shard, clients, topics, reads, transaction, this::reports);
       delivery = new Delivery<>(outlet);
       torn = new KafkaTornLog(brokerClient, outlet, partition(Topic.CHECKPOINTS));
       var bookkeeping =
           new Committer.Bookkeeping(
-              partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
+              partition(Topic.CHECKPOINTS),
+              partition(Topic.SCHEMAS),
               partition(Topic.PROGRESS),
-              this::pendingBatchOf);
-      bookkeeping.partitions().forEach(transaction::trust);
+              (offsets, manifest) -> end(newCheckpoint(), offsets, manifest));
+      bookkeeping.all().forEach(transaction::trust);
       sender =
           new Sender(
               "sender-" + shard,
@@ -135,9 +134,10 @@ public final class KafkaShardLog implements ShardLog {
       brokerClient.close();
       throw PipelineException.of("open shard " + shard, e);
     }
+    recordsAhead = new RecordsAhead(sender);
     pendingBatches =
         new PendingBatches(
-            sender,
+            recordsAhead,
             clients.settings().compression(),
             clients.encoders(),
             clients.buffers().batchBytes());
@@ -160,12 +160,12 @@ public final class KafkaShardLog implements ShardLog {
     Slice claim = Checkpoints.newClaim();
     PendingBatch claiming = PendingBatch.uncompressed(checkpoints, clients.encoders());
     claiming.add(claim.length(), false, batch -> Checkpoints.writeClaim(batch, claim));
-    lastOwner = torn.finishBelow(transaction.commitAlone(claiming).end());
-    Optional<Checkpoints.Found> read =
-        Checkpoints.readThrough(claim, visitor -> reads.committed(checkpoints, 0, visitor));
-    read.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
-    found = read.orElse(null);
-    return read.map(Checkpoints.Found::saved);
+    CheckpointScan claimed = torn.readBelow(transaction.commitAlone(claiming).end());
+    claimed.require(claim);
+    recovered = torn.finish(claimed);
+    Optional<Checkpoints.Found> found = recovered.found();
+    found.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
+    return found.map(Checkpoints.Found::saved);
   }
 
   @Override
@@ -173,7 +173,7 @@ public final class KafkaShardLog implements ShardLog {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     try {
       if (topics.exists(checkpoints.topic())) {
-        var _ = torn.finishBelow(topics.extent(checkpoints).end());
+        var _ = torn.finish(torn.readBelow(topics.extent(checkpoints).end()));
       }
     } catch (DamagedDataException e) {
       // A blank start is the remedy for that, so it must not be held up.
@@ -182,37 +182,22 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public Findings takeOver(List<Placement> started) {
-    Checkpoints.Found last = found;
-    found = null;
-    Function<Offsets, PendingBatch> save =
-        offsets -> {
-          PendingBatch pendingBatch =
-              pendingBatchOf(offsets, transaction.manifest(Map.of(), /* finishes= */ false));
-          byte[] place = requireNonNull(last).saved().place().toArray();
-          pendingBatch.add(
-              place.length,
-              true,
-              batch -> Checkpoints.writePlace(batch, last.placeJournal(), place));
-          return pendingBatch;
-        };
+    CheckpointScan checkpoints = recovered;
+    recovered = new CheckpointScan(0);
+    Optional<Checkpoints.Found> last = checkpoints.found();
     try {
       var partitions =
           new KafkaPartitions(
-              brokerClient,
-              topics,
-              transaction,
-              elections,
+              new KafkaPartitionReader(elections, topics),
+              outlet,
+              torn,
+              checkpoints,
+              recordsAhead,
               tablesByPartition(started),
-              partition(Topic.PARKED),
-              partition(Topic.JOURNAL),
-              save);
-      Offsets saved = last == null ? null : last.offsets();
-      // First, as anything that this owner saves would hide it from the next.
-      Set<String> overtaken = overtakenAtFirst(saved);
-      if (!overtaken.isEmpty()) {
-        return new Findings(Holes.NONE, overtaken, partitions.journalEnd());
-      }
-      Findings findings = new Takeover(partitions, delivery).run(saved);
+              offsets -> placeAgain(last.orElseThrow(), offsets));
+      Findings findings =
+          new Takeover(partitions, delivery).run(last.map(Checkpoints.Found::offsets).orElse(null));
+      journalEndAtTakeover = findings.journalEnd();
       TopicPartition schemas = partition(Topic.SCHEMAS);
       output.countSchemasFrom(topics.exists(schemas.topic()) ? topics.extent(schemas).end() : 0);
       return findings;
@@ -221,19 +206,9 @@ public final class KafkaShardLog implements ShardLog {
     }
   }
 
-  private Set<String> overtakenAtFirst(@Nullable Offsets saved) {
-    if (saved == null || lastOwner.isEmpty()) {
-      return Set.of();
-    }
-    Set<Destination> unsaved = new HashSet<>();
-    partitions(placed(), Topic.EARLY).forEach(one -> unsaved.add(Destinations.of(one)));
-    unsaved.removeAll(saved.next().keySet());
-    return FirstWrites.overtaken(torn, lastOwner.get(), unsaved);
-  }
-
   private Map<TopicPartition, Set<String>> tablesByPartition(List<Placement> started) {
     Map<TopicPartition, Set<String>> names = new HashMap<>();
-    names.put(partition(Topic.EARLY), Set.of());
+    partitions(placed(), Topic.EARLY).forEach(at -> names.put(at, new HashSet<>()));
     for (Placement table : started) {
       partitions(List.of(table))
           .forEach(
@@ -252,22 +227,25 @@ public final class KafkaShardLog implements ShardLog {
         checkpoints, Checkpoints.intent(partitions), () -> topics.id(checkpoints.topic()));
   }
 
-  private PendingBatch pendingBatchOf(Offsets offsets) {
-    PendingBatch pendingBatch =
-        new PendingBatch(
-            partition(Topic.CHECKPOINTS), clients.settings().compression(), clients.encoders());
-    pendingBatch.add(
-        64 + 48L * offsets.next().size(), true, batch -> Checkpoints.writeOffsets(batch, offsets));
-    return pendingBatch;
+  private PendingBatch newCheckpoint() {
+    return new PendingBatch(
+        partition(Topic.CHECKPOINTS), clients.settings().compression(), clients.encoders());
   }
 
-  private PendingBatch pendingBatchOf(Offsets offsets, Manifest manifest) {
-    PendingBatch pendingBatch = pendingBatchOf(offsets);
-    pendingBatch.add(
-        64 + 48L * manifest.parts().size(),
+  private PendingBatch placeAgain(Checkpoints.Found last, Offsets offsets) {
+    PendingBatch checkpoint = newCheckpoint();
+    byte[] place = last.saved().place().toArray();
+    checkpoint.add(
+        place.length, true, batch -> Checkpoints.writePlace(batch, last.placeJournal(), place));
+    return end(checkpoint, offsets, transaction.manifest(Map.of(), /* finishes= */ false));
+  }
+
+  private static PendingBatch end(PendingBatch checkpoint, Offsets offsets, Manifest manifest) {
+    checkpoint.add(
+        128 + 48L * (offsets.next().size() + manifest.parts().size()),
         true,
-        batch -> Checkpoints.writeManifest(batch, manifest));
-    return pendingBatch;
+        batch -> Checkpoints.writeEnd(batch, offsets, manifest));
+    return checkpoint;
   }
 
   /** Sends the output so far into the open transaction. */
@@ -329,8 +307,20 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public List<Stored> poll(int waitMillis) {
     sender.check();
+    requireRecordsAheadToCome();
     staging.dropUnused();
     return journal.poll(waitMillis);
+  }
+
+  private void requireRecordsAheadToCome() {
+    if (!recordsAhead.unmatched().isEmpty()
+        && (recordsAhead.differ() || journal.hasReached(journalEndAtTakeover))) {
+      flush();
+      if (!recordsAhead.unmatched().isEmpty()) {
+        throw JournalLostException.ofOlderCheckpoints(
+            recordsAhead.unmatched().stream().map(TopicPartition::topic).toList());
+      }
+    }
   }
 
   @Override

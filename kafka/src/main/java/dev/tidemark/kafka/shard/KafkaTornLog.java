@@ -1,11 +1,13 @@
 package dev.tidemark.kafka.shard;
 
-import static dev.tidemark.kafka.protocol.send.Destinations.partition;
+import static dev.tidemark.kafka.protocol.connection.Destinations.partition;
 
+import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Destinations;
+import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.read.StoredBatch;
 import dev.tidemark.kafka.protocol.read.TailReader;
-import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.OpenTransaction;
 import dev.tidemark.merge.delivery.Attempt;
 import dev.tidemark.merge.delivery.BatchScan;
@@ -16,23 +18,52 @@ import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Scan;
 import dev.tidemark.merge.delivery.Written;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * A shard's partitions, for a {@link Finisher}. It borrows the client and the transaction from
  * their sender, which has had no turn yet.
  */
-record KafkaTornLog(BrokerClient brokerClient, KafkaOutlet outlet, TopicPartition checkpoints)
-    implements Finisher.Log {
-  /** Finishes the last commit below this offset of the checkpoints, and returns who made it. */
-  Optional<Manifest.Producer> finishBelow(long end) {
-    AttemptScan scan = new AttemptScan(end);
+final class KafkaTornLog implements Finisher.Log {
+  private final BrokerClient brokerClient;
+  private final KafkaOutlet outlet;
+  private final TopicPartition checkpoints;
+
+  /** Where the checkpoints end with the marker of this owner's repair. */
+  private long repairedEnd;
+
+  KafkaTornLog(BrokerClient brokerClient, KafkaOutlet outlet, TopicPartition checkpoints) {
+    this.brokerClient = brokerClient;
+    this.outlet = outlet;
+    this.checkpoints = checkpoints;
+  }
+
+  CheckpointScan readBelow(long end) {
+    CheckpointScan scan = new CheckpointScan(end);
     read(Map.of(Destinations.of(checkpoints), scan), (batch, _) -> scan.take(batch));
-    return Finisher.run(this, scan.attempts()).or(scan::committed).map(Manifest::producer);
+    return scan;
+  }
+
+  /** Returns the checkpoints as they are once their last commit is whole. */
+  CheckpointScan finish(CheckpointScan scan) {
+    return Finisher.run(this, scan.attempts()) ? readBelow(repairedEnd) : scan;
+  }
+
+  @Override
+  public void requireReadable(Set<Destination> destinations) {
+    Map<TopicPartition, Errors> errors = new HashMap<>();
+    Fetches fetches = new Fetches(brokerClient, () -> {});
+    brokerClient
+        .existing(
+            Destinations.partitions(destinations),
+            denied -> errors.put(denied, Errors.TOPIC_AUTHORIZATION_FAILED))
+        .forEach(fetches::requireReadable);
+    Appends.refuseIfDenied(errors);
   }
 
   @Override
@@ -61,11 +92,12 @@ record KafkaTornLog(BrokerClient brokerClient, KafkaOutlet outlet, TopicPartitio
   @Override
   public void commit(Offsets offsets, Attempt torn) {
     OpenTransaction transaction = outlet.transaction();
-    var _ =
+    Written stored =
         outlet.store(
             checkpoints,
             Checkpoints.again(torn, offsets, transaction.manifest(Map.of(), /* finishes= */ true)));
     transaction.commit();
+    repairedEnd = stored.end() + 1;
   }
 
   private <S extends Scan> void read(Map<Destination, S> scans, BiConsumer<StoredBatch, S> take) {

@@ -3,8 +3,8 @@ package dev.tidemark.kafka.upgrade;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
-import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.topics.Topics;
@@ -99,7 +99,7 @@ final class KafkaOldShard implements OldStore.Shard {
       Offsets.Next from = saved.getOrDefault(destination, end);
       // Nothing has gone outside a transaction to a topic that no commit has named.
       if (from.topicId() == end.topicId() && from.offset() != end.offset()) {
-        TopicPartition partition = new TopicPartition(destination.topic(), destination.partition());
+        TopicPartition partition = Destinations.partition(destination);
         requireWhole(from.offset() < end.offset(), partition);
         requireWhole(
             !checkpoint.offsets().plain() || topics.extent(partition).start() <= from.offset(),

@@ -1,13 +1,11 @@
 package dev.tidemark.kafka.shard;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.merge.delivery.Manifest;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
 /** A leader that has been replaced still answers reads, from a copy that lacks the latest claim. */
@@ -24,12 +22,13 @@ class ClaimTest {
   }
 
   private static Optional<Checkpoints.Found> readAmong(String... claims) {
-    return Checkpoints.readThrough(
-        Slice.utf8("own"),
-        visitor ->
-            Stream.of(claims)
-                .map(claim ->
-                    new ConsumerRecord<>("t", 0, 0, "claim".getBytes(UTF_8), claim.getBytes(UTF_8)))
-                .forEach(record -> assertThat(visitor.test(record)).isTrue()));
+    CheckpointScan scan = new CheckpointScan(2L * claims.length);
+    for (int index = 0; index < claims.length; index++) {
+      scan.take(
+          new Manifest.Producer(7, index), true, Checkpoints.CLAIM, Slice.utf8(claims[index]));
+      scan.marker(2L * index + 1, 7, true);
+    }
+    scan.require(Slice.utf8("own"));
+    return scan.found();
   }
 }

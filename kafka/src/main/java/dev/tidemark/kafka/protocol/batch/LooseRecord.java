@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +37,23 @@ public record LooseRecord(
   }
 
   public static LooseRecord of(Record record) {
+    return of(record.key(), record.value(), record.headers());
+  }
+
+  public static LooseRecord of(ConsumerRecord<byte[], byte[]> record) {
+    return of(
+        Utils.wrapNullable(record.key()),
+        Utils.wrapNullable(record.value()),
+        record.headers().toArray());
+  }
+
+  private static LooseRecord of(
+      @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] stored) {
     List<Map.Entry<Slice, Slice>> headers = new ArrayList<>();
-    for (Header header : record.headers()) {
+    for (Header header : stored) {
       headers.add(Map.entry(Slice.utf8(header.key()), Slice.of(header.value())));
     }
-    return new LooseRecord(slice(record.key()), slice(record.value()), headers);
+    return new LooseRecord(slice(key), slice(value), headers);
   }
 
   /** Takes all that is left. */

@@ -142,6 +142,11 @@ public final class Fetches {
     }
   }
 
+  /** Throws if Kafka does not let this user read it. */
+  public void requireReadable(TopicPartition partition) {
+    var _ = batches(partition, end(partition), 1);
+  }
+
   /** The value of the record at this offset, or else of the next. Empty as {@link #from} is. */
   public Optional<Slice> at(TopicPartition partition, long offset) {
     return from(partition, offset, 1).stream().findFirst().map(Fetched::value);

@@ -29,6 +29,15 @@ public final class StoredBatch {
         : Manifest.Producer.NONE;
   }
 
+  public int firstSequence() {
+    return batch.baseSequence();
+  }
+
+  /** That of the leader which stored it. */
+  public int leaderEpoch() {
+    return batch.partitionLeaderEpoch();
+  }
+
   public int lastSequence() {
     return batch.lastSequence();
   }

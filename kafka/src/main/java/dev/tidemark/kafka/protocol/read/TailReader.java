@@ -3,6 +3,7 @@ package dev.tidemark.kafka.protocol.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import dev.tidemark.kafka.topics.Topics;
@@ -47,8 +48,7 @@ public final class TailReader<S extends Scan> {
     this.topics = topics;
     this.scans = scans;
     this.records = records;
-    scans.forEach(
-        (one, scan) -> left.put(new TopicPartition(one.topic(), one.partition()), scan.from()));
+    scans.forEach((one, scan) -> left.put(Destinations.partition(one), scan.from()));
   }
 
   public void read() {
@@ -83,7 +83,7 @@ public final class TailReader<S extends Scan> {
   }
 
   private void take(TopicPartition partition, FetchResponseData.PartitionData result) {
-    S scan = requireNonNull(scans.get(new Destination(partition.topic(), partition.partition())));
+    S scan = requireNonNull(scans.get(Destinations.of(partition)));
     long offset = requireNonNull(left.get(partition));
     Errors error = Errors.forCode(result.errorCode());
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {

@@ -2,6 +2,7 @@ package dev.tidemark.kafka.protocol.send;
 
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
+import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.connection.Outcome;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
@@ -28,14 +29,22 @@ public record Committer(
   /**
    * What a shard commits besides its output.
    *
-   * @param partitions those of checkpoints, reports and schemas
-   * @param reports the one of them that is written last, when it is known what has been parked
+   * @param reports is written last, when it is known what has been parked
    * @param offsets makes the pending batch that saves them, with the manifest
    */
   public record Bookkeeping(
-      Set<TopicPartition> partitions,
+      TopicPartition checkpoints,
+      TopicPartition schemas,
       TopicPartition reports,
-      BiFunction<Offsets, Manifest, PendingBatch> offsets) {}
+      BiFunction<Offsets, Manifest, PendingBatch> offsets) {
+    public List<TopicPartition> all() {
+      return List.of(checkpoints, schemas, reports);
+    }
+
+    private List<TopicPartition> last() {
+      return List.of(checkpoints, reports);
+    }
+  }
 
   /** A large row may yet be parked, so its merger keeps the {@link LargeRowLock} to the end. */
   @Override
@@ -78,8 +87,8 @@ public record Committer(
           outcomes.put(partition, Writes.leaveOut(queue, null, turn.release()));
         }
       }
-      // A turn with no output goes in one request with its offsets.
-      if (!commits() || !bookkeeping.partitions().containsAll(turn.queues().keySet())) {
+      // A turn with only a checkpoint and a report goes in one request with its offsets.
+      if (!commits() || !bookkeeping.last().containsAll(turn.queues().keySet())) {
         Map<TopicPartition, Deque<PendingBatch>> now = new HashMap<>(turn.queues());
         now.remove(bookkeeping.reports());
         turn.queues().keySet().retainAll(Set.of(bookkeeping.reports()));
@@ -87,7 +96,7 @@ public record Committer(
       }
       var sent = new Delivery.Sent<LooseRecord>(new HashMap<>(), new ArrayList<>());
       outcomes.forEach((partition, outcome) -> {
-        if (bookkeeping.partitions().contains(partition)) {
+        if (bookkeeping.all().contains(partition)) {
           outcome.orThrow();
         } else {
           Destination to = Destinations.of(partition);

@@ -6,6 +6,7 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.connection.Outcome;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Manifest;
@@ -112,17 +113,15 @@ public final class OpenTransaction implements AutoCloseable {
         parts.merge(
             Destinations.of(partition),
             new Manifest.Part(
-                Math.max(0, at.offset()),
+                at.first(),
                 at.end() - 1,
                 at.end() - at.offset(),
                 transactions.lastSequence(partition, 0)),
             Manifest.Part::and);
         // A spare client may have last heard of an earlier topic of that name.
         at =
-            new Written(
+            at.in(
                 brokerClient.topicId(partition.topic()),
-                at.offset(),
-                at.end(),
                 requireNonNull(electedBefore.get(partition)));
       } else {
         at = nothingAtTheEnd(Destinations.of(partition));

@@ -117,6 +117,12 @@ public final class PendingBatch {
     return LooseRecord.allOf(batch().seal());
   }
 
+  /** Puts these in place of its {@link #records}. */
+  void keepOnly(List<LooseRecord> records) {
+    encoding = null;
+    records.forEach(record -> parts.add(record::addTo));
+  }
+
   private EncodedBatch encode() {
     boolean compress = compressible && bytes >= COMPRESS_BYTES;
     BatchBuilder builder =

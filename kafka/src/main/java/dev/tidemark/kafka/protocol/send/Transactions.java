@@ -33,9 +33,9 @@ import org.slf4j.LoggerFactory;
  * One owner's run of transactions, of which at most one is open.
  *
  * <p>It speaks the protocol in which the client names its partitions. There, a late copy of a
- * commit request could commit the next transaction half way. So a commit request that got no answer
- * is never sent again: the producer epoch ends, and the next one learns from the checkpoint what
- * happened.
+ * commit request could commit the next transaction half way. So no transaction follows one whose
+ * request got no answer. That request is still repeated until it has one, as a dying coordinator
+ * may have committed some partitions, and a fence would abort the others.
  *
  * <p>Kafka can lose {@link TransactionMarkers}. No transaction begins before all markers of the
  * last are replicated, so only the last can lack any, and the next producer epoch's {@link
@@ -185,13 +185,13 @@ public final class Transactions {
             .setCommitted(true);
     Retries retries = brokerClient.retries("commit for " + id());
     long startNanos = System.nanoTime();
+    boolean mayArriveLate = false;
     while (!joined.isEmpty()) {
       AbstractResponse response =
           own.coordinator().ask(new EndTxnRequest.Builder(request, false), retries);
       Errors error = Retries.cause(response);
-      if (response == null) {
-        throw retries.fatal(error);
-      } else if (error == Errors.NONE) {
+      mayArriveLate |= response == null;
+      if (error == Errors.NONE) {
         unsettled.putAll(ends);
         committedIn = Set.copyOf(ends.keySet());
         committedNanos = System.nanoTime();
@@ -202,6 +202,9 @@ public final class Transactions {
       } else {
         own.coordinator().failed(error, retries);
       }
+    }
+    if (mayArriveLate) {
+      throw new PipelineException("Kafka answered a commit for " + id() + " only when asked again");
     }
   }
 

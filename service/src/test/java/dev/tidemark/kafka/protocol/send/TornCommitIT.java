@@ -16,10 +16,12 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
+import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -30,98 +32,276 @@ import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes commit markers in some of a transaction's partitions, and has a fence abort the rest. */
 class TornCommitIT {
-  private static final TopicNames NAMES = new TopicNames("p");
-  private static final Placement TABLE = Samples.placement("p", "t", 0);
-  private static final Lane LANE = new Lane(Samples.capture(TABLE, Format.JSON), 0);
-  private static final List<TopicPartition> PARTITIONS =
-      List.of(
-          NAMES.partition(Topic.CHECKPOINTS, 0),
-          NAMES.partition(Topic.PROGRESS, 0),
-          NAMES.partition(Topic.SCHEMAS, 0),
-          NAMES.partition(Topic.EARLY, 0),
-          new TopicPartition(TABLE.topic(), 0));
-  private static final int SUBSETS = 1 << PARTITIONS.size();
+  private static final AtomicInteger PIPELINES = new AtomicInteger();
+  private static final int SUBSETS = 1 << 5;
+  private static final int ALL_BUT_THE_TABLE = 0b01111;
+  private static Broker broker;
 
-  private Pipeline pipeline;
-  private BrokerClient brokerClient;
+  private final String name = "p" + PIPELINES.incrementAndGet();
+  private final TopicNames names = new TopicNames(name);
+  private final Placement table = Samples.placement(name, "t", 0);
+  private final Lane lane = new Lane(Samples.capture(table, Format.JSON), 0);
+  private final TopicPartition output = new TopicPartition(table.topic(), 0);
+  private final List<TopicPartition> partitions =
+      List.of(
+          names.partition(Topic.CHECKPOINTS, 0),
+          names.partition(Topic.PROGRESS, 0),
+          names.partition(Topic.SCHEMAS, 0),
+          names.partition(Topic.EARLY, 0),
+          output);
+  private final KafkaOptions options =
+      new KafkaOptions(name, broker.bootstrap(), Map.of("request.timeout.ms", "5000"), 1, false);
+  @AutoClose private final Pipeline pipeline = Pipeline.open(options);
+  @AutoClose private final Clients clients = new Clients(options);
+  @AutoClose private final BrokerClient brokerClient = clients.brokerClient("test");
+
+  @BeforeAll
+  static void startBroker(@TempDir Path directory) {
+    var settings = Map.of("authorizer.class.name", DoomedCommits.class.getName());
+    broker = Brokers.startCluster(directory, 1, settings).getFirst();
+  }
+
+  @AfterAll
+  static void stopBroker() {
+    broker.close();
+  }
+
+  @BeforeEach
+  void createTable() {
+    pipeline.create();
+    pipeline.catalog().add(List.of(new Catalog.Route(1, table)));
+    ByHand.createTopics(pipeline, List.of(table));
+  }
 
   @Test
-  void everyTearIsFinishedAndSoIsATornRepair(@TempDir Path directory) {
-    try (Broker broker =
-        Brokers.startCluster(
-                directory, 1, Map.of("authorizer.class.name", DoomedCommits.class.getName()))
-            .getFirst()) {
-      KafkaOptions options = new KafkaOptions("p", broker.bootstrap(), Map.of(), 1, false);
-      try (Pipeline opened = Pipeline.open(options);
-          Clients clients = new Clients(options);
-          BrokerClient client = clients.brokerClient("test")) {
-        pipeline = opened;
-        brokerClient = client;
-        pipeline.create();
-        pipeline.catalog().add(List.of(new Catalog.Route(1, TABLE)));
-        ByHand.createTopics(pipeline, List.of(TABLE));
-
-        // Each bit of a position says whether one partition gets a commit marker.
-        for (int pos = 1; pos < SUBSETS; pos++) {
-          tear(pos, pos);
-          if (Integer.bitCount(pos) == 1) {
-            tearRepair(0);
-            tearRepair(pos == 1 ? 0b10000 : 0b00001);
-          }
-          takeOverAt(pos);
-        }
-        tear(SUBSETS, 0);
-        takeOverAt(SUBSETS - 1);
-        assertEachOnce();
-        aFirstWriteThatTheCheckpointsLackStopsEachOwner();
+  void everyTearIsFinishedAndSoIsATornRepair() {
+    // Each bit of a position says whether one partition gets a commit marker.
+    for (int pos = 1; pos < SUBSETS; pos++) {
+      tear(pos, pos);
+      if (Integer.bitCount(pos) == 1) {
+        tearRepair(0);
+        tearRepair(pos == 1 ? 0b10000 : 0b00001);
       }
+      takeOverAt(pos);
+    }
+    tear(SUBSETS, 0);
+    takeOverAt(SUBSETS - 1);
+    assertEachOnce();
+  }
+
+  @Test
+  void anUnansweredCommitIsAskedForAgainAndEndsItsOwner() {
+    try (ShardLog log = pipeline.openShard(0, DoomedCommits.UNHEARD)) {
+      insert(log, 1);
+      commitAndFail(log, 1);
+    }
+
+    takeOverAt(1);
+    assertOutput(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DoomedCommits.BLIND, DoomedCommits.WRITER})
+  void aTornCommitWaitsForADenialToEnd(String node) {
+    tear(1, ALL_BUT_THE_TABLE);
+    try (ShardLog log = pipeline.openShard(0, node)) {
+      assertThatThrownBy(log::recover).hasMessageContaining(table.topic());
+    }
+
+    takeOverAt(1);
+    assertOutput(1);
+  }
+
+  @Test
+  void abortedRecordsThatExpireFirstFailTheirTable() {
+    tear(1, ALL_BUT_THE_TABLE);
+    pipeline.openShard(0, "fence").close();
+    broker.restart();
+    var all = Map.of(output, RecordsToDelete.beforeOffset(-1));
+    Futures.await("expire", clients.admin().deleteRecords(all).all());
+
+    assertThat(findings().holes().topics()).containsExactly(table.topic());
+  }
+
+  @Test
+  void aLateMarkerAmongACommitsRecordsFinishesIt() {
+    try (var log = (KafkaShardLog) pipeline.openShard(0, DoomedCommits.NODE)) {
+      insert(log, 1);
+      markLate(log);
+      insert(log, 2);
+      commitAndFail(log, 2);
+    }
+
+    takeOverAt(2);
+    assertOutput(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void whatALateMarkerHasCommittedIsLeftOutByEachSuccessor(int earlier) {
+    leaveAhead(earlier);
+    try (ShardLog log = open("brief")) {
+      insert(log, earlier + 1);
+      commit(log, earlier + 1);
+    }
+    try (ShardLog log = open("successor")) {
+      for (int pos = earlier + 1; pos <= 3; pos++) {
+        insert(log, pos);
+        commit(log, pos);
+      }
+      Observe.commit(pipeline, log, 3);
+    }
+    takeOverAt(3);
+    assertOutput(3);
+  }
+
+  @Test
+  void alsoFromABatchThatGoesOn() {
+    leaveAhead(1);
+    try (ShardLog log = open("successor")) {
+      IntStream.rangeClosed(2, 5).forEach(pos -> insert(log, pos));
+      Observe.commit(pipeline, log, 5);
+    }
+    takeOverAt(5);
+    assertOutput(5);
+  }
+
+  @Test
+  void unlessTheMergerMakesOtherRecords() {
+    leaveAhead(2);
+    try (KafkaShardLog log = open("successor")) {
+      log.output().change(lane, Samples.insert(3, 3, row(4)), RecordFlags.LAST);
+      commit(log, 3);
+      assertThatThrownBy(() -> log.poll(0)).isInstanceOf(JournalLostException.class);
+    }
+    takeOverAt(2);
+  }
+
+  @Test
+  void orTheJournalEndsFirst() {
+    leaveAhead(2);
+    try (ShardLog log = open("successor")) {
+      log.seek(0);
+      assertThatThrownBy(() -> log.poll(0)).isInstanceOf(JournalLostException.class);
     }
   }
 
-  private void aFirstWriteThatTheCheckpointsLackStopsEachOwner() {
-    Placement fresh = Samples.placement("p", "fresh", 0);
-    pipeline.catalog().add(List.of(new Catalog.Route(2, fresh)));
-    ByHand.createTopics(pipeline, List.of(fresh));
-    try (var log = (KafkaShardLog) pipeline.openShard(0, "owner")) {
-      Lane lane = new Lane(Samples.capture(fresh, Format.JSON), 0);
-      log.output().change(lane, Samples.insert(1, 99, row(1)), RecordFlags.LAST);
-      log.flush();
-      long producerId =
-          new TransactionCoordinator(brokerClient, NAMES.transactionalId(0)).state().producerId();
-      TransactionMarkers markers = new TransactionMarkers(brokerClient);
-      List<TopicPartition> partition = List.of(new TopicPartition(fresh.topic(), 0));
-      Observe.await(() -> !markers.missing(partition, producerId).isEmpty());
-      markers.missing(partition, producerId).forEach(open -> markers.write(open, true));
-    }
+  @Test
+  void aFirstWriteThatTheCheckpointsMayHaveLostStopsEachOwner() {
+    leaveAhead(0);
+    broker.restart();
 
     for (int owners = 0; owners < 2; owners++) {
-      try (ShardLog log = pipeline.openShard(0, "successor")) {
-        assertThat(log.recover()).isPresent();
-        assertThat(log.takeOver(List.of(TABLE)).overtaken()).containsExactly(fresh.topic());
-      }
+      assertThat(findings().overtaken()).containsExactly(table.topic());
     }
+  }
+
+  @Test
+  void aPlaceThatALateMarkerCommitsWithoutItsOffsetsDoesNotCount() {
+    try (ShardLog log = open("owner")) {
+      Observe.commit(pipeline, log, 1);
+      Observe.commit(pipeline, log, 2);
+    }
+    Map<String, Object> properties = pipeline.clientProperties();
+    properties.put("transactional.id", names.transactionalId(0));
+    try (var producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      for (var first : Observe.committed(pipeline, names.of(Topic.CHECKPOINTS), 0).subList(0, 3)) {
+        var _ = producer.send(new ProducerRecord<>(first.topic(), 0, first.key(), first.value()));
+      }
+      producer.commitTransaction();
+    }
+
+    takeOverAt(2);
+  }
+
+  /** Of three records, so many are in a whole commit, and a late marker commits the others. */
+  private void leaveAhead(int earlier) {
+    try (KafkaShardLog log = open("owner")) {
+      IntStream.rangeClosed(1, earlier).forEach(pos -> insert(log, pos));
+      AtomicBoolean committed = new AtomicBoolean();
+      log.afterNextCommit(() -> committed.set(true));
+      commit(log, earlier);
+      Observe.await(() -> committed.get() && leftOpen().isEmpty());
+      IntStream.rangeClosed(earlier + 1, 3).forEach(pos -> insert(log, pos));
+      markLate(log);
+    }
+  }
+
+  private void markLate(KafkaShardLog log) {
+    log.flush();
+    Observe.await(() -> !leftOpen().isEmpty());
+    commitIn(SUBSETS - 1);
+  }
+
+  private KafkaShardLog open(String node) {
+    var log = (KafkaShardLog) pipeline.openShard(0, node);
+    var _ = log.recover();
+    assertThat(log.takeOver(List.of(table)).overtaken()).isEmpty();
+    return log;
+  }
+
+  private Findings findings() {
+    try (ShardLog log = pipeline.openShard(0, "successor")) {
+      assertThat(log.recover()).isPresent();
+      return log.takeOver(List.of(table));
+    }
+  }
+
+  private void insert(ShardLog log, int pos) {
+    log.output().change(lane, Samples.insert(pos, pos, row(pos)), RecordFlags.LAST);
+  }
+
+  private void commit(ShardLog log, int pos) {
+    byte[] saved = String.valueOf(pos).getBytes(UTF_8);
+    log.commit(
+        saved,
+        saved,
+        Fixtures.report(0, 0, pos, 0, 0, true, List.of(Samples.live(lane.capture(), pos))));
+  }
+
+  private void commitAndFail(ShardLog log, int pos) {
+    commit(log, pos);
+    assertThatThrownBy(() -> Observe.await(() -> !log.poll(0).isEmpty()))
+        .isInstanceOf(PipelineException.class);
+  }
+
+  private void assertOutput(long last) {
+    assertThat(Observe.committed(pipeline, table.topic(), 0))
+        .extracting(TornCommitIT::pos)
+        .isEqualTo(LongStream.rangeClosed(1, last).boxed().toList());
   }
 
   private void tear(int pos, int subset) {
     try (ShardLog log = pipeline.openShard(0, DoomedCommits.NODE)) {
-      log.output().schema(LANE, pos, pos);
-      log.output().change(LANE, Samples.insert(pos, pos, row(pos)), RecordFlags.LAST);
-      log.output().early(LANE, Samples.insert(pos, pos, row(pos)));
-      byte[] saved = String.valueOf(pos).getBytes(UTF_8);
-      log.commit(
-          saved,
-          saved,
-          Fixtures.report(0, 0, pos, 0, 0, true, List.of(Samples.live(LANE.capture(), pos))));
-      assertThatThrownBy(() -> Observe.await(() -> !log.poll(0).isEmpty()))
-          .isInstanceOf(PipelineException.class);
+      log.output().schema(lane, pos, pos);
+      insert(log, pos);
+      log.output().early(lane, Samples.insert(pos, pos, row(pos)));
+      commitAndFail(log, pos);
     }
     commitIn(subset);
   }
@@ -133,11 +313,15 @@ class TornCommitIT {
     commitIn(subset);
   }
 
+  private Set<TransactionMarkers.Open> leftOpen() {
+    var state = new TransactionCoordinator(brokerClient, names.transactionalId(0)).state();
+    return new TransactionMarkers(brokerClient).missing(partitions, state.producerId());
+  }
+
   private void commitIn(int subset) {
-    var state = new TransactionCoordinator(brokerClient, NAMES.transactionalId(0)).state();
     TransactionMarkers markers = new TransactionMarkers(brokerClient);
-    markers.missing(PARTITIONS, state.producerId()).stream()
-        .filter(open -> (subset & (1 << PARTITIONS.indexOf(open.partition()))) != 0)
+    leftOpen().stream()
+        .filter(open -> (subset & (1 << partitions.indexOf(open.partition()))) != 0)
         .forEach(open -> markers.write(open, true));
   }
 
@@ -145,20 +329,20 @@ class TornCommitIT {
     try (ShardLog log = pipeline.openShard(0, "successor")) {
       Slice saved = Slice.utf8(String.valueOf(pos));
       assertThat(log.recover()).contains(new ShardLog.Saved(saved, saved));
-      Findings findings = log.takeOver(List.of(TABLE));
+      Findings findings = log.takeOver(List.of(table));
       assertThat(findings.holes()).isEqualTo(Holes.NONE);
       assertThat(findings.overtaken()).isEmpty();
     }
   }
 
   private void assertEachOnce() {
-    for (TopicPartition partition : PARTITIONS.subList(1, PARTITIONS.size())) {
+    for (TopicPartition partition : partitions.subList(1, partitions.size())) {
       assertThat(Observe.committed(pipeline, partition.topic(), 0))
           .as(partition.topic())
           .extracting(TornCommitIT::pos)
           .isEqualTo(LongStream.range(1, SUBSETS).boxed().toList());
     }
-    assertThat(Observe.committed(pipeline, TABLE.topic(), 0))
+    assertThat(Observe.committed(pipeline, table.topic(), 0))
         .allMatch(record -> new String(record.value(), UTF_8).contains(text(pos(record))));
   }
 

@@ -1,9 +1,7 @@
-package dev.tidemark.kafka.protocol.send;
+package dev.tidemark.kafka.protocol.connection;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.tidemark.kafka.protocol.connection.BrokerClient;
-import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
 import java.util.HashMap;

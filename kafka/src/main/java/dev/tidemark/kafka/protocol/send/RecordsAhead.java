@@ -1,0 +1,129 @@
+package dev.tidemark.kafka.protocol.send;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.protocol.batch.LooseRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Leaves out the records that a late marker has committed ahead of the checkpoints.
+ *
+ * <p>Their owner ended before it had stored the rest of its transaction, so only the merger can
+ * finish that. It makes the same records from the same journal, which a hash of their bytes
+ * confirms. Its commits wait until all have been made, so a successor finds the same as this owner
+ * did.
+ *
+ * <p>For the merger's thread.
+ */
+public final class RecordsAhead implements PendingBatches.Outlet {
+  private final PendingBatches.Outlet sender;
+  private final Map<TopicPartition, Stretch> stretches = new HashMap<>();
+  private final List<PendingBatch> heldReports = new ArrayList<>();
+  private final List<Runnable> heldActions = new ArrayList<>();
+
+  /** One partition's records. */
+  private static final class Stretch {
+    private final HashStream64 stored = Hashing.xxh3_64().hashStream();
+    private final HashStream64 made = Hashing.xxh3_64().hashStream();
+    private long left;
+  }
+
+  public RecordsAhead(PendingBatches.Outlet sender) {
+    this.sender = sender;
+  }
+
+  /** Call with each partition's records in order, before the first write. */
+  public void expect(TopicPartition in, LooseRecord record) {
+    Stretch stretch = stretches.computeIfAbsent(in, _ -> new Stretch());
+    add(record, stretch.stored);
+    stretch.left++;
+  }
+
+  /** The partitions with records that have not been made again. */
+  public Set<TopicPartition> unmatched() {
+    return stretches.keySet();
+  }
+
+  /** Whether the merger has made other records than a partition has. */
+  public boolean differ() {
+    return stretches.values().stream().anyMatch(stretch -> stretch.left == 0);
+  }
+
+  @Override
+  public void write(Collection<PendingBatch> pendingBatches) {
+    sender.write(lacking(pendingBatches));
+  }
+
+  @Override
+  public void commit(Collection<PendingBatch> pendingBatches, Runnable then) {
+    List<PendingBatch> due = new ArrayList<>(heldReports);
+    heldReports.clear();
+    due.addAll(lacking(pendingBatches));
+    heldActions.add(then);
+    if (stretches.isEmpty()) {
+      List<Runnable> actions = List.copyOf(heldActions);
+      heldActions.clear();
+      sender.commit(due, () -> actions.forEach(Runnable::run));
+    } else {
+      due.stream().filter(PendingBatch::isDeferred).forEach(heldReports::add);
+      due.removeIf(PendingBatch::isDeferred);
+      sender.write(due);
+    }
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return sender.hasBacklog();
+  }
+
+  @Override
+  public void awaitRoom() {
+    sender.awaitRoom();
+  }
+
+  @Override
+  public void interpose(Runnable action) {
+    sender.interpose(action);
+  }
+
+  private List<PendingBatch> lacking(Collection<PendingBatch> pendingBatches) {
+    List<PendingBatch> lacking = new ArrayList<>();
+    for (PendingBatch batch : pendingBatches) {
+      Stretch stretch = stretches.get(batch.partition());
+      if (stretch == null || goesBeyond(batch, stretch)) {
+        lacking.add(batch);
+      } else {
+        batch.stored(-1);
+      }
+    }
+    return lacking;
+  }
+
+  /** Takes the stretch's records out of the batch, and returns whether others remain. */
+  private boolean goesBeyond(PendingBatch batch, Stretch stretch) {
+    List<LooseRecord> records = batch.records();
+    int repeats = (int) Math.min(stretch.left, records.size());
+    for (LooseRecord record : records.subList(0, repeats)) {
+      add(record, stretch.made);
+      if (--stretch.left == 0 && stretch.stored.getAsLong() == stretch.made.getAsLong()) {
+        stretches.remove(batch.partition());
+      }
+    }
+    batch.keepOnly(records.subList(repeats, records.size()));
+    return repeats < records.size();
+  }
+
+  private static void add(LooseRecord record, HashStream64 hash) {
+    for (Slice part : record.partsAfter(new ByteWriter(64))) {
+      hash.putBytes(part.array(), part.offset(), part.length());
+    }
+  }
+}
