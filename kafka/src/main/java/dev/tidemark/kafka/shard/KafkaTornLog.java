@@ -2,7 +2,6 @@ package dev.tidemark.kafka.shard;
 
 import static dev.tidemark.kafka.protocol.connection.Destinations.partition;
 
-import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.connection.Fetches;
@@ -18,12 +17,10 @@ import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Scan;
 import dev.tidemark.merge.delivery.Written;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
  * A shard's partitions, for a {@link Finisher}. It borrows the client and the transaction from
@@ -56,14 +53,7 @@ final class KafkaTornLog implements Finisher.Log {
 
   @Override
   public void requireReadable(Set<Destination> destinations) {
-    Map<TopicPartition, Errors> errors = new HashMap<>();
-    Fetches fetches = new Fetches(brokerClient, () -> {});
-    brokerClient
-        .existing(
-            Destinations.partitions(destinations),
-            denied -> errors.put(denied, Errors.TOPIC_AUTHORIZATION_FAILED))
-        .forEach(fetches::requireReadable);
-    Appends.refuseIfDenied(errors);
+    new Fetches(brokerClient, () -> {}).requireReadable(Destinations.partitions(destinations));
   }
 
   @Override

@@ -142,9 +142,17 @@ public final class Fetches {
     }
   }
 
-  /** Throws if Kafka does not let this user read it. */
-  public void requireReadable(TopicPartition partition) {
-    var _ = batches(partition, end(partition), 1);
+  /**
+   * Throws if Kafka does not let this user read one of them. It passes over those that are missing.
+   */
+  public void requireReadable(Set<TopicPartition> partitions) {
+    Map<TopicPartition, Errors> denied = new HashMap<>();
+    for (TopicPartition partition :
+        brokerClient.existing(
+            partitions, one -> denied.put(one, Errors.TOPIC_AUTHORIZATION_FAILED))) {
+      var _ = batches(partition, end(partition), 1);
+    }
+    Appends.refuseIfDenied(denied);
   }
 
   /** The value of the record at this offset, or else of the next. Empty as {@link #from} is. */
