@@ -48,20 +48,15 @@ final class PurgeCommand implements Runnable {
       }
       if (!purge.plan().isEmpty()) {
         carryOut(purge);
-      } else if (plan.endedTopics().isEmpty() && plan.renamedAside().isEmpty()) {
+      } else if (doubts(plan).isEmpty()) {
         terminal.say(
             purge.leavesStaged()
                 ? "Only staged chunks are left."
                 : "No record holds an excluded column.");
       }
       terminal.out().flush();
-      if (!plan.renamedAside().isEmpty()) {
-        throw new IllegalStateException(String.join("; ", plan.renamedAside()));
-      }
-      if (!plan.endedTopics().isEmpty()) {
-        throw new IllegalStateException(
-            "the topics of ended tables may hold an excluded column under any name: %s; delete each topic, or name it with --keep"
-                .formatted(String.join(", ", plan.endedTopics())));
+      if (!doubts(plan).isEmpty()) {
+        throw new IllegalStateException(String.join("; ", doubts(plan)));
       }
       if (delete && !purge.leavesStaged()) {
         plan.settle();
@@ -73,6 +68,22 @@ final class PurgeCommand implements Runnable {
         terminal.say("Staged chunks stay while tables are copied; purge again once all are live.");
       }
     }
+  }
+
+  /** What only the operator can settle. */
+  private static List<String> doubts(PurgePlan plan) {
+    List<String> doubts = new ArrayList<>(plan.renamedAside());
+    if (!plan.mixedTopics().isEmpty()) {
+      doubts.add(
+          "topics that are in use have records of tables that have left them, which may hold an excluded column under any name: %s; name each with --keep, or start a pipeline with a new name and destroy this one"
+              .formatted(String.join(", ", plan.mixedTopics())));
+    }
+    if (!plan.endedTopics().isEmpty()) {
+      doubts.add(
+          "the topics of ended tables may hold an excluded column under any name: %s; delete each topic, or name it with --keep"
+              .formatted(String.join(", ", plan.endedTopics())));
+    }
+    return doubts;
   }
 
   private void announceWait(Duration delay) {

@@ -1,5 +1,7 @@
 package dev.tidemark.control;
 
+import static java.util.function.Predicate.not;
+
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
@@ -11,6 +13,7 @@ import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.gate.ColumnLists;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What Kafka may hold of columns that are denied now. A gate records when it began to deny one, and
@@ -40,6 +44,7 @@ public final class PurgePlan {
   private final Set<TableName> exposed = new TreeSet<>();
   private final Set<String> renamedAside = new TreeSet<>();
   private final Set<String> endedTopics = new TreeSet<>();
+  private final Set<String> usedTopics = new HashSet<>();
   private final Map<Integer, Map<String, Long>> early = new TreeMap<>();
 
   /** For the {@code chosen} tables under all their names. Topics that are {@code kept} stay. */
@@ -73,10 +78,14 @@ public final class PurgePlan {
       }
     }
     boolean anyOwed = histories.stream().anyMatch(history -> history.purgeBelow() != 0);
+    Map<TableName, Placement> living = living(config);
+    living.values().forEach(table -> usedTopics.add(table.topic()));
     for (Placement table : new LinkedHashSet<>(routes.stream().map(Route::placement).toList())) {
       List<LaneProgress> lanes = pipeline.progress().lanes(table);
       if (lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)) {
-        if ((anyOwed || !unheeded.isEmpty()) && !kept.contains(table.topic())) {
+        if ((anyOwed || !unheeded.isEmpty())
+            && !kept.contains(table.topic())
+            && !goesOnIn(table, living.get(table.table()))) {
           ended(table);
         }
       } else if (wanted.contains(table.table()) || below.containsKey(table.table())) {
@@ -123,7 +132,12 @@ public final class PurgePlan {
 
   /** Those of dropped, renamed or excluded tables that still have records. */
   public Set<String> endedTopics() {
-    return endedTopics;
+    return new TreeSet<>(endedTopics.stream().filter(not(usedTopics::contains)).toList());
+  }
+
+  /** Those that have such records too, but also a table that goes on. */
+  public Set<String> mixedTopics() {
+    return new TreeSet<>(endedTopics.stream().filter(usedTopics::contains).toList());
   }
 
   /** A line for each table that has left a name before that name's list was written. */
@@ -138,6 +152,28 @@ public final class PurgePlan {
             owed.stream()
                 .map(history -> history.next(history.boot(), history.steps(), 0))
                 .toList());
+  }
+
+  /** A table whose shard has yet to report it counts too. */
+  private Map<TableName, Placement> living(Config config) {
+    Map<TableName, Placement> living = new HashMap<>();
+    for (TableRecord table : catalog.tables().values()) {
+      List<LaneProgress> lanes = pipeline.progress().lanes(table.placement());
+      if (lanes.isEmpty()
+          ? !table.isBuried() && config.includes(table.name())
+          : lanes.stream().anyMatch(lane -> lane.state() != TableState.RETIRED)) {
+        living.put(table.name(), table.placement());
+      }
+    }
+    return living;
+  }
+
+  /** Whether its records lie before those of the table's later lanes, whose cuts then take them. */
+  private static boolean goesOnIn(Placement earlier, @Nullable Placement later) {
+    return later != null
+        && later.version() > earlier.version()
+        && later.topic().equals(earlier.topic())
+        && Collections.indexOfSubList(later.shards(), earlier.shards()) == 0;
   }
 
   private void renamedAside(Gate gate, TableName former, ColumnLists lists) {
@@ -180,6 +216,11 @@ public final class PurgePlan {
               .formatted(
                   table.table(),
                   awaited.isEmpty() ? "its excluded columns" : String.join(", ", awaited)));
+    } else if (below != 0 && lanes.stream().anyMatch(LaneProgress::replacing)) {
+      exposed.add(table.table());
+      obstacles.add(
+          "%s keeps its old rows until its new copy is stored; purge again once it is live"
+              .formatted(table.table()));
     } else if (below != 0) {
       includeEarly(table, below);
       for (LaneProgress lane : lanes) {
@@ -206,15 +247,18 @@ public final class PurgePlan {
     }
     List<LaneProgress> now = pipeline.progress().lanes(table);
     return now.size() == table.lanes()
-        && now.stream()
-            .map(LaneProgress::firstSeq)
-            .toList()
-            .equals(lanes.stream().map(LaneProgress::firstSeq).toList())
+        && stages(now).equals(stages(lanes))
         && now.stream()
             .allMatch(lane ->
                 !lane.retracting()
                     && !lane.finishing()
                     && (isCopying(lane) || lane.state() == TableState.LIVE));
+  }
+
+  private record Stage(long firstSeq, boolean replacing) {}
+
+  private static List<Stage> stages(List<LaneProgress> lanes) {
+    return lanes.stream().map(lane -> new Stage(lane.firstSeq(), lane.replacing())).toList();
   }
 
   private void includeEarly(Placement table, long upToPos) {

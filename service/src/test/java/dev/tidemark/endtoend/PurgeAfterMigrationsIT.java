@@ -222,6 +222,43 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
+  void aKeptTableIsPurgedOnlyAfterItsNewCopyAndNoTopicInUseIsToBeDeleted() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      secrets.createCards("cards");
+      secrets.sql(
+          """
+          CREATE TABLE orders AS SELECT 1 AS id; CREATE TABLE scans (day int) PARTITION BY LIST (day);
+          CREATE TABLE scans_1 PARTITION OF scans FOR VALUES IN (1);
+          CREATE TABLE scans_2 PARTITION OF scans FOR VALUES IN (2); INSERT INTO scans VALUES (1), (2)
+          """);
+      for (String table : List.of("orders", "scans_1", "scans_2")) {
+        secrets.sql("ALTER TABLE " + table + " REPLICA IDENTITY FULL");
+      }
+      rig.set("tables.\"public.cards\".on_drop", "keep");
+      rig.set("tables.\"public.scans\".topic", "scans");
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.sql("DROP TABLE scans_1");
+      rig.run("pause", "cards").succeeded();
+      rig.set("tables.\"public.orders\".partitions", 2);
+      rig.set("tables.\"public.cards\".exclude_columns", List.of("pan"));
+      rig.restartNodesInTurn();
+      secrets.await("cards", lane -> lane.state() == TableState.REPAIRING);
+
+      assertThat(rig.run("purge", "--yes").err()).contains("public.cards keeps its old rows");
+
+      rig.run("resume").succeeded();
+      secrets.awaitLive();
+      assertThat(rig.run("purge", "--yes").err())
+          .contains("topics that are in use", ": scans;")
+          .doesNotContain("delete each", "orders");
+      rig.run("purge", "--yes", "--keep", "scans").succeeded();
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+    }
+  }
+
+  @Test
   void nothingIsCutWhileAReplicaIsAway() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).brokers(3).set("shards", 1).build();
         Admin admin = Admin.create(Map.of("bootstrap.servers", rig.bootstrap()))) {
