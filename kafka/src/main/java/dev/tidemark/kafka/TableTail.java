@@ -11,6 +11,7 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.arrow.ArrowCodec;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -29,31 +32,38 @@ import org.jspecify.annotations.Nullable;
 public final class TableTail {
   private static final long BUFFER_BYTES = 64 << 20;
 
+  private final CommittedReads reads;
   private final Topics topics;
   private final ProgressView progress;
   private final Map<TopicPartition, TailedPartition> partitions = new LinkedHashMap<>();
+
+  private final Set<Placement.Id> known = new HashSet<>();
 
   /** Those of the tables that have several lanes. */
   private final Set<Integer> shards = new HashSet<>();
 
   TableTail(
       CommittedReads reads, Topics topics, ProgressView progress, List<Placement> placements) {
+    this.reads = reads;
     this.topics = topics;
     this.progress = progress;
 
     // One partition of a table may have no topic yet, or none any more.
     Predicate<Placement> hasTopic = placements.size() > 1 ? topics.hasTopic() : _ -> true;
-    for (Placement placement : placements.stream().filter(hasTopic).toList()) {
-      for (int lane = 0; lane < placement.lanes(); lane++) {
-        partitions
-            .computeIfAbsent(
-                new TopicPartition(placement.topic(), placement.partition(lane)),
-                partition -> new TailedPartition(reads.skippingDeleted(), partition))
-            .add(placement, lane);
-      }
-      if (placement.lanes() > 1) {
-        shards.addAll(placement.shards());
-      }
+    placements.stream().filter(hasTopic).forEach(this::add);
+  }
+
+  private void add(Placement placement) {
+    known.add(placement.id());
+    for (int lane = 0; lane < placement.lanes(); lane++) {
+      partitions
+          .computeIfAbsent(
+              new TopicPartition(placement.topic(), placement.partition(lane)),
+              partition -> new TailedPartition(reads.skippingDeleted(), partition))
+          .add(placement, lane);
+    }
+    if (placement.lanes() > 1) {
+      shards.addAll(placement.shards());
     }
   }
 
@@ -72,8 +82,12 @@ public final class TableTail {
     merge(Place.END, lines);
   }
 
-  /** Extends it, and gives the records that no slower lane can put another before. */
-  public void follow(Consumer<String> lines) {
+  /**
+   * Extends it, and gives the records that no slower lane can put another before.
+   *
+   * @param present where the tables are now, as they may have moved or got more partitions
+   */
+  public void follow(Supplier<List<Placement>> present, Consumer<String> lines) {
     Place reached =
         shards.stream()
             .map(shard ->
@@ -83,8 +97,25 @@ public final class TableTail {
                     .orElse(new Place(0, 0, 0)))
             .min(Comparator.naturalOrder())
             .orElse(Place.END);
-    extend();
-    merge(reached, lines);
+    Map<TailedPartition, Topics.Extent> extents = new HashMap<>();
+    partitions.forEach((partition, tailed) -> extents.put(tailed, topics.extent(partition)));
+    // Asked last, so that no record within those extents is of a placement that it does not know.
+    List<Placement> added =
+        present.get().stream()
+            .filter(one -> !known.contains(one.id()) && hasPartitions(one))
+            .toList();
+    if (added.isEmpty()) {
+      extents.forEach(TailedPartition::endAt);
+      merge(reached, lines);
+    } else {
+      added.forEach(this::add);
+      follow(present, lines);
+    }
+  }
+
+  private boolean hasPartitions(Placement table) {
+    int count = topics.partitions(table.topic());
+    return IntStream.range(0, table.lanes()).allMatch(lane -> table.partition(lane) < count);
   }
 
   private void merge(Place through, Consumer<String> lines) {

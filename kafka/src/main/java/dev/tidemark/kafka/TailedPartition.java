@@ -73,7 +73,7 @@ final class TailedPartition {
   final class Queue {
     private final Deque<Item> items = new ArrayDeque<>();
     private long bytes;
-    private long nextOffset;
+    private long nextOffset = end;
 
     /** Empty at the end. It reads about {@code shareBytes} ahead. */
     Optional<Item> peek(long shareBytes) {

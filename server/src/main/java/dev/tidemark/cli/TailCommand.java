@@ -4,10 +4,15 @@ import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.TableChoice;
 import dev.tidemark.kafka.TableTail;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.status.StatusReader;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,10 +51,8 @@ final class TailCommand implements Callable<Integer> {
     }
     Config loaded = config.loadRunning();
     try (StatusReader reader = new StatusReader(loaded)) {
-      TableTail tail =
-          reader
-              .pipeline()
-              .tail(TableChoice.among(loaded, reader.placementsEver(), List.of(table)));
+      List<Placement> chosen = TableChoice.among(loaded, reader.placementsEver(), List.of(table));
+      TableTail tail = reader.pipeline().tail(chosen);
       if (last == null) {
         tail.extend();
       } else {
@@ -57,7 +60,7 @@ final class TailCommand implements Callable<Integer> {
       }
 
       while (follow) {
-        tail.follow(this::print);
+        tail.follow(() -> present(reader, chosen), this::print);
         flush();
         Thread.sleep(100);
       }
@@ -65,6 +68,14 @@ final class TailCommand implements Callable<Integer> {
       flush();
       return 0;
     }
+  }
+
+  private static List<Placement> present(StatusReader reader, List<Placement> tables) {
+    Map<TableName, TableRecord> records = reader.pipeline().catalog().tables();
+    return tables.stream()
+        .flatMap(one -> Stream.ofNullable(records.get(one.table())))
+        .map(TableRecord::placement)
+        .toList();
   }
 
   private void print(String line) {
