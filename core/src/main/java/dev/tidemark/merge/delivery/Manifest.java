@@ -35,7 +35,7 @@ public record Manifest(Producer producer, boolean finishes, SortedMap<Destinatio
    */
   public record Part(long from, long last, long records, int lastSequence) {
     /** How many records follow the one with this sequence number. Those wrap at 2^31. */
-    long after(int sequence) {
+    int after(int sequence) {
       return (lastSequence - sequence) & Integer.MAX_VALUE;
     }
 
