@@ -56,6 +56,7 @@ public final class Fixtures {
         false,
         false,
         null,
+        false,
         false);
   }
 
@@ -77,6 +78,7 @@ public final class Fixtures {
         compact,
         keepOnDrop,
         null,
+        false,
         false);
   }
 

@@ -33,6 +33,8 @@ final class EmbeddedDebezium implements AutoCloseable {
     settings.put("topic.prefix", Rig.NAME);
     settings.put("message.prefix.exclude.list", "tidemark_.*");
     settings.put("decimal.handling.mode", decimals);
+    // The engine wraps headers in schemas, which a Kafka Connect worker does not.
+    settings.put("header.converter.schemas.enable", "false");
     engine =
         DebeziumEngine.create(Json.class, Json.class, Json.class)
             .using(settings)

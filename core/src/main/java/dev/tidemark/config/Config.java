@@ -3,6 +3,7 @@ package dev.tidemark.config;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
@@ -208,7 +209,18 @@ public record Config(
                 .findFirst()
                 .orElse(this.name)
             : null,
-        false);
+        false,
+        debezium && output.debeziumSchemas() && lanes.stream().noneMatch(Config::hasOlderKeys));
+  }
+
+  /** Other keys would have its rows deleted downstream, so it gets them only once it has none. */
+  private static boolean hasOlderKeys(LaneProgress lane) {
+    Settings settings = lane.settings();
+    return settings != null
+        && settings.debeziumSchemas()
+        && !settings.plainKeys()
+        && !settings.keyPrecision()
+        && (lane.state() == TableState.LIVE || lane.state().hasCopy() || lane.digest().rows() != 0);
   }
 
   /** If no section says, a table keeps the value that it has, so it can be detached first. */

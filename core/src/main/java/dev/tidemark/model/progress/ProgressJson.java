@@ -168,6 +168,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
       @Nullable String pipeline,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ParentReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
@@ -231,6 +232,7 @@ public final class ProgressJson {
           settings != null && settings.keepOnDrop(),
           settings == null ? null : settings.pipeline(),
           settings != null && settings.plainKeys(),
+          settings != null && settings.keyPrecision(),
           placement.parents().stream()
               .map(one -> new ParentReport(one.schema(), one.table()))
               .toList(),
@@ -277,7 +279,8 @@ public final class ProgressJson {
                   format == Format.DEBEZIUM
                       ? requireNonNullElse(pipeline, Settings.nameIn(topic))
                       : null,
-                  plainKeys),
+                  plainKeys,
+                  keyPrecision),
           generation,
           seq,
           earlySeq,

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param pipeline the name that debezium records give; null in other formats
  * @param plainKeys whether the topic's Kafka keys lack what keeps them distinct. No config asks for
  *     that, so such a table is given new ones.
+ * @param keyPrecision whether a key's schema gives a whole decimal a precision. Releases before
+ *     0.7.0 gave none.
  */
 public record Settings(
     Format format,
@@ -20,11 +22,12 @@ public record Settings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision) {
 
   /** With every option off. */
   public static Settings of(Format format) {
-    return new Settings(format, false, false, false, false, false, false, null, false);
+    return new Settings(format, false, false, false, false, false, false, null, false, false);
   }
 
   public Settings withKeepOnDrop(boolean keeps) {
@@ -37,7 +40,8 @@ public record Settings(
         compact,
         keeps,
         pipeline,
-        plainKeys);
+        plainKeys,
+        keyPrecision);
   }
 
   /** With another {@link #pipeline} and {@link #plainKeys}, which both shape its Kafka keys. */
@@ -51,7 +55,8 @@ public record Settings(
         compact,
         keepOnDrop,
         name,
-        plain);
+        plain,
+        keyPrecision);
   }
 
   /** Debezium settings that have no name stand for the topic's first word, and for plain keys. */

@@ -63,7 +63,7 @@ public final class DebeziumCodec implements Codec {
     Settings settings = capture.settings();
     List<Encoding> encodings =
         shape.columns().stream()
-            .map(column -> Encodings.of(column, settings.decimalStrings()))
+            .map(column -> Encodings.of(column, settings.decimalStrings(), settings.keyPrecision()))
             .toList();
     values = encodings.stream().map(Encoding::value).toList();
     row = JsonObjects.ofAll(shape, values);
@@ -127,15 +127,7 @@ public final class DebeziumCodec implements Codec {
 
   /** Whether the value is an envelope, of any columns, that leaves a row under its key. */
   public static boolean leavesRow(Slice value) {
-    try {
-      JsonScanner in = EnvelopeFields.payload(value);
-      in.expect(EnvelopeFields.BEFORE);
-      in.any();
-      in.expect(EnvelopeFields.AFTER);
-      return !in.take(JsonText.NULL);
-    } catch (DamagedDataException e) {
-      return false;
-    }
+    return Sides.of(value).filter(Sides::after).isPresent();
   }
 
   /** A Kafka key without its schema. */
@@ -152,6 +144,18 @@ public final class DebeziumCodec implements Codec {
   public static boolean haveSameKeySchemas(Capture one, Capture other) {
     return one.qualifiesKeys() == other.qualifiesKeys()
         && new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
+  }
+
+  /** Whether its keys have a decimal to which only those of a later release give a precision. */
+  public static boolean lacksKeyPrecision(Shape shape, Settings settings) {
+    boolean strings = settings.decimalStrings();
+    return settings.debeziumSchemas()
+        && shape.key().stream()
+            .map(shape.columns()::get)
+            .anyMatch(column ->
+                !Encodings.of(column, strings, settings.keyPrecision())
+                    .keyType()
+                    .equals(Encodings.of(column, strings, true).keyType()));
   }
 
   /** The types of the key's columns whose text a Kafka key may have as a further member. */
@@ -356,7 +360,8 @@ public final class DebeziumCodec implements Codec {
 
     private void finish(OutputRow outputRow, Slice keyHeader, @Nullable Slice otherKey) {
       if (otherKey != null) {
-        sink.header(keyHeader, otherKey);
+        // Kafka Connect reads headers with a converter of their own, which knows no schemas.
+        sink.header(keyHeader, bareKey(otherKey));
       }
       sink.header(PART, part++);
       sink.finish(outputRow.seq(), outputRow.pos());

@@ -18,20 +18,27 @@ final class Encodings {
 
   private Encodings() {}
 
+  /** For all but a key's schema. */
   static Encoding of(Column column, boolean decimalStrings) {
+    return of(column, decimalStrings, true);
+  }
+
+  static Encoding of(Column column, boolean decimalStrings, boolean keyPrecision) {
     if (!column.labels().isEmpty()) {
       Encoding bare = Encoding.named("string", "io.debezium.data.Enum", TEXT);
       return bare.withParameters("allowed", String.join(",", column.labels())).inKeysAs(bare);
     }
     String type = column.type();
     if (type.endsWith("[]")) {
-      Encoding item = of(type.substring(0, type.length() - 2), Column.Kind.TEXT, decimalStrings);
+      Encoding item =
+          of(type.substring(0, type.length() - 2), Column.Kind.TEXT, decimalStrings, keyPrecision);
       return Lists.of(item, Objects.requireNonNullElse(column.delimiter(), ','));
     }
-    return of(type, column.kind(), decimalStrings);
+    return of(type, column.kind(), decimalStrings, keyPrecision);
   }
 
-  private static Encoding of(String type, Column.Kind kind, boolean decimalStrings) {
+  private static Encoding of(
+      String type, Column.Kind kind, boolean decimalStrings, boolean keyPrecision) {
     Matcher modifiers = MODIFIERS.matcher(type);
     boolean sized = modifiers.find();
     int size = sized ? Integer.parseInt(modifiers.group(1)) : -1;
@@ -48,7 +55,7 @@ final class Encodings {
       case "numeric" ->
           decimalStrings
               ? Numbers.decimalString()
-              : sized ? Numbers.decimal(size, scale) : Numbers.variableDecimal();
+              : sized ? Numbers.decimal(size, scale, keyPrecision) : Numbers.variableDecimal();
       case "money" -> Numbers.money(decimalStrings);
       case "bytea" -> Numbers.bytes();
       case "bit" -> size == 1 ? Numbers.bit() : Numbers.bits(size);

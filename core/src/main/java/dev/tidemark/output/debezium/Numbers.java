@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,6 +24,11 @@ final class Numbers {
   private static final Map<String, String> NOT_FINITE =
       Map.of("NaN", "NAN", "Infinity", "POSITIVE_INFINITY", "-Infinity", "NEGATIVE_INFINITY");
 
+  /** The limit of most sinks. A key claims it, so that a wider column leaves the key as it is. */
+  private static final int USUAL_DIGITS = 38;
+
+  private static final int MOST_DIGITS = 1000;
+
   private Numbers() {}
 
   /** The source's digits are a JSON number as they stand. NaN and the infinities are strings. */
@@ -33,7 +39,8 @@ final class Numbers {
             Numbers::floatingJson, json -> json.startsWith("\"") ? Converted.unquote(json) : json));
   }
 
-  static Encoding decimal(int precision, int scale) {
+  /** {@code keyPrecision} is as in {@code Settings}. */
+  static Encoding decimal(int precision, int scale, boolean keyPrecision) {
     Encoding bare =
         Encoding.named(
             "bytes",
@@ -43,10 +50,19 @@ final class Numbers {
                     text -> unscaled(new BigDecimal(text).setScale(scale)),
                     json -> scaled(json, scale)),
                 scale));
-    return bare.withParameters(
-            "scale", String.valueOf(scale), "connect.decimal.precision", String.valueOf(precision))
-        .inKeysAs(bare.withParameters("scale", String.valueOf(scale)))
-        .orNull();
+    IntFunction<Encoding> sized =
+        digits ->
+            bare.withParameters(
+                "scale",
+                String.valueOf(scale),
+                "connect.decimal.precision",
+                String.valueOf(digits));
+    // Debezium's JDBC sink rounds to tens if a decimal has neither a fraction nor a precision.
+    Encoding inKeys =
+        keyPrecision && scale <= 0
+            ? sized.apply(precision <= USUAL_DIGITS ? USUAL_DIGITS : MOST_DIGITS)
+            : bare.withParameters("scale", String.valueOf(scale));
+    return sized.apply(precision).inKeysAs(inKeys).orNull();
   }
 
   /** The source's digits, but Debezium's own words for what is no finite number. */

@@ -72,10 +72,9 @@ class LaneChangeTest extends MutedOutput {
     update(here, there);
 
     assertThat(out.textHeaders)
-        .map(header -> header.replaceFirst("\\{.*payload\":", ""))
         .containsExactly(
-            "0 __debezium.oldkey {\"id\":" + there + "}}",
-            "1 __debezium.newkey {\"id\":" + there + "}}");
+            "0 __debezium.oldkey {\"id\":" + there + "}",
+            "1 __debezium.newkey {\"id\":" + there + "}");
     assertThat(out.values())
         .allMatch(value -> value.contains("\"key_change\":true,\"lane_change\":true"))
         .allMatch(value -> value.contains("\"field\":\"lane_change\""));

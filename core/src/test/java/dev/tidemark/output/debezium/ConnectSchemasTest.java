@@ -7,12 +7,15 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -39,6 +42,43 @@ class ConnectSchemasTest {
   void theSourceIsNamedAfterThePipelineWhateverTheTopic() {
     assertThat(update(Samples.image("1", "a")).at("/payload/source/name").asString())
         .isEqualTo("p");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          numeric(18,0) | true  | {"scale":"0","connect.decimal.precision":"38"}
+          numeric(38,0) | true  | {"scale":"0","connect.decimal.precision":"38"}
+          numeric(39,0) | true  | {"scale":"0","connect.decimal.precision":"1000"}
+          numeric(5,-1) | true  | {"scale":"-1","connect.decimal.precision":"38"}
+          numeric(18,2) | true  | {"scale":"2"}
+          numeric(18,0) | false | {"scale":"0"}
+          """)
+  void aWholeDecimalHasAPrecisionInAllButOlderKeys(String type, boolean newer, String parameters) {
+    String key = changeOfKey(type, newer).records.getFirst().key();
+
+    assertThat(new JsonMapper().readTree(key).at("/schema/fields/0/parameters"))
+        .hasToString(parameters);
+  }
+
+  @Test
+  void aKeyInAHeaderHasNoSchema() {
+    assertThat(changeOfKey("integer", true).textHeaders)
+        .containsExactly("0 __debezium.newkey {\"id\":20}", "1 __debezium.oldkey {\"id\":10}");
+  }
+
+  private static Recorder changeOfKey(String type, boolean keyPrecision) {
+    Settings settings =
+        new Settings(
+            Format.DEBEZIUM, false, true, false, false, false, false, "p", false, keyPrecision);
+    List<Column> columns = List.of(Samples.column("id", type));
+    Recorder out =
+        new Recorder(Samples.capture(CAPTURE.placement(), settings, columns, List.of(0)));
+    out.splitter.change(
+        new Change(1, 1, Samples.image("10"), Samples.image("20"), 5, 5, null), RecordFlags.LAST);
+    return out;
   }
 
   private static List<Boolean> optional(JsonNode record) {

@@ -20,7 +20,7 @@ class UsualDecimalsTest {
     Random random = new Random(1);
     int exact = 0;
     for (int scale : new int[] {-2, 0, 1, 2, 9, 17, 30}) {
-      UsualDecimals usual = (UsualDecimals) Numbers.decimal(40, scale).value();
+      UsualDecimals usual = (UsualDecimals) Numbers.decimal(40, scale, true).value();
       for (int round = 0; round < 5_000; round++) {
         Slice text =
             Slice.utf8(round < ODD.size() ? ODD.get(round) : nearlyADecimal(random, scale));

@@ -6,6 +6,7 @@ import dev.tidemark.Fixtures;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
@@ -15,19 +16,21 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** What the coordinator does about a debezium table that has plain keys. */
+/** What the coordinator does about a debezium table that has the keys of an earlier release. */
 class FormerKeysTest {
   private static final Settings FORMER =
       Fixtures.settings(Format.DEBEZIUM, false, false, false, false);
-  private static final Config CONFIG =
-      Config.parse(
-          """
-          name = 'p'
-          kafka.bootstrap = 'k:1'
-          source.url = 'store://s:1'
-          output.format = 'debezium'
-          """);
+  private static final String TEXT =
+      """
+      name = 'p'
+      kafka.bootstrap = 'k:1'
+      source.url = 'store://s:1'
+      output.format = 'debezium'
+      """;
+  private static final Config CONFIG = Config.parse(TEXT);
 
   @Test
   void itIsStartedWithDistinctKeys() {
@@ -40,6 +43,27 @@ class FormerKeysTest {
   @Test
   void anyOtherGoesOnUnderTheNameThatItHas() {
     assertThat(markFor(FORMER.withKeys("named-after-its-topic", false))).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LIVE, 0, false",
+    "COPYING, 0, false",
+    "PENDING, 3, false",
+    "RETIRED, 3, false",
+    "PENDING, 0, true"
+  })
+  void keysGetAPrecisionOnlyOnceNoRowHasTheOlderOnes(TableState state, long rows, boolean gets) {
+    Config config = Config.parse(TEXT + "output.debezium_schemas = true");
+    Settings older =
+        Fixtures.settings(Format.DEBEZIUM, false, true, false, false).withKeys("p", false);
+    Capture table = Samples.capture(Samples.placement("p", "t", 0), older, List.of(), List.of());
+    LaneProgress lane = FakeWorld.with(Samples.live(table, 1), state, rows, 0);
+
+    Settings next = config.settings(table.name(), List.of(), List.of(lane));
+
+    assertThat(next).isEqualTo(gets ? config.settings(table.name()) : older);
+    assertThat(next.keyPrecision()).isEqualTo(gets);
   }
 
   private static Mark markFor(Settings settings) {
