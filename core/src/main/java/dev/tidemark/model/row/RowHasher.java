@@ -2,7 +2,10 @@ package dev.tidemark.model.row;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import java.util.List;
@@ -33,7 +36,12 @@ public final class RowHasher {
 
     /** 1, 1.0 and 1.00 hash alike whatever their type, except in the {@code verbatim} columns. */
     static Cells ofKey(List<Integer> places, Set<Integer> verbatim) {
-      return new Key(places, places.stream().map(verbatim::contains).toList());
+      return ofKey(places, verbatim, List.of());
+    }
+
+    /** Unless {@code spellings} is empty, each cell is hashed as it would be written in its own. */
+    static Cells ofKey(List<Integer> places, Set<Integer> verbatim, List<Spelling> spellings) {
+      return new Key(places, places.stream().map(verbatim::contains).toList(), spellings);
     }
 
     /** As the image of a table that has only these of the {@code columns}. */
@@ -44,7 +52,12 @@ public final class RowHasher {
     }
   }
 
-  private record Key(List<Integer> places, List<Boolean> verbatim) implements Cells {
+  private record Key(
+      List<Integer> places,
+      List<Boolean> verbatim,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Spelling> spellings)
+      implements Cells {
     @Override
     public long hash(Slice image) {
       long hash = 0;
@@ -52,6 +65,7 @@ public final class RowHasher {
         Slice cell = Image.cell(image, places.get(index));
         hash *= 0x9E3779B97F4A7C15L;
         if (cell != null) {
+          cell = spellings.isEmpty() ? cell : spellings.get(index).write(cell);
           hash += hashOf(verbatim.get(index) ? cell : withoutTrailingZeros(cell));
         }
       }

@@ -1,6 +1,10 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Spelling;
 import java.util.List;
 import java.util.Set;
 
@@ -11,8 +15,14 @@ import java.util.Set;
  * @param lane those that pick a row's lane, for as long as the topic holds the row
  * @param verbatim those of {@code lane} in which a decimal's trailing zeros count
  * @param axis those that order a chunk's rows and cut chunks, for one generation
+ * @param spellings in which those of {@code lane} are hashed; empty if each is in its own
  */
-public record RowHashes(List<Integer> lane, List<Integer> verbatim, List<Integer> axis) {
+public record RowHashes(
+    List<Integer> lane,
+    List<Integer> verbatim,
+    List<Integer> axis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Spelling> spellings) {
   /**
    * A key goes by the order of its columns' names, as the leaves of one table, and a table that is
    * swapped in, number their columns differently.
@@ -22,13 +32,21 @@ public record RowHashes(List<Integer> lane, List<Integer> verbatim, List<Integer
   public static RowHashes choose(Shape shape, Placement placement, List<String> laneColumns) {
     if (shape.key().isEmpty()) {
       return new RowHashes(
-          ids(shape, laneColumns(shape, laneColumns)), List.of(), ids(shape, shape.names()));
+          ids(shape, laneColumns(shape, laneColumns)),
+          List.of(),
+          ids(shape, shape.names()),
+          List.of());
     }
-    List<String> key = shape.key().stream().map(shape.names()::get).sorted().toList();
+    List<String> key = shape.key().stream().map(shape.names()::get).toList();
+    List<Integer> axis = keyAxis(shape);
     LaneKey own = placement.laneKey();
     return own != null && Set.copyOf(own.columns()).equals(Set.copyOf(key))
-        ? new RowHashes(ids(shape, own.columns()), ids(shape, own.verbatim()), ids(shape, key))
-        : new RowHashes(ids(shape, key), List.of(), ids(shape, key));
+        ? new RowHashes(ids(shape, own.columns()), ids(shape, own.verbatim()), axis, List.of())
+        : new RowHashes(axis, List.of(), axis, List.of());
+  }
+
+  static List<Integer> keyAxis(Shape shape) {
+    return ids(shape, shape.key().stream().map(shape.names()::get).sorted().toList());
   }
 
   /** For a table with no key: the recorded ones for as long as it has them all. */
@@ -39,14 +57,16 @@ public record RowHashes(List<Integer> lane, List<Integer> verbatim, List<Integer
   }
 
   RowHasher hasher(Shape shape) {
-    return new RowHasher(cells(shape, axis, List.of()), cells(shape, lane, verbatim));
+    return new RowHasher(
+        cells(shape, axis, List.of(), List.of()), cells(shape, lane, verbatim, spellings));
   }
 
-  private static RowHasher.Cells cells(Shape shape, List<Integer> ids, List<Integer> verbatim) {
+  private static RowHasher.Cells cells(
+      Shape shape, List<Integer> ids, List<Integer> verbatim, List<Spelling> spellings) {
     List<Integer> places = places(shape, ids);
     return shape.key().isEmpty()
         ? RowHasher.Cells.ofImage(places, shape.columns().size())
-        : RowHasher.Cells.ofKey(places, Set.copyOf(places(shape, verbatim)));
+        : RowHasher.Cells.ofKey(places, Set.copyOf(places(shape, verbatim)), spellings);
   }
 
   private static List<Integer> places(Shape shape, List<Integer> ids) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaving what becomes of the rows of the latest of those, while it may still have lanes
  * @param tombstone where the name's next lanes go on from
  * @param questions those that lost histories have raised, one for each placement
+ * @param dealing null until the table has had a key and several lanes in this debezium topic
  */
 public record TableRecord(
     int version,
@@ -35,7 +36,8 @@ public record TableRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Leaving leaving,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone tombstone,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Question> questions) {
+        List<Question> questions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Dealing dealing) {
 
   /**
    * An operator must say whether a placement's kept rows stay. Its checkpoint has that too, but can
@@ -89,7 +91,8 @@ public record TableRecord(
         List.of(),
         null,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   public TableName name() {
@@ -166,7 +169,8 @@ public record TableRecord(
         reopens ? earlierAnd(asked) : earlier,
         reopens ? Leaving.KEEP : leaving,
         tombstone,
-        all);
+        all,
+        dealing);
   }
 
   private List<Placement> earlierAnd(Placement last) {
@@ -178,14 +182,15 @@ public record TableRecord(
   public TableRecord withVersion(int other) {
     return new TableRecord(
         other, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions);
+        questions, dealing);
   }
 
   public TableRecord withTopic(String topic) {
     Placement other = placement.withTopic(topic);
     Tombstone dead = tombstone == null ? null : tombstone.in(other);
     return new TableRecord(
-        version, other, relations, parents, first, admission, earlier, leaving, dead, questions);
+        version, other, relations, parents, first, admission, earlier, leaving, dead, questions,
+        dealing);
   }
 
   public TableRecord withRelation(long relation) {
@@ -195,13 +200,19 @@ public record TableRecord(
   public TableRecord withParents(List<TableName> latest) {
     return new TableRecord(
         version, placement, relations, latest, first, admission, earlier, leaving, tombstone,
-        questions);
+        questions, dealing);
   }
 
   public TableRecord with(@Nullable Admission latest) {
     return new TableRecord(
         version, placement, relations, parents, first, latest, earlier, leaving, tombstone,
-        questions);
+        questions, dealing);
+  }
+
+  public TableRecord withDealing(Dealing latest) {
+    return new TableRecord(
+        version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
+        questions, latest);
   }
 
   /** For a start with this capture. */
@@ -242,7 +253,8 @@ public record TableRecord(
         earlier,
         leaving,
         (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead),
-        left.isEmpty() ? List.of() : questions);
+        left.isEmpty() ? List.of() : questions,
+        dealing);
   }
 
   /**
@@ -261,7 +273,8 @@ public record TableRecord(
         earlierAnd(placement),
         rows,
         Tombstone.base(next, seqBase),
-        questions);
+        questions,
+        next.topic().equals(placement.topic()) ? dealing : null);
   }
 
   /** The lanes of the placement that it left are gone. */
@@ -276,12 +289,13 @@ public record TableRecord(
         earlier,
         null,
         tombstone,
-        questionOf(placement).stream().toList());
+        questionOf(placement).stream().toList(),
+        dealing);
   }
 
   private TableRecord with(List<Long> others) {
     return new TableRecord(
         version, placement, others, parents, first, admission, earlier, leaving, tombstone,
-        questions);
+        questions, dealing);
   }
 }

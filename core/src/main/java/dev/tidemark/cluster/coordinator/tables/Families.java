@@ -11,6 +11,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Description;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class Families {
   /** Topics whose leaves have rows on different shards. Only an upgrade brings those. */
   private final Set<String> scattered = new HashSet<>();
 
+  /** The tables whose keys no longer fit their topics, each with what its operator is told. */
+  private final Map<Placement.Id, String> outgrown = new HashMap<>();
+
   /** The sections that would put a table which is no partition into a family's topic. */
   private final Set<Reservation> reserved = new HashSet<>();
 
@@ -58,6 +62,7 @@ public final class Families {
     for (TableRecord record : records) {
       record.earlier().forEach(this::offer);
       offer(record.placement());
+      Dealings.objection(record).ifPresent(why -> outgrown.put(record.placement().id(), why));
     }
   }
 
@@ -165,7 +170,7 @@ public final class Families {
     if (!(description instanceof Description.Usable(Shape shape))) {
       return description;
     }
-    return misfit(table.placement())
+    return misfitOfTopic(table.placement())
         .filter(_ -> !shape.key().isEmpty())
         .or(() -> takenTopic(table.placement(), table.record().parents()))
         .<Description>map(reason -> new Description.Refused(table.name(), reason))
@@ -201,6 +206,10 @@ public final class Families {
    * can be had across Kafka partitions, so such a table may move to another topic.
    */
   public Optional<String> misfit(Placement table) {
+    return misfitOfTopic(table).or(() -> Optional.ofNullable(outgrown.get(table.id())));
+  }
+
+  private Optional<String> misfitOfTopic(Placement table) {
     if (table.family() && scattered.contains(table.topic())) {
       return Optional.of(
           "the partitions in %s lie in different Kafka partitions, so a sink that goes by key could lose a row that passes between them; set another topic for their table, and have its consumers read that"

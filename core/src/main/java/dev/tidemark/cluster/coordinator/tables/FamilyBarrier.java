@@ -31,7 +31,10 @@ import java.util.stream.Stream;
  *       log, so the new leaf waits until it has been current at a later position.
  * </ul>
  *
- * A leaf that has been admitted under its present bounds waits for no failed one. After a loss,
+ * A plain table in the topic can hold any key, as one does in which a leaf's rows were prepared. So
+ * its departure counts like a leaf's.
+ *
+ * <p>A leaf that has been admitted under its present bounds waits for no failed one. After a loss,
  * each leaf first deletes the keys that the topic shows of it, and none is copied until all have. A
  * kept leaf brings its copy with it, so the merger freezes that one while the next deletes. Bounds
  * are not compared, so a new leaf waits for all that have departed. An instance serves one look.
@@ -57,6 +60,7 @@ final class FamilyBarrier {
   private static final long REST_MILLIS = 300;
 
   private final Placements placements;
+  private final Families families;
   private final Departures departures;
   private final ProgressView progress;
   private final Sightings sightings;
@@ -67,11 +71,13 @@ final class FamilyBarrier {
 
   FamilyBarrier(
       Placements placements,
+      Families families,
       Departures departures,
       ProgressView progress,
       Sightings sightings,
       CatalogSight sight) {
     this.placements = placements;
+    this.families = families;
     this.departures = departures;
     this.progress = progress;
     this.sightings = sightings;
@@ -121,17 +127,14 @@ final class FamilyBarrier {
         family.shards().stream()
             .flatMap(shard -> progress.shard(shard).stream())
             .flatMap(report -> report.lanes().stream())
-            .filter(lane -> lane.placement().family())
             .filter(lane -> lane.placement().topic().equals(family.topic()))
             .toList();
     List<LaneProgress> owing = lanes.stream().filter(Departures::mayDelete).toList();
 
     return new Debts(
-        sight.isBehind(lanes)
-            || owing.stream().anyMatch(lane -> !departures.stays(lane.placement())),
+        sight.isBehind(lanes) || owing.stream().anyMatch(lane -> leaves(lane.placement())),
         owing.stream()
-            .anyMatch(
-                lane -> lane.state() != TableState.FAILED && !departures.stays(lane.placement())),
+            .anyMatch(lane -> lane.state() != TableState.FAILED && leaves(lane.placement())),
         names(
                 owing.stream()
                     .filter(lane -> lags(lane) && departures.isCatchAll(lane.placement().table())))
@@ -139,6 +142,10 @@ final class FamilyBarrier {
         names(owing.stream().filter(LaneProgress::owesOldKeys)).collect(toSet()),
         names(owing.stream().filter(lane -> lane.owesOldKeys() && lane.state().hasCopy()))
             .collect(toSet()));
+  }
+
+  private boolean leaves(Placement table) {
+    return !departures.stays(table) || (table.parents().isEmpty() && families.shutsOut(table));
   }
 
   private static Stream<TableName> names(Stream<LaneProgress> lanes) {

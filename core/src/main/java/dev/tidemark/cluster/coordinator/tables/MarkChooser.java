@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Settings;
@@ -121,7 +122,15 @@ final class MarkChooser {
     } catch (TableException e) {
       return refuse(table, String.valueOf(e.getMessage()));
     }
-    RowHashes hashes = RowHashes.choose(shape, table.placement(), table.record().laneColumns());
+    Dealing dealing =
+        Dealings.applyTo(config, table.placement(), shape) ? table.record().dealing() : null;
+    if (dealing != null && dealing.outgrown()) {
+      return refuse(table, Dealings.objection(table.record()).orElseThrow());
+    }
+    RowHashes hashes =
+        dealing == null
+            ? RowHashes.choose(shape, table.placement(), table.record().laneColumns())
+            : dealing.hashes(shape);
     Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
     // Every start has the base, as only a lane knows for certain whether it has started blank.
     Mark start =

@@ -36,7 +36,10 @@ record MovePlanner(
       return Optional.of(families.place(table.name(), List.of(), ownShards(placed)));
     }
     boolean reparented = !table.parents().equals(record.parents());
-    if (!reparented && !placed.family() && placed.laneKey() == null && table.parents().isEmpty()) {
+    if (!reparented
+        && !placed.family()
+        && table.parents().isEmpty()
+        && families.misfit(placed).isEmpty()) {
       return Optional.empty();
     }
     if (config.topics().conflict(placed, table.parents()).isPresent()) {

@@ -333,18 +333,21 @@ public final class TableReconciler implements AutoCloseable {
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
 
     Families families = families();
-    FamilyBarrier barrier = new FamilyBarrier(placements, departures, progress, sightings, sight);
-    return batch.stream()
-        .map(table -> {
-          Description description =
-              gateKeeper.review(
-                  table.listing().relation(),
-                  descriptions.getOrDefault(table.name(), new Description.Dropped()));
-          Decision decision =
-              markChooser.choose(table, families.review(table, description), binding, () -> names);
-          return barrier.review(table, decision);
-        })
-        .toList();
+    FamilyBarrier barrier =
+        new FamilyBarrier(placements, families, departures, progress, sightings, sight);
+    return new Dealings(config, placements)
+        .record(batch, descriptions).stream()
+            .map(table -> {
+              Description description =
+                  gateKeeper.review(
+                      table.listing().relation(),
+                      descriptions.getOrDefault(table.name(), new Description.Dropped()));
+              Decision decision =
+                  markChooser.choose(
+                      table, families.review(table, description), binding, () -> names);
+              return barrier.review(table, decision);
+            })
+            .toList();
   }
 
   @Override

@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeWorld implements Session, Protection, Catalog, ProgressView, TableTopics {
   final Map<TableName, Listing> tables = new TreeMap<>();
   final Map<TableName, String> refusals = new HashMap<>();
+  final Map<TableName, Shape> shapes = new HashMap<>();
   final List<TableName> released = new ArrayList<>();
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
   final Set<String> forbiddenTopics = new HashSet<>();
@@ -209,14 +210,16 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
           refusal != null
               ? new Description.Refused(name, refusal)
               : new Description.Usable(
-                  new Shape(
+                  shapes.getOrDefault(
                       name,
-                      relation,
-                      layout,
-                      omitted.isEmpty() ? List.of(id) : List.of(),
-                      omitted.isEmpty() ? List.of(0) : List.of(),
-                      List.of(),
-                      omitted)));
+                      new Shape(
+                          name,
+                          relation,
+                          layout,
+                          omitted.isEmpty() ? List.of(id) : List.of(),
+                          omitted.isEmpty() ? List.of(0) : List.of(),
+                          List.of(),
+                          omitted))));
     }
     return descriptions;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
+import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.merge.merger.ScriptedMerger;
@@ -28,6 +29,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new leaf comes to a topic in which an older one has rows. */
@@ -36,6 +38,33 @@ class FamilyBarrierTest {
   private static final Attachment OLD = new Attachment(100, "a", false, true);
   private static final Attachment REST = new Attachment(100, "a", true, true);
   private static final Attachment NEW = new Attachment(100, "b", false, true);
+
+  private static final Config CONFIG =
+      Config.parse(
+          """
+          name = 'n'
+          kafka.bootstrap = 'k:1'
+          source.url = 'store://s:1'
+          output.format = 'debezium'
+          tables.'public.orders_*'.topic = 'n.orders'
+          tables.'public.guest'.topic = 'n.orders'
+          """);
+
+  /** The list has the relation 7 while the plain table is still there. */
+  @ParameterizedTest
+  @CsvSource({
+    "orders_load, 7, false",
+    "orders_load, 9, false",
+    "guest, 9, false",
+    "guest, 7, true"
+  })
+  void itWaitsForAPlainTableThatIsToLeaveTheTopic(String name, long listed, boolean starts) {
+    Placement plain = new Placement(new TableName("public", name), "n.orders", true, List.of(0));
+    Capture table = Samples.capture(plain, Format.DEBEZIUM);
+
+    assertThat(starts(table, List.of(), Attachment.NONE, TableState.LIVE, 3, NEW, listed))
+        .isEqualTo(starts);
+  }
 
   @Test
   void itStartsBesideASibling() {
@@ -87,7 +116,7 @@ class FamilyBarrierTest {
   @ValueSource(booleans = {true, false})
   void onlyADropThatTheLogLacksExposesAKeptCatchAll(boolean logged, @TempDir Path spills) {
     Settings kept =
-        new Settings(Format.DEBEZIUM, false, false, false, false, false, true, "n", false);
+        new Settings(Format.DEBEZIUM, false, false, false, false, false, true, "n", false, false);
     Capture gone = new Capture(leaf("gone").shape(), leaf("gone").placement(), kept, List.of());
     Capture rest = leaf("rest").keepingOnDrop();
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
@@ -134,15 +163,26 @@ class FamilyBarrierTest {
       TableState state,
       long rows,
       Attachment attachment) {
-    Capture older = leaf("older");
-    Capture newer = leaf("newer");
+    return starts(leaf("older"), List.of(rootOfOlder), ofOlder, state, rows, attachment, 7);
+  }
+
+  private static boolean starts(
+      Capture older,
+      List<TableName> parentsOfOlder,
+      Attachment ofOlder,
+      TableState state,
+      long rows,
+      Attachment attachment,
+      long listedRelation) {
+    Capture newer = leaf("orders_1");
     TableRecord record = TableRecord.of(newer.placement(), false).withRelation(8);
     FakeWorld world = new FakeWorld();
     world.reports = true;
     world.write(List.of(admitted(older, ofOlder), record.withVersion(1)));
     LaneProgress live = FakeWorld.lane(older, 0, TableState.LIVE, 1);
     world.lanes.put(older.name(), List.of(FakeWorld.with(live, state, rows, 0)));
-    Listing stayer = new Listing(older.name(), 7, 1, 1, 0, false, List.of(rootOfOlder), ofOlder);
+    Listing stayer =
+        new Listing(older.name(), listedRelation, 1, 1, 0, false, parentsOfOlder, ofOlder);
     Listing comer = new Listing(newer.name(), 8, 1, 1, 0, false, List.of(ROOT), attachment);
 
     Placements placements = new Placements(world, 1);
@@ -153,7 +193,9 @@ class FamilyBarrierTest {
     sightings.mark();
     world.merge();
     Decision start = new Decision(newer.placement(), Fixtures.start(newer, 1, 0, false, 0, 0), 0);
-    return new FamilyBarrier(placements, departures, world, sightings, new CatalogSight(world))
+    Families families = new Families(CONFIG, 1, placements.records());
+    return new FamilyBarrier(
+            placements, families, departures, world, sightings, new CatalogSight(world))
         .review(new PendingTable(comer, record, List.of(), RequiredAction.START), start)
         .equals(start);
   }

@@ -1,0 +1,176 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Session.Listing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The key of a debezium table with four lanes changes. A key is written as "id name type, …". */
+class DealingsTest {
+  private static final int LANES = 4;
+  private static final int LOOKS = 5;
+  private static final TableName TABLE = new TableName("public", "t");
+  private static final String NARROW = "1 id integer";
+  private static final String WIDE = "1 id integer, 2 depot integer";
+
+  private final FakeWorld world = new FakeWorld();
+  private TableReconciler reconciler = coordinator("");
+  private long nowMillis;
+
+  /** In a row, # stands for each of many numbers. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 id integer                     | #                    | 1 id integer, 2 depot integer    | #,7
+          1 a integer, 2 b integer         | #,7                  | 1 z integer, 2 b integer         | #,7
+          1 id integer                     | #                    | 5 id numeric(9)                  | #.00
+          1 at timestamp without time zone | #-01-02 03:04:05.6   | 1 at timestamp with time zone    | #-01-02 03:04:05.6+00
+          1 at timestamp(0) with time zone | #-01-02 03:04:05+00  | 1 at timestamp without time zone | #-01-02 03:04:05
+          1 at date                        | #-01-02 BC           | 1 at timestamp with time zone    | #-01-02 00:00:00+00 BC
+          1 at timestamp without time zone | #-01-02 00:00:00     | 1 at date                        | #-01-02
+          """)
+  void rowsKeepTheirLanes(String key, String row, String nextKey, String nextRow) {
+    List<Integer> before = lanes(define(key), row);
+
+    assertThat(before).contains(0, 1, 2, 3);
+    assertThat(lanes(define(nextKey), nextRow)).isEqualTo(before);
+  }
+
+  @Test
+  void alsoIfTheTableHasNoKeyInBetween() {
+    List<Integer> before = lanes(define(NARROW), "#");
+    define(new Listing(TABLE, 7, 1, 1, 0), NARROW, 0);
+
+    assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
+  }
+
+  @Test
+  void alsoInATableThatAnEarlierReleaseBegan() {
+    List<Integer> before = lanes(define(NARROW), "#");
+    TableRecord record = world.tables().get(TABLE);
+    world.write(List.of(record.withDealing(null).withVersion(record.version() + 1)));
+    reconciler = coordinator("");
+
+    assertThat(settle()).isEmpty();
+    assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
+  }
+
+  @Test
+  void aNewLeafDealsItsKeysOutAsItsSiblingsDo() {
+    reconciler = coordinator("output.topic = 'n.{root}'");
+    List<Integer> before = lanes(define(leaf("one", 7), NARROW, 1), "#");
+
+    assertThat(lanes(define(leaf("two", 8), WIDE, 2), "#,7")).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {WIDE + "|" + NARROW, NARROW + "| 2 code text", "1 sum money | 1 sum numeric"})
+  void aKeyThatWouldMoveThemStopsTheTableUntilItIsRestored(String key, String nextKey) {
+    define(key);
+
+    assertThat(define(nextKey))
+        .isInstanceOfSatisfying(
+            Mark.Refuse.class, mark -> assertThat(mark.reason()).contains("another topic"));
+    assertThat(define(key)).isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void orUntilItHasAnotherTopic() {
+    define(WIDE);
+    define(NARROW);
+    reconciler = coordinator("tables.'public.*'.topic = 'next.{table}'");
+    settle();
+
+    TableRecord moved = world.tables().get(TABLE);
+    assertThat(moved.placement().topic()).isEqualTo("next.t");
+    assertThat(Dealings.objection(moved)).isEmpty();
+  }
+
+  @Test
+  void inAFormatWithTruncatesAnyKeyGoes() {
+    reconciler = coordinator("tables.'public.*'.format = 'json'");
+    define(WIDE);
+
+    assertThat(define(NARROW)).isInstanceOf(Mark.Start.class);
+  }
+
+  private static Listing leaf(String name, long relation) {
+    Attachment attached = new Attachment(100, name, false, true);
+    return new Listing(
+        new TableName("public", name), relation, 1, 1, 0, false, List.of(TABLE), attached);
+  }
+
+  private Mark define(String key) {
+    return define(new Listing(TABLE, 7, 1, 1, 0), key, key.split(",", -1).length);
+  }
+
+  /** Gives the table this definition, and returns the mark that follows. */
+  private Mark define(Listing table, String definition, int keyColumns) {
+    List<Column> columns = new ArrayList<>();
+    for (String column : definition.split(", ", -1)) {
+      String[] words = column.split(" ", 3);
+      columns.add(Samples.column(words[1], words[2]).withId(Integer.parseInt(words[0])));
+    }
+    List<Integer> key = IntStream.range(0, keyColumns).boxed().toList();
+    Shape shape =
+        new Shape(table.name(), table.relation(), definition.hashCode(), columns, key, List.of());
+    world.tables.put(table.name(), table);
+    world.shapes.put(table.name(), shape.withAttachment(table.attachment()));
+    world.lanes.computeIfPresent(
+        table.name(),
+        (_, lanes) ->
+            lanes.stream().map(lane -> FakeWorld.with(lane, TableState.PENDING, 5, 0)).toList());
+    return IntStream.range(0, LOOKS)
+        .mapToObj(_ -> look())
+        .flatMap(List::stream)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<Integer> lanes(Mark start, String row) {
+    return IntStream.range(2000, 2050)
+        .mapToObj(number -> Samples.image(row.replace("#", "" + number).split(",", -1)))
+        .map(image -> ((Mark.Start) start).capture().hasher().lane(image, LANES))
+        .toList();
+  }
+
+  private List<Mark.ForTable> settle() {
+    return IntStream.range(0, LOOKS).mapToObj(_ -> look()).flatMap(List::stream).toList();
+  }
+
+  private List<Mark.ForTable> look() {
+    reconciler.step(nowMillis += 5000);
+    world.heartbeat();
+    return world.merge();
+  }
+
+  private TableReconciler coordinator(String more) {
+    String config =
+        """
+        name = 'n'
+        kafka.bootstrap = 'k:1'
+        source.url = 'store://s:1'
+        output.format = 'debezium'
+        tables.'public.*'.partitions = 4
+        """;
+    return new TableReconciler(world, Config.parse(config + more), LANES, world, world, world);
+  }
+}
