@@ -117,6 +117,15 @@ public final class SchemaJson {
             .anyMatch(lane -> lane.state() == TableState.RETIRED));
   }
 
+  /** Where in its table's topic a record begins to hold. */
+  public record Place(String topic, int partition, long seq) {}
+
+  public static Place place(Slice value) {
+    JsonNode json = JsonMapper.shared().readTree(value.toArray());
+    return new Place(
+        json.path("topic").asString(), json.path("partition").asInt(), json.path("seq").asLong());
+  }
+
   /** The higher of the two seqs from which a record holds. */
   public static long seq(Slice value) {
     JsonNode json = JsonMapper.shared().readTree(value.toArray());

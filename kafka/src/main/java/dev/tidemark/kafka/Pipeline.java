@@ -37,7 +37,6 @@ import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.kafka.topics.WrittenTopics;
 import dev.tidemark.merge.shard.ShardLog;
-import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -151,15 +150,8 @@ public final class Pipeline implements Remains, AutoCloseable {
     return latest;
   }
 
-  /** Of every lane that was forgotten, or has lost its history. */
-  public List<LaneProgress> lastReports() {
-    List<LaneProgress> lanes = new ArrayList<>();
-    readSchemas(
-        value -> SchemaJson.lastReport(value).ifPresent(last -> lanes.addAll(last.lanes())));
-    return lanes;
-  }
-
-  private void readSchemas(Consumer<Slice> visitor) {
+  /** Visits the values in the schemas topic, each shard's in order. */
+  public void readSchemas(Consumer<Slice> visitor) {
     for (int shard = 0; shard < shards(); shard++) {
       reads.stable(
           names.partition(Topic.SCHEMAS, shard),

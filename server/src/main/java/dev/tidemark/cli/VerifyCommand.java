@@ -12,6 +12,7 @@ import dev.tidemark.verify.BlobAudit;
 import dev.tidemark.verify.CapShare;
 import dev.tidemark.verify.Finding;
 import dev.tidemark.verify.SinkAudit;
+import dev.tidemark.verify.TopicHistory;
 import dev.tidemark.verify.Verifier;
 import java.util.HashSet;
 import java.util.List;
@@ -61,24 +62,7 @@ final class VerifyCommand implements Callable<Integer> {
               ? verifier.verifyAll(config::includes)
               : verifier.verify(control.tables(request.tables()));
       findings = blobs.amend(findings, pipeline.blobs()::missing);
-      Set<List<String>> kept = new HashSet<>();
-      for (LaneProgress last : pipeline.lastReports()) {
-        Placement table = last.placement();
-        boolean stands =
-            last.state() == TableState.RETIRED && last.error() == null && last.digest().rows() > 0;
-        if (stands
-            || last.keepsOnDrop()
-            || config.keepsOnDrop(table.table(), table.parents(), List.of())) {
-          kept.add(List.of(table.table().toString(), table.topic()));
-        }
-      }
-      findings =
-          new SinkAudit(
-                  access,
-                  pipeline.shards(),
-                  (table, topic) -> kept.contains(List.of(table, topic)),
-                  budgetBytes)
-              .amend(findings);
+      findings = sinkAudit(config, pipeline, budgetBytes).amend(findings);
     }
     long exact = 0;
     long rows = 0;
@@ -108,6 +92,31 @@ final class VerifyCommand implements Callable<Integer> {
             + Units.count(rows, "row")
             + ".");
     return exact == findings.size() ? 0 : 1;
+  }
+
+  private static SinkAudit sinkAudit(Config config, Pipeline pipeline, long budgetBytes) {
+    TopicHistory history = new TopicHistory();
+    pipeline.readSchemas(history::accept);
+    Set<List<String>> kept = new HashSet<>();
+    for (LaneProgress last : history.lastReports().toList()) {
+      Placement table = last.placement();
+      boolean stands =
+          last.state() == TableState.RETIRED && last.error() == null && last.digest().rows() > 0;
+      if (stands
+          || last.keepsOnDrop()
+          || config.keepsOnDrop(table.table(), table.parents(), List.of())) {
+        kept.add(List.of(table.table().toString(), table.topic()));
+      }
+    }
+    int shards = pipeline.shards();
+    return new SinkAudit(
+        new SinkAudit.Access(
+            () -> pipeline.progress().allLanes(shards),
+            pipeline.topicReader(),
+            history,
+            (table, topic) -> kept.contains(List.of(table, topic)),
+            budgetBytes,
+            config.node().spillDirectory()));
   }
 
   private void print(Finding.Differs table) {

@@ -1,111 +1,93 @@
 package dev.tidemark.verify;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.output.encoding.SinkReplay;
+import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.debezium.DebeziumCodec;
+import dev.tidemark.verify.TopicHistory.Track;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Has the debezium topics of exact tables {@linkplain SinkReplay replayed}, where they hold more
- * than one table's only copy. The reports are read before and after, so a table that changes
- * meanwhile is not judged.
- *
- * @param keeps whether the rows that a table has left in a topic are meant to stay
+ * Finds what a stock consumer has wrong of debezium tables whose present copies are exact. It knows
+ * nothing of {@code first_seq}, so a topic is {@linkplain TopicAudit read again} if it holds more
+ * than one table's only copy.
  */
-public record SinkAudit(
-    Verifier.Access access, int shards, BiPredicate<String, String> keeps, long budgetBytes) {
+public record SinkAudit(Access access) {
+  private static final String ROUNDED =
+      "its Kafka keys give a decimal no precision, so a JDBC sink that made its own table rounds them to tens; give that column the source's type in the sink, remove this table's rows there, and run tidemark resnapshot --fresh";
+
+  /**
+   * All that it needs from outside.
+   *
+   * @param lanes all that are reported at the time of the call
+   * @param keeps whether the rows that a table has left in a topic are meant to stay
+   */
+  public record Access(
+      Supplier<Stream<LaneProgress>> lanes,
+      TopicReader topics,
+      TopicHistory history,
+      BiPredicate<String, String> keeps,
+      long budgetBytes,
+      Path spillDirectory) {}
+
   public List<Finding> amend(List<Finding> findings) {
-    Map<TableName, List<LaneProgress>> suspects =
+    Set<TableName> exact =
+        findings.stream()
+            .filter(Finding.Exact.class::isInstance)
+            .map(Finding::table)
+            .collect(toSet());
+    List<LaneProgress> lanes =
         access
-            .progress()
-            .allLanes(shards)
+            .lanes()
+            .get()
             .filter(lane -> lane.settings() != null && !lane.settings().format().hasTruncate())
-            .filter(lane -> lane.placement().family() || lane.firstSeq() > 1)
-            .collect(groupingBy(lane -> lane.placement().table()));
-    Map<List<?>, List<String>> judged = new HashMap<>();
+            .filter(lane -> exact.contains(lane.placement().table()))
+            .toList();
+    Set<TableName> rounded = tables(lanes, this::hasRoundedKeys);
+    Set<TableName> suspects =
+        tables(lanes, lane -> lane.placement().family() || lane.firstSeq() > 1);
+    Map<String, List<String>> flaws = new HashMap<>();
+    rounded.forEach(table -> flaws.put(table.toString(), new ArrayList<>(List.of(ROUNDED))));
+    lanes.stream()
+        .filter(lane -> suspects.contains(lane.placement().table()))
+        .collect(groupingBy(lane -> lane.placement().topic()))
+        .values()
+        .stream()
+        .flatMap(ofTopic -> new TopicAudit(access, ofTopic).flaws().entrySet().stream())
+        .forEach(found ->
+            flaws.computeIfAbsent(found.getKey(), _ -> new ArrayList<>()).addAll(found.getValue()));
     return findings.stream()
         .map(finding -> {
-          List<String> flaws =
-              suspects.getOrDefault(finding.table(), List.of()).stream()
-                  .filter(_ -> finding instanceof Finding.Exact)
-                  .flatMap(
-                      lane -> judged.computeIfAbsent(partitionOf(lane), _ -> flaws(lane)).stream())
-                  .toList();
-          return flaws.isEmpty()
-              ? finding
-              : new Finding.Differs(finding.table(), 0, 0, List.of(), flaws);
+          List<String> own = flaws.getOrDefault(finding.table().toString(), List.of());
+          return finding instanceof Finding.Exact && !own.isEmpty()
+              ? new Finding.Differs(finding.table(), 0, 0, List.of(), own)
+              : finding;
         })
         .toList();
   }
 
-  private List<String> flaws(LaneProgress lane) {
-    Placement table = lane.placement();
-    Map<String, List<LaneProgress>> before = lanesBeside(lane);
-    try (SinkReplay replay = new SinkReplay(budgetBytes, access.spillDirectory())) {
-      access
-          .topics()
-          .read(
-              table,
-              lane.lane(),
-              0,
-              record -> {
-                replay.accept(record);
-                return true;
-              });
-      return replay.flaws(new Reported(table, before, lanesBeside(lane), keeps)).stream()
-          .map(flaw -> "a sink that reads %s by key %s".formatted(table.topic(), flaw.sentence()))
-          .toList();
-    }
+  private boolean hasRoundedKeys(LaneProgress lane) {
+    return access
+        .history()
+        .shapeAt(Track.of(lane), Long.MAX_VALUE)
+        .filter(shape -> DebeziumCodec.lacksKeyPrecision(shape, requireNonNull(lane.settings())))
+        .isPresent();
   }
 
-  private Map<String, List<LaneProgress>> lanesBeside(LaneProgress lane) {
-    return access.progress().shard(lane.placement().shards().get(lane.lane())).stream()
-        .flatMap(report -> report.lanes().stream())
-        .filter(other -> partitionOf(other).equals(partitionOf(lane)))
-        .collect(groupingBy(other -> other.placement().table().toString()));
-  }
-
-  private static List<?> partitionOf(LaneProgress lane) {
-    return List.of(lane.placement().topic(), lane.placement().partition(lane.lane()));
-  }
-
-  private record Reported(
-      Placement audited,
-      Map<String, List<LaneProgress>> before,
-      Map<String, List<LaneProgress>> after,
-      BiPredicate<String, String> keeps)
-      implements SinkReplay.Tables {
-    @Override
-    public boolean isLeaf(String table) {
-      return audited.family() && lanes(table).allMatch(lane -> lane.placement().family());
-    }
-
-    @Override
-    public boolean isCurrent(String table, long seq) {
-      List<LaneProgress> both = lanes(table).toList();
-      return both.size() == 2
-          && both.getFirst().generation() == both.getLast().generation()
-          && both.stream()
-              .allMatch(lane -> lane.state() == TableState.LIVE && seq >= lane.firstSeq());
-    }
-
-    @Override
-    public boolean mayStand(String table, long seq) {
-      return lanes(table)
-              .anyMatch(lane -> seq >= lane.firstSeq() || lane.disowned() || lane.keepsOnDrop())
-          || keeps.test(table, audited.topic());
-    }
-
-    private Stream<LaneProgress> lanes(String table) {
-      return Stream.of(before, after).flatMap(all -> all.getOrDefault(table, List.of()).stream());
-    }
+  private static Set<TableName> tables(List<LaneProgress> lanes, Predicate<LaneProgress> chosen) {
+    return lanes.stream().filter(chosen).map(lane -> lane.placement().table()).collect(toSet());
   }
 }

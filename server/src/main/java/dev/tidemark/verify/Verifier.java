@@ -131,19 +131,29 @@ public final class Verifier {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     for (Open table : List.copyOf(open.values())) {
       List<LaneProgress> lanes = follow(table);
-      while (!isLive(table, lanes) && !hasStopped(lanes) && System.nanoTime() < deadlineNanos) {
+      while (!isLive(table, lanes)
+          && !hasStopped(lanes)
+          && !isForgotten(table, lanes)
+          && System.nanoTime() < deadlineNanos) {
         LockSupport.parkNanos(NAP.toNanos());
         lanes = follow(table);
       }
-      if (failure(lanes).isEmpty()
-          && lanes.stream()
-              .anyMatch(lane -> lane.state() == TableState.RETIRED && !lane.leavesRows())) {
+      if (isForgotten(table, lanes)
+          || (failure(lanes).isEmpty()
+              && lanes.stream()
+                  .anyMatch(lane -> lane.state() == TableState.RETIRED && !lane.leavesRows()))) {
         // It was dropped, and would not have been chosen a moment later.
         open.remove(table.placement.table());
       } else if (!isLive(table, lanes)) {
         conclude(new Finding.Unverified(table.placement.table(), whyNotLive(lanes)));
       }
     }
+  }
+
+  private boolean isForgotten(Open table, List<LaneProgress> lanes) {
+    return lanes.isEmpty()
+        && access.control().tables(List.of()).stream()
+            .noneMatch(other -> other.table().equals(table.placement.table()));
   }
 
   /** Its lanes, which are others once it has moved. */

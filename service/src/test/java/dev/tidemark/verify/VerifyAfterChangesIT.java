@@ -2,11 +2,16 @@ package dev.tidemark.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.control.Control;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -114,6 +119,33 @@ class VerifyAfterChangesIT {
 
       assertThat(rig.run("verify").out())
           .contains("partition 2 of rig.public.t has records", "Exact: 0 of 1");
+    }
+  }
+
+  @Test
+  void aTableThatWasChosenAndHasSinceBeenForgottenIsLeftOut() {
+    try (Rig rig = rig()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute(TABLE.formatted("t (id int PRIMARY KEY)", "t"));
+      rig.startNodes();
+      awaitLive(rig);
+      try (Control control = new Control(rig.config())) {
+        ProgressView progress = control.pipeline().progress();
+        List<Placement> chosen = control.tables(List.of());
+        server.execute("DROP TABLE t");
+        rig.watch().await("it is forgotten", () -> progress.lanes(chosen.getFirst()).isEmpty());
+        Verifier.Access access =
+            new Verifier.Access(
+                control,
+                progress,
+                control.pipeline().topicReader(),
+                _ -> false,
+                _ -> List.of(),
+                _ -> {},
+                rig.directory());
+
+        assertThat(new Verifier(access, Duration.ofSeconds(60), 1 << 20).verify(chosen)).isEmpty();
+      }
     }
   }
 
