@@ -14,6 +14,7 @@
   <properties>
     <flink.version>2.2.1</flink.version>
     <debezium.version>3.7.1.Final</debezium.version>
+    <jdbc-sink.version>3.3.1.Final</jdbc-sink.version>
   </properties>
 
   <dependencyManagement>
@@ -127,6 +128,22 @@
 
   <build>
     <plugins>
+      <!-- The sink is a plugin of a Kafka Connect worker, and stays off the tests' class path. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <artifact>io.debezium:debezium-connector-jdbc:${jdbc-sink.version}:tar.gz:plugin</artifact>
+              <outputDirectory>${project.build.directory}/plugins</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
