@@ -8,7 +8,11 @@ import dev.tidemark.store.protocol.Fields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -20,6 +24,7 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -44,6 +49,35 @@ public final class RowStore implements AutoCloseable {
     T run() throws RocksDBException;
   }
 
+  /**
+   * Once a full disk has room again, RocksDB would flush all rows by itself, with no checkpoint. So
+   * a failure in the background is final, and the next start recovers from the log.
+   */
+  private static final class Failures extends AbstractEventListener {
+    private volatile @Nullable String cause;
+
+    Failures() {
+      super(EnabledEventCallback.ON_BACKGROUND_ERROR, EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
+    }
+
+    @Override
+    public void onBackgroundError(BackgroundErrorReason reason, Status error) {
+      cause = error.getCodeString() + ": " + error.getState();
+    }
+
+    @Override
+    public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status error) {
+      return false;
+    }
+
+    void requireNone() throws RocksDBException {
+      if (cause != null) {
+        throw new RocksDBException(cause);
+      }
+    }
+  }
+
+  private final Failures failures = new Failures();
   private final Cache cache = new LRUCache(CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(10);
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -64,6 +98,8 @@ public final class RowStore implements AutoCloseable {
   private RowStore(Path directory, boolean durable) {
     options
         .setCreateIfMissing(true)
+        .setListeners(List.of(failures))
+        .setMaxBgErrorResumeCount(0)
         .setWriteBufferSize(durable ? NEVER_FULL_BYTES : MEMTABLE_BYTES)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(
@@ -122,12 +158,18 @@ public final class RowStore implements AutoCloseable {
   }
 
   public boolean isFlushing() {
-    return call(() -> database.getLongProperty("rocksdb.num-immutable-mem-table")) > 0;
+    return property("rocksdb.num-immutable-mem-table") > 0;
   }
 
   public boolean needsFlush() {
-    return call(() -> database.getLongProperty("rocksdb.cur-size-active-mem-table"))
-        > MEMTABLE_BYTES;
+    return property("rocksdb.cur-size-active-mem-table") > MEMTABLE_BYTES;
+  }
+
+  private long property(String name) {
+    return call(() -> {
+      failures.requireNone();
+      return database.getLongProperty(name);
+    });
   }
 
   /** Stores entries as {@link View#copyEntries} gave them. */
@@ -178,7 +220,8 @@ public final class RowStore implements AutoCloseable {
   /** No other thread may be using the store. */
   @Override
   public void close() {
-    try (cache;
+    try (failures;
+        cache;
         filter;
         writeOptions;
         options) {
