@@ -96,9 +96,11 @@ class DroppedPartitionsIT {
       rig.startNodes();
       rig.run("status", "--wait-live", "150").succeeded();
 
-      // Tombstones are archived by age, and those of one moment by name.
-      createAndDrop(rig, List.of(2, 3, 4));
-      createAndDrop(rig, IntStream.range(1000, 1210).boxed().toList());
+      // Tombstones are archived by age, but for that of a shared topic's first table. The tables
+      // of one drop can be buried in any order, as their shards report one by one.
+      createAndDrop(rig, List.of(2, 3, 4, 1000));
+      createAndDrop(rig, List.of(1005));
+      createAndDrop(rig, IntStream.range(1001, 1210).filter(day -> day != 1005).boxed().toList());
       Programs.await("most are archived", () -> pipeline.catalog().tombstones().size() <= 101);
       assertThat(pipeline.catalog().tombstones().keySet().toString())
           .doesNotContain("day2", "day3", "day4", "day1005");

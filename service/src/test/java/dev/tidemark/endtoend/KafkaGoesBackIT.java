@@ -170,7 +170,7 @@ class KafkaGoesBackIT {
         relayAllSoFar(relay);
         List<Database> crowd = new ArrayList<>();
         try {
-          Database application = takeEveryConnection(crowd);
+          Database application = takeEveryConnection(crowd, relay);
           application.execute(
               "ALTER TABLE public.cards RENAME pan TO pan_old; ALTER TABLE public.cards ADD pan text");
           long renamed = application.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
@@ -186,6 +186,10 @@ class KafkaGoesBackIT {
           }
           assertThat(application.number(REACH)).isLessThan(catalog.reach());
           assertThat(application.number(CONFIRMED)).isLessThan(renamed);
+          crowd.subList(1, crowd.size()).forEach(Database::close);
+          Programs.await(
+              "the server has room again",
+              () -> application.number("SELECT count(*) FROM pg_stat_activity") < crowd.size() / 2);
         } finally {
           crowd.forEach(Database::close);
         }
@@ -231,7 +235,7 @@ class KafkaGoesBackIT {
   }
 
   /** Returns one of them. Waits for backends that are on their way out, as they free a place. */
-  private Database takeEveryConnection(List<Database> crowd) {
+  private Database takeEveryConnection(List<Database> crowd, Relay relay) {
     var url = new PostgresUrl(secrets.server().url());
     crowd.add(Database.openAny(url, "crowd"));
     long places = crowd.getFirst().number("SHOW max_connections");
@@ -240,6 +244,8 @@ class KafkaGoesBackIT {
         () -> {
           try {
             while (crowd.size() < places) {
+              // A relay that is silent for some seconds loses its connection.
+              relay.step(System.currentTimeMillis());
               crowd.add(Database.openAny(url, "crowd"));
             }
           } catch (SourceException e) {

@@ -178,8 +178,9 @@ class StandbyTokenIT {
     TestDatabase.await(() -> session.token().seesAllBelow(end));
     String committed =
         database.query(
-            "SELECT string_agg(txid::text, ',') FROM t WHERE txid >= " + reads.getFirst().from());
-    List<Long> all = List.of(committed.split(",", -1)).stream().map(Long::valueOf).toList();
+            "SELECT coalesce(string_agg(txid::text, chr(10)), '') FROM t WHERE txid >= "
+                + reads.getFirst().from());
+    List<Long> all = committed.lines().map(Long::valueOf).toList();
     return reads.stream()
         .filter(read ->
             !read.rows()
