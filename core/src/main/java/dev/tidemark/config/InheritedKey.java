@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /** A key of the {@code [tables]} sections that a partition also takes from the tables above it. */
 public final class InheritedKey<T> {
@@ -35,6 +36,10 @@ public final class InheritedKey<T> {
     TableName parent = parents.getFirst();
     return own.filter(section -> !new TablePatterns(List.of(section)).matches(parent))
         .or(() -> section(parent, parents.subList(1, parents.size())));
+  }
+
+  void forEach(BiConsumer<String, T> action) {
+    bySection.forEach(action);
   }
 
   Collection<T> values() {

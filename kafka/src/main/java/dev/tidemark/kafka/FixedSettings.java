@@ -3,9 +3,9 @@ package dev.tidemark.kafka;
 import dev.tidemark.cluster.coordinator.tables.Families;
 import dev.tidemark.cluster.coordinator.tables.Widening;
 import dev.tidemark.config.Config;
+import dev.tidemark.config.LayoutDigest;
 import dev.tidemark.config.TopicNaming;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.SourceAdmin.Problem;
@@ -15,13 +15,31 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds where a config asks for another value of something that a pipeline cannot change. */
 public final class FixedSettings {
   private FixedSettings() {}
 
-  /** A node does not start with any of these but the notes, so the running ones go on unharmed. */
+  /**
+   * A node does not start with any of these but the notes, so a bad edit leaves the running ones
+   * unharmed. DDL can bring a table that does not fit too, and that must keep no node from
+   * starting. So all are notes unless the catalog shows an edit.
+   */
   public static List<Problem> conflicts(Config config, Pipeline pipeline) {
+    Set<String> accepted = pipeline.acceptedConfigs();
+    boolean isAccepted = accepted.contains(LayoutDigest.of(config));
+    return Stream.concat(
+            asNotesIf(isAccepted, ofShards(config, pipeline)),
+            asNotesIf(isAccepted || accepted.isEmpty(), ofTables(config, pipeline)))
+        .toList();
+  }
+
+  private static Stream<Problem> asNotesIf(boolean tolerated, List<Problem> problems) {
+    return problems.stream().map(one -> tolerated ? Problem.note(one.cause(), one.remedy()) : one);
+  }
+
+  private static List<Problem> ofShards(Config config, Pipeline pipeline) {
     List<Problem> problems = new ArrayList<>();
     if (config.shardsAreSet() && config.shards() < pipeline.shards()) {
       problems.add(
@@ -42,6 +60,11 @@ public final class FixedSettings {
                     "lower it, or raise shards"));
           }
         });
+    return problems;
+  }
+
+  private static List<Problem> ofTables(Config config, Pipeline pipeline) {
+    List<Problem> problems = new ArrayList<>();
     if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
       return problems;
     }
@@ -127,7 +150,6 @@ public final class FixedSettings {
   }
 
   private static boolean isCaptured(List<LaneProgress> lanes) {
-    return lanes.stream()
-        .anyMatch(lane -> lane.settings() != null && lane.state() != TableState.RETIRED);
+    return lanes.stream().anyMatch(LaneProgress::isCaptured);
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.kafka;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
+import dev.tidemark.config.LayoutDigest;
 import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.follow.journal.Catalog;
@@ -195,6 +196,17 @@ public final class Pipeline implements Remains, AutoCloseable {
   @Override
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** Puts on record that a node starts with this config, unless the catalog is lost. */
+  public void accept(Config config) {
+    if (hasCatalog()) {
+      catalog.addConfig(LayoutDigest.of(config));
+    }
+  }
+
+  Set<String> acceptedConfigs() {
+    return hasCatalog() ? catalog.configs() : Set.of();
   }
 
   /** Empty unless the catalog is there, is whole, and has one. */

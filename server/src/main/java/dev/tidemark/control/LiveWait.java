@@ -151,7 +151,7 @@ public final class LiveWait implements AutoCloseable {
         behind.addFirst(text);
       } else if (placement == null
           || !isSettled(records.get(table.name()), table)
-          || Widening.isAskedFor(config, placement)
+          || awaitsLanes(records.get(table.name()), lanes)
           || lanes.size() < placement.lanes()
           || !lanes.stream().allMatch(lane -> isLive(lane, table))) {
         Failure last = failures.get(table.name());
@@ -170,6 +170,10 @@ public final class LiveWait implements AutoCloseable {
     String more =
         behind.size() > 1 ? " and " + Units.count(behind.size() - 1) + " more are" : " is";
     return Optional.of(new Obstacle(behind.getFirst() + more + " not live", false));
+  }
+
+  private boolean awaitsLanes(@Nullable TableRecord record, List<LaneProgress> lanes) {
+    return record != null && Widening.isDue(config, record, lanes);
   }
 
   /** A table that was gone when the list was made at {@code pos}, and has yet to be retired. */

@@ -71,6 +71,7 @@ final class Preflight {
         throw new ConfigException(conflict.sentence());
       }
     }
+    pipeline.accept(config);
   }
 
   /** The library is unpacked at its first use, which must not be in the middle of a copy. */

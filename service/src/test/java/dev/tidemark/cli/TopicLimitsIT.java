@@ -95,6 +95,58 @@ class TopicLimitsIT extends OnGuardedKafka {
   }
 
   @Test
+  void aNodeStartsWithAnAcceptedConfigThatANewPartitionDoesNotFit() throws Exception {
+    sql("CREATE TABLE scans (year int PRIMARY KEY) PARTITION BY LIST (year)");
+    sql("CREATE TABLE scans_1 PARTITION OF scans FOR VALUES IN (1)");
+    sql("ALTER TABLE scans_1 REPLICA IDENTITY FULL");
+    configure(
+        NODE,
+        "[tables.'public.scans*']",
+        "format = 'debezium'",
+        "topic = '{name}.{root}'",
+        "[tables.'public.scans_2*']",
+        "format = 'debezium'",
+        "partitions = 2");
+    up();
+    operator.ok("status", "--wait-live=60");
+    sql("CREATE TABLE scans_2 PARTITION OF scans FOR VALUES IN (2)");
+    await("scans_2", "live");
+    operator.ok("down");
+
+    sql("INSERT INTO scans VALUES (1), (2)");
+    up();
+
+    operator.ok("status", "--wait-live=60");
+    assertThat(operator.ok("verify")).contains("2 tables, 2 rows");
+    assertThat(operator.ok("check")).contains("scans_2 cannot get more partitions");
+  }
+
+  @Test
+  void andWithAnEarlierOneUnderWhichTablesStayWhereTheyAre() throws Exception {
+    table("people", 10);
+    String first = kafka.config(name, postgres.url(name), NODE);
+    operator.configure(first);
+    up();
+    operator.ok("status", "--wait-live=60");
+    operator.ok("down");
+    operator.configure(
+        first.replace("shards = 2", "shards = 3")
+            + "[tables.'public.later']\ntopic = '{name}.elsewhere'\npartitions = 3");
+    table("later", 10);
+    up();
+    operator.ok("status", "--wait-live=60");
+    operator.ok("down");
+
+    operator.configure(first);
+    up();
+    sql("INSERT INTO later VALUES (0)");
+
+    operator.ok("status", "--wait-live=60");
+    assertThat(operator.ok("verify")).contains("2 tables, 21 rows");
+    assertThat(operator.ok("check")).contains("shards = 3", "changes the topic");
+  }
+
+  @Test
   void theTablesOfAShardThatCannotCommitAreNotCalledLive() throws Exception {
     table("people", 10);
     configure(NODE);

@@ -2,6 +2,7 @@ package dev.tidemark.model.progress;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -280,6 +281,12 @@ public record LaneProgress(
   /** The name that its debezium records give. */
   public Optional<String> sourceName() {
     return Optional.ofNullable(settings).map(Settings::pipeline);
+  }
+
+  /** Whether it has been started, and has not ended since. */
+  @JsonIgnore
+  public boolean isCaptured() {
+    return settings != null && state != TableState.RETIRED;
   }
 
   public boolean keepsOnDrop() {

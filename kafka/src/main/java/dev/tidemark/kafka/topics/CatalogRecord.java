@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot present if the record replaces all before it
  * @param markKey stands if it is the first, or comes with a binding that does
  * @param under if present, the record counts only where this binding is in force
+ * @param configs the {@code LayoutDigest}s of configs with which a node has started
  */
 record CatalogRecord(
     @Nullable Binding binding,
@@ -34,7 +35,9 @@ record CatalogRecord(
     @Nullable Snapshot snapshot,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<GateHistory> gates,
     @Nullable MarkKey markKey,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Binding under) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Binding under,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> configs) {
   private static final int VERSION = StateVersion.PRESENT;
 
   CatalogRecord(
@@ -43,16 +46,27 @@ record CatalogRecord(
       @Nullable Map<String, String> ownedTopics,
       @Nullable Long basis,
       @Nullable Snapshot snapshot) {
-    this(binding, tables, ownedTopics, basis, snapshot, List.of(), null, null);
+    this(binding, tables, ownedTopics, basis, snapshot, List.of(), null, null, List.of());
+  }
+
+  static CatalogRecord ofGates(List<GateHistory> gates) {
+    return new CatalogRecord(null, List.of(), Map.of(), null, null, gates, null, null, List.of());
+  }
+
+  static CatalogRecord ofConfig(String digest) {
+    return new CatalogRecord(
+        null, List.of(), Map.of(), null, null, List.of(), null, null, List.of(digest));
   }
 
   CatalogRecord with(MarkKey key) {
-    return new CatalogRecord(binding, tables, ownedTopics, basis, snapshot, gates, key, under);
+    return new CatalogRecord(
+        binding, tables, ownedTopics, basis, snapshot, gates, key, under, configs);
   }
 
   /** With a change of the binding, on which all of it depends. */
   CatalogRecord between(Binding last, Binding next) {
-    return new CatalogRecord(next, tables, ownedTopics, basis, snapshot, gates, markKey, last);
+    return new CatalogRecord(
+        next, tables, ownedTopics, basis, snapshot, gates, markKey, last, configs);
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class CatalogState {
   private final TableRecords tables = new TableRecords();
   private final Map<String, Uuid> ownedTopics = new HashMap<>();
   private final List<List<TableName>> formerNames = new ArrayList<>();
+  private final Set<String> configs = new TreeSet<>();
 
   final GateHistories gates = new GateHistories();
   private final NameFilter archived;
@@ -61,6 +63,10 @@ final class CatalogState {
     return Map.copyOf(ownedTopics);
   }
 
+  Set<String> configs() {
+    return Set.copyOf(configs);
+  }
+
   boolean isPlaced(TableName name) {
     return tables.of(name) != null;
   }
@@ -88,6 +94,7 @@ final class CatalogState {
     if (record.under() != null && !record.under().equals(binding)) {
       return;
     }
+    configs.addAll(record.configs());
     Binding offered = record.binding();
     boolean binds = offered != null && (binding == null || offered.supersedes(binding));
     if (record.markKey() != null && (markKey == null || binds)) {
@@ -161,7 +168,8 @@ final class CatalogState {
             new CatalogRecord.Snapshot(names.save(), formerNames()),
             gates.gates(),
             markKey,
-            null));
+            null,
+            List.copyOf(configs)));
   }
 
   /** In another history of the source, a relation's id may be that of any other table. */

@@ -168,7 +168,7 @@ public final class KafkaCatalog implements Catalog {
     log.catchUp();
     for (List<GateHistory> some :
         records.stream().gather(Gatherers.windowFixed(GATES_PER_RECORD)).toList()) {
-      log.append(new CatalogRecord(null, List.of(), Map.of(), null, null, some, null, null));
+      log.append(CatalogRecord.ofGates(some));
     }
     return records.stream().allMatch(reader.state().gates::has);
   }
@@ -211,6 +211,17 @@ public final class KafkaCatalog implements Catalog {
   public synchronized void expect(long reach) {
     log.expect(reach);
     log.catchUp();
+  }
+
+  /** The {@code LayoutDigest}s of the configs with which nodes have started. */
+  public synchronized Set<String> configs() {
+    return log.catchUp().configs();
+  }
+
+  public synchronized void addConfig(String digest) {
+    if (!configs().contains(digest)) {
+      log.append(CatalogRecord.ofConfig(digest));
+    }
   }
 
   /** The ids of the topics that the pipeline may have written to; zero where it is not known. */

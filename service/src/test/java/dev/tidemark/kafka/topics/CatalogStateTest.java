@@ -31,7 +31,15 @@ class CatalogStateTest {
   void captureCards() {
     apply(
         new CatalogRecord(
-            binding(1), List.of(CAPTURED), Map.of(), null, null, List.of(PAN), null, null));
+            binding(1),
+            List.of(CAPTURED),
+            Map.of(),
+            null,
+            null,
+            List.of(PAN),
+            null,
+            null,
+            List.of()));
   }
 
   @Test
@@ -59,6 +67,15 @@ class CatalogStateTest {
   }
 
   @Test
+  void acceptedConfigsOutlastAnEpoch() {
+    apply(CatalogRecord.ofConfig("first"));
+    bind(2);
+    apply(CatalogRecord.ofConfig("second"));
+
+    assertThat(state.configs()).containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
   void ofTwoRevisionsOfOneVersionTheFirstStands() {
     GateHistory first = PAN.next(2, PAN.steps(), 0);
     GateHistory second = PAN.next(3, PAN.steps(), 0);
@@ -74,7 +91,7 @@ class CatalogStateTest {
   void aGateThatIsForgottenLeavesNothing() {
     GateHistory gone = PAN.next(1, List.of(), 0);
 
-    apply(new CatalogRecord(null, List.of(), Map.of(), null, null, List.of(gone), null, null));
+    apply(CatalogRecord.ofGates(List.of(gone)));
 
     assertThat(state.gates.gates()).isEmpty();
   }

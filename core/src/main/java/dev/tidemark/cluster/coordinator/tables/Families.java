@@ -102,7 +102,17 @@ public final class Families {
         : meant;
   }
 
-  /** A shared topic has room for one lane in each shard, so the others need further shards. */
+  /** For a table that gets other lanes in the topic that it has. */
+  Placement inTopicOf(Placement placed, List<TableName> parents, List<Integer> chosen) {
+    return withAllLanes(
+        chosen,
+        lanes -> new Placement(placed.table(), placed.topic(), placed.shared(), lanes, parents));
+  }
+
+  /**
+   * Every choice of shards becomes lanes here, one for each. A shared topic has room for one lane
+   * in each shard, so the others get further shards.
+   */
   private Placement withAllLanes(List<Integer> chosen, Function<List<Integer>, Placement> place) {
     Placement placed = place.apply(chosen);
     if (placed.lanes() == chosen.size()) {

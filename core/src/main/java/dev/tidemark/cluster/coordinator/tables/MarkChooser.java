@@ -76,8 +76,10 @@ final class MarkChooser {
       Supplier<List<TableName>> all) {
     Optional<String> conflict =
         config.topics().conflict(table.placement(), table.record().parents());
-    // Another topic can come with more partitions, and nodes get that config one by one.
+    // The config alone neither moves nor stops a table that has begun in its topic. Another topic
+    // can also come with more partitions, and nodes get that config one by one.
     if (conflict.isPresent()
+        && table.lanes().stream().noneMatch(LaneProgress::isCaptured)
         && !Widening.isAskedFor(config, table.placement())
         && !Widening.isUnknownTo(config, table.placement())) {
       return refuse(table, conflict.get());

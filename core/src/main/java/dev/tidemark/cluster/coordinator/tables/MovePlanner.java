@@ -48,10 +48,7 @@ record MovePlanner(
           ? Optional.of(families.place(table.name(), table.parents(), ownShards(placed)))
           : Optional.empty();
     }
-    Placement wanted =
-        families.fit(
-            new Placement(
-                table.name(), placed.topic(), placed.shared(), ownShards(placed), table.parents()));
+    Placement wanted = families.fit(families.inTopicOf(placed, table.parents(), ownShards(placed)));
     boolean rejoins =
         record.admission() == null
             ? !wanted.shards().equals(placed.shards())

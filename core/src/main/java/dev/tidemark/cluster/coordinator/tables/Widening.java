@@ -39,6 +39,13 @@ public final class Widening {
     return config.table(table.table()).partitions() > table.lanes();
   }
 
+  /** Whether it is asked for and can be had. Otherwise the table goes on with its lanes. */
+  public static boolean isDue(Config config, TableRecord table, List<LaneProgress> lanes) {
+    return isAskedFor(config, table.placement())
+        && (config.topics().conflict(table.placement(), table.parents()).isPresent()
+            || needsAnotherTopic(config, table, lanes).isEmpty());
+  }
+
   /**
    * Whether the config may be from before the table was widened, as on a node that is yet to be
    * restarted.
@@ -66,14 +73,13 @@ public final class Widening {
   Optional<Placement> destination(TableRecord record, Listing table) {
     Placement placed = record.placement();
     int wanted = config.table(table.name()).partitions();
-    if (!isAskedFor(config, placed)
+    List<LaneProgress> lanes = progress.lanes(placed);
+    if (!isDue(config, record, lanes)
         || (wanted > shards && (placed.shared() || config.topics().mayShare()))
         || (config.shardsAreSet() && config.shards() > shards)
         || !table.parents().equals(record.parents())) {
       return Optional.empty();
     }
-
-    List<LaneProgress> lanes = progress.lanes(placed);
 
     if (config.topics().conflict(placed, table.parents()).isPresent()) {
       return Optional.of(
@@ -81,16 +87,11 @@ public final class Widening {
     }
 
     // The rows of a table that has stopped are for an operator to decide on.
-    return needsAnotherTopic(config, record, lanes).isPresent()
-            || lanes.stream().filter(lane -> follows(lane, table)).count() < placed.lanes()
+    return lanes.stream().filter(lane -> follows(lane, table)).count() < placed.lanes()
         ? Optional.empty()
         : Optional.of(
-            new Placement(
-                    table.name(),
-                    placed.topic(),
-                    placed.shared(),
-                    extend(placed, lanes, wanted),
-                    table.parents())
+            families
+                .inTopicOf(placed, table.parents(), extend(placed, lanes, wanted))
                 .with(placed.tie()));
   }
 
