@@ -11,3 +11,5 @@
 **Cost.** The store exits at a full disk even if it is idle, and must be started again.
 
 **Test.** `FullDiskTest`, which has one file of the flush lead to `/dev/full`. Its first draft wrote a row after the flush and passed without the fix, as RocksDB refuses that write. The doubling itself needs a commit during the flush, and is shown only by the tester's script.
+
+**A failed attempt.** Learning of the error from the listener's `onBackgroundError`: it never reached Java for a flush with no write-ahead log, and the store hung. It now goes by RocksDB's count of such errors.

@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
@@ -53,31 +52,18 @@ public final class RowStore implements AutoCloseable {
    * Once a full disk has room again, RocksDB would flush all rows by itself, with no checkpoint. So
    * a failure in the background is final, and the next start recovers from the log.
    */
-  private static final class Failures extends AbstractEventListener {
-    private volatile @Nullable String cause;
-
-    Failures() {
-      super(EnabledEventCallback.ON_BACKGROUND_ERROR, EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
-    }
-
-    @Override
-    public void onBackgroundError(BackgroundErrorReason reason, Status error) {
-      cause = error.getCodeString() + ": " + error.getState();
+  private static final class NoRecovery extends AbstractEventListener {
+    NoRecovery() {
+      super(EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
     }
 
     @Override
     public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status error) {
       return false;
     }
-
-    void requireNone() throws RocksDBException {
-      if (cause != null) {
-        throw new RocksDBException(cause);
-      }
-    }
   }
 
-  private final Failures failures = new Failures();
+  private final NoRecovery noRecovery = new NoRecovery();
   private final Cache cache = new LRUCache(CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(10);
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -98,7 +84,7 @@ public final class RowStore implements AutoCloseable {
   private RowStore(Path directory, boolean durable) {
     options
         .setCreateIfMissing(true)
-        .setListeners(List.of(failures))
+        .setListeners(List.of(noRecovery))
         .setMaxBgErrorResumeCount(0)
         .setWriteBufferSize(durable ? NEVER_FULL_BYTES : MEMTABLE_BYTES)
         .setMemtableWholeKeyFiltering(true)
@@ -167,7 +153,10 @@ public final class RowStore implements AutoCloseable {
 
   private long property(String name) {
     return call(() -> {
-      failures.requireNone();
+      if (database.getLongProperty("rocksdb.background-errors") > 0) {
+        throw new RocksDBException(
+            "they could not be written, as on a full disk; see " + database.getName() + "/LOG");
+      }
       return database.getLongProperty(name);
     });
   }
@@ -220,7 +209,7 @@ public final class RowStore implements AutoCloseable {
   /** No other thread may be using the store. */
   @Override
   public void close() {
-    try (failures;
+    try (noRecovery;
         cache;
         filter;
         writeOptions;

@@ -35,7 +35,9 @@ class FullDiskTest {
                 }
               })
           .isInstanceOf(UncheckedIOException.class)
-          .hasMessageContaining("No space left");
+          .hasMessageContaining("could not be written");
+      // RocksDB's own recovery would have flushed by then.
+      Thread.sleep(2000);
     }
 
     try (RowStore rows = RowStore.open(folder, true)) {
