@@ -80,9 +80,7 @@ class CatalogStateTest {
     GateHistory first = PAN.next(2, PAN.steps(), 0);
     GateHistory second = PAN.next(3, PAN.steps(), 0);
 
-    apply(
-        new CatalogRecord(
-            null, List.of(), Map.of(), null, null, List.of(first, second), null, null));
+    apply(CatalogRecord.ofGates(List.of(first, second)));
 
     assertThat(state.gates.gates()).containsExactly(first);
   }
