@@ -4,12 +4,12 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.IllegibleNames;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Backends;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.OtherHostsSlots;
@@ -63,14 +63,13 @@ record PostgresAdmin(
       }
       problems.addAll(standbys.problems(database));
       problems.addAll(FailoverCheck.of(database, connector.primary(), names()).problems(database));
-      try {
-        problems.addAll(Inventory.take(database, options, installation.role()).problems());
-      } catch (SourceException e) {
-        // A name that cannot be read is among the problems already.
-        if (!ServerErrors.isBadText(e)) {
-          throw e;
-        }
+      if (IllegibleNames.search(database)) {
+        problems.add(
+            Problem.note(
+                "the name of a schema or a table cannot be converted to UTF-8, so it is left out",
+                "to capture it, rename it"));
       }
+      problems.addAll(Inventory.take(database, options, installation.role()).problems());
       return problems;
     } catch (SourceException e) {
       return List.of(

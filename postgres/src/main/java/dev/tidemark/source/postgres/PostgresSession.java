@@ -18,6 +18,7 @@ import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.source.postgres.catalog.ColumnLookup;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
+import dev.tidemark.source.postgres.catalog.IllegibleNames;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.PartitionTrees;
 import dev.tidemark.source.postgres.connection.Database;
@@ -100,6 +101,10 @@ final class PostgresSession implements Session {
   /** Uses statistics only: asking for a table's real size would wait behind DDL. */
   @Override
   public List<Listing> list() {
+    return IllegibleNames.without(database, this::listLegible);
+  }
+
+  private List<Listing> listLegible() {
     String sql =
         """
         SELECT n.nspname, c.relname, c.oid,
@@ -110,7 +115,7 @@ final class PostgresSession implements Session {
           c.relpages, %s
         %s AND c.relkind IN ('r', 'p')
         """
-            .formatted(PartitionTrees.COLUMNS, Inventory.TABLES);
+            .formatted(PartitionTrees.COLUMNS, Inventory.LEGIBLE_TABLES);
     PartitionTrees trees = new PartitionTrees();
     List<Listing> tables =
         database.query(
@@ -179,8 +184,11 @@ final class PostgresSession implements Session {
         SELECT definition FROM unnest(?::bigint[]) id, @name@.describe(id::oid) definition
         WHERE definition IS NOT NULL
         """;
-    Object ids = relations.stream().mapToLong(Long::longValue).toArray();
-    return database.query(names.sql(sql), row -> Definition.parse(row.getString(1)), ids);
+    return IllegibleNames.among(
+        relations,
+        some ->
+            database.query(
+                names.sql(sql), row -> Definition.parse(row.getString(1)), (Object) some));
   }
 
   @Override

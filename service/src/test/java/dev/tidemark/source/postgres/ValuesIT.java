@@ -12,6 +12,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.testing.PostgresServer;
@@ -256,7 +257,36 @@ class ValuesIT {
       odd.execute("DO $$ BEGIN EXECUTE format('CREATE TABLE %%I ()', %s); END $$".formatted(stray));
       assertThat(odd.source().admin().check())
           .singleElement()
-          .matches(found -> found.remedy().equals("rename it"));
+          .matches(found -> found.remedy().endsWith("rename it"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WIN1252", "SQL_ASCII"})
+  void soDoesSuchAName(String encoding) {
+    try (TestDatabase odd = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING " + encoding)) {
+      odd.execute("CREATE TABLE bad (c text)", "CREATE TABLE good (c text)");
+      Shape bad = odd.capture("bad");
+      Shape good = odd.capture("good");
+      odd.execute(
+          """
+          DO $$ BEGIN EXECUTE format(
+            'ALTER TABLE bad ADD %1$I int; CREATE TABLE %1$I (); CREATE SCHEMA %1$I; CREATE TABLE %1$I.t ()',
+            convert_from('\\x81', getdatabaseencoding())); END $$
+          """);
+      odd.disconnect();
+
+      var problem = CaptureProblems.illegible(bad.name());
+      var refusal = new Description.Refused(bad.name(), problem.sentence());
+      assertThat(odd.alterations(bad).getLast().now()).isEqualTo(refusal);
+      odd.execute("INSERT INTO good VALUES ('x')");
+      assertThat(odd.replay(good)).containsOnlyKeys(Image.of(List.of("x")));
+      assertThat(odd.session().list()).map(Listing::name).containsExactly(bad.name(), good.name());
+      assertThat(odd.session().capture(List.of(bad.name(), good.name())))
+          .containsExactlyInAnyOrder(refusal, new Description.Usable(good));
+      assertThat(odd.session().fingerprints(List.of(bad.relation(), good.relation()))).hasSize(1);
+      assertThat(odd.source().admin().check()).contains(problem).noneMatch(found -> found.fatal());
+      assertThat(odd.source().admin().setUpScript()).isNotEmpty();
     }
   }
 

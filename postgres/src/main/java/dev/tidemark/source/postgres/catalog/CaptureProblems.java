@@ -192,6 +192,13 @@ public final class CaptureProblems {
         "if an event trigger of yours says that, give its function a search_path, or have it let Tidemark's role pass");
   }
 
+  public static Problem illegible(TableName name) {
+    return new Problem(
+        name
+            + " has a name, such as that of a column, a type, an enum label or a parent, that cannot be converted to UTF-8",
+        "rename that");
+  }
+
   public static Problem badText(TableName name) {
     return new Problem(
         name + " holds text that cannot be converted to UTF-8",

@@ -31,8 +31,8 @@ public record ColumnLookup(Database database, Names names) {
           .formatted(ExclusionLookup.PARENTS, Inventory.PUBLISHED, GeneratedColumns.SQL);
 
   public List<TableColumns> of(List<Long> relations) {
-    long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
-    return database.query(SQL, ColumnLookup::read, names.object(), wanted);
+    return IllegibleNames.among(
+        relations, some -> database.query(SQL, ColumnLookup::read, names.object(), some));
   }
 
   /** As {@link Definition#columns}, which knows more of how columns are made. */

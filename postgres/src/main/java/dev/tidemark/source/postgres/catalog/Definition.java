@@ -193,6 +193,13 @@ public record Definition(
         .or(() ->
             firstCaptured(denied, Attribute::unsettled)
                 .map(column -> CaptureProblems.unsettledType(name(), column)))
+        .or(() -> isIllegible() ? Optional.of(CaptureProblems.illegible(name())) : Optional.empty())
         .map(Problem::sentence);
+  }
+
+  /** In the log, bytes that UTF-8 lacks are read as the replacement character. A query fails. */
+  private boolean isIllegible() {
+    return !encoding.equals("UTF8")
+        && List.of(name(), parents, attributes).toString().contains("\uFFFD");
   }
 }

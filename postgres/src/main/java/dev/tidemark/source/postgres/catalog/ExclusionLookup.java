@@ -49,12 +49,7 @@ public final class ExclusionLookup {
 
   private List<TableName> all() {
     if (all == null) {
-      all =
-          database.query(
-              "SELECT n.nspname, c.relname"
-                  + Inventory.TABLES
-                  + " AND c.relkind IN ('r', 'p', 'm', 'f')",
-              ExclusionLookup::name);
+      all = List.copyOf(Inventory.names(database, "'r', 'p', 'm', 'f'").values());
     }
     return all;
   }

@@ -92,9 +92,9 @@ public record Fingerprints(Database database, Names names, SourceOptions options
           .formatted(GeneratedColumns.SQL, TypeParts.of("whole"));
 
   public List<Fingerprint> take(List<Long> relations) {
-    long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
     Function<TableColumns, Set<String>> denied = options.gates().denied();
-    return database.query(names.sql(SQL), row -> read(row, denied), (Object) wanted);
+    return IllegibleNames.among(
+        relations, some -> database.query(names.sql(SQL), row -> read(row, denied), (Object) some));
   }
 
   private Fingerprint read(ResultSet row, Function<TableColumns, Set<String>> denied)

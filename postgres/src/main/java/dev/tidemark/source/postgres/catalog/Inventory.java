@@ -7,14 +7,23 @@ import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The included tables as they stand, for {@code check}, which must work before set-up. */
-public record Inventory(List<InventoriedTable> tables, SourceOptions options, String role) {
+/**
+ * The included tables as they stand, for {@code check}, which must work before set-up.
+ *
+ * @param illegible those that cannot be described in UTF-8
+ */
+public record Inventory(
+    List<InventoriedTable> tables, List<TableName> illegible, SourceOptions options, String role) {
   /** The user's tables, as {@code c} with schema {@code n}. */
   public static final String TABLES =
       """
@@ -23,6 +32,10 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         AND NOT (n.nspname ^@ 'tidemark_'
           AND (c.relname IN ('tidemark_state', 'tidemark_upgrade') OR c.relname ^@ 'tidemark_scratch'))
       """;
+
+  /** As {@link #TABLES}, for a query that returns their names, through {@link IllegibleNames}. */
+  public static final String LEGIBLE_TABLES =
+      TABLES + " AND NOT ARRAY[n.nspname, c.relname] && (SELECT " + IllegibleNames.FOUND + ")";
 
   public static final String READABLE =
       "has_schema_privilege(c.relnamespace, 'USAGE') AND has_any_column_privilege(c.oid, 'SELECT')";
@@ -99,19 +112,32 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             ExclusionLookup.PARENTS
                 + " AS parents"
                 + TABLES
-                + " AND c.relkind IN ('r', 'p', 'm', 'f') ORDER BY 1, 2");
+                + " AND c.oid = ANY (?::bigint[]::oid[]) ORDER BY 1, 2");
     record Found(InventoriedTable table, String relation, List<String> line) {}
     ExclusionLookup exclusionLookup = new ExclusionLookup(database, options);
     String object = Names.of(options.pipeline()).object();
+    Map<Long, TableName> names = names(database, "'r', 'p', 'm', 'f'");
+    List<Long> illegible = new ArrayList<>();
     List<Found> all =
-        database.query(
-            sql,
-            row -> new Found(read(row, exclusionLookup), row.getString("oid"), texts(row, "line")),
-            object,
-            object);
+        IllegibleNames.among(
+            List.copyOf(names.keySet()),
+            some ->
+                database.query(
+                    sql,
+                    row ->
+                        new Found(
+                            read(row, exclusionLookup), row.getString("oid"), texts(row, "line")),
+                    object,
+                    object,
+                    some),
+            illegible::add);
     // A grant on a partitioned table lets its next partitions be captured at once. It also opens
     // those that it has, so it is not for one with a partition or a column that is kept back.
     Set<String> keptBack = new HashSet<>();
+    for (long relation : illegible) {
+      keptBack.addAll(
+          database.texts("SELECT relid::oid::text FROM pg_partition_ancestors(?::oid)", relation));
+    }
     for (Found found : all) {
       InventoriedTable table = found.table;
       if (!options.included().test(table.name())) {
@@ -123,15 +149,31 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
     }
     return new Inventory(
         all.stream().filter(found -> !keptBack.contains(found.relation)).map(Found::table).toList(),
+        illegible.stream().map(names::get).filter(options.included()).toList(),
         options,
         role);
   }
 
   /** The partitioned tables, materialized views and foreign tables, none of which is captured. */
   public static List<TableName> others(Database database) {
-    return database.query(
-        "SELECT n.nspname, c.relname" + TABLES + " AND c.relkind IN ('p', 'm', 'f')",
-        row -> new TableName(row.getString(1), row.getString(2)));
+    return List.copyOf(names(database, "'p', 'm', 'f'").values());
+  }
+
+  /** By id, for the relations of these kinds, which are a list in SQL. */
+  static Map<Long, TableName> names(Database database, String kinds) {
+    String sql =
+        "SELECT c.oid, n.nspname, c.relname" + LEGIBLE_TABLES + " AND c.relkind IN (" + kinds + ")";
+    Map<Long, TableName> names = new TreeMap<>();
+    IllegibleNames.without(
+            database,
+            () ->
+                database.query(
+                    sql,
+                    row ->
+                        Map.entry(
+                            row.getLong(1), new TableName(row.getString(2), row.getString(3)))))
+        .forEach(one -> names.put(one.getKey(), one.getValue()));
+    return names;
   }
 
   private static boolean misprintsMoney(Database database, SourceOptions options) {
@@ -158,7 +200,10 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
   }
 
   public List<Problem> problems() {
-    return tables.stream().flatMap(table -> table.problems(options, role).stream()).toList();
+    return Stream.concat(
+            tables.stream().flatMap(table -> table.problems(options, role).stream()),
+            illegible.stream().map(CaptureProblems::illegible))
+        .toList();
   }
 
   /** The tables that need only the set-up script in order to be captured. */

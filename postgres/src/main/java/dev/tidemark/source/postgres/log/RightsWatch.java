@@ -4,9 +4,11 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.source.postgres.catalog.Definition;
+import dev.tidemark.source.postgres.catalog.IllegibleNames;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
@@ -75,16 +77,21 @@ final class RightsWatch implements AutoCloseable {
       return;
     }
     Object followed = gates.followed().stream().mapToLong(Long::longValue).toArray();
+    List<Long> unknown = new ArrayList<>();
     List<TableColumns> partial =
-        database.query(
-            names.sql(
-                """
-                SELECT definition FROM pg_class c, @name@.describe(c.oid) definition
-                WHERE c.oid = ANY (?::bigint[]::oid[]) AND definition IS NOT NULL AND NOT (
-                  has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
-                """),
-            row -> Definition.parse(row.getString(1)).columnsAsIfPublished(),
-            followed);
+        IllegibleNames.among(
+            List.copyOf(gates.followed()),
+            some ->
+                database.query(
+                    names.sql(
+                        """
+                        SELECT definition FROM pg_class c, @name@.describe(c.oid) definition
+                        WHERE c.oid = ANY (?::bigint[]::oid[]) AND definition IS NOT NULL AND NOT (
+                          has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
+                        """),
+                    row -> Definition.parse(row.getString(1)).columnsAsIfPublished(),
+                    (Object) some),
+            unknown::add);
     // Ownership also ends with a role's last table, which takes no right from it.
     List<Long> gone =
         seen == 0 || seen >> Integer.SIZE == now.hash >> Integer.SIZE
@@ -93,7 +100,8 @@ final class RightsWatch implements AutoCloseable {
                 "SELECT id FROM unnest(?::bigint[]) id WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id::oid)",
                 row -> row.getLong(1),
                 followed);
-    gates.shutUnreadable(partial, gone, now.pos);
+    unknown.addAll(gone);
+    gates.shutUnreadable(partial, unknown, now.pos);
     var _ = database.number(names.sql("SELECT @name@.note_rights(?)"), now.hash);
   }
 }

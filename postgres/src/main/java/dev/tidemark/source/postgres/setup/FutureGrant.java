@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres.setup;
 import dev.tidemark.config.TablePatterns;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions.Patterns;
+import dev.tidemark.source.postgres.catalog.IllegibleNames;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
@@ -28,7 +29,8 @@ record FutureGrant(String scope, String privilege, boolean exact) {
         UNION ALL
         SELECT CASE pg_get_userbyid(nspowner) WHEN 'pg_database_owner' THEN datdba ELSE nspowner END, n.oid, false
         FROM pg_namespace n, pg_database
-        WHERE datname = current_database() AND nspname !~ '^(pg_|tidemark_|information_schema$)')
+        WHERE datname = current_database() AND nspname !~ '^(pg_|tidemark_|information_schema$)'
+          AND nspname <> ALL (%s))
       SELECT pg_get_userbyid(owner), nspname, bool_or(bool_or(partly)) OVER (PARTITION BY nspname),
         has_schema_privilege(n.oid, 'USAGE'),
         pg_has_role('pg_read_all_data', 'USAGE') OR pg_has_role(owner, 'USAGE') OR EXISTS (
@@ -37,12 +39,13 @@ record FutureGrant(String scope, String privilege, boolean exact) {
             AND privilege_type = 'SELECT' AND (grantee = 0 OR pg_has_role(grantee, 'USAGE')))
       FROM owners JOIN pg_namespace n ON n.oid = namespace GROUP BY owner, nspname, n.oid ORDER BY 1, 2
       """
-          .formatted(Inventory.TABLES);
+          .formatted(Inventory.LEGIBLE_TABLES, IllegibleNames.FOUND);
 
   private record Place(
       String owner, String schema, boolean partlyGranted, boolean usable, boolean readable) {}
 
   static Set<FutureGrant> missing(Database database, Patterns patterns) {
+    var _ = IllegibleNames.search(database);
     List<Place> places =
         database.query(
             PLACES,

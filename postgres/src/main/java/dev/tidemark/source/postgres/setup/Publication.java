@@ -8,6 +8,7 @@ import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.ExclusionLookup;
+import dev.tidemark.source.postgres.catalog.IllegibleNames;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.Subscriptions;
 import dev.tidemark.source.postgres.connection.Database;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Adds tables to the pipeline's publication and removes them, in bulk. */
 public record Publication(Database database, Installation installation, SourceOptions options) {
@@ -36,6 +38,18 @@ public record Publication(Database database, Installation installation, SourceOp
   private record Found(TableName name, long relation, boolean published, Optional<Problem> doubt) {}
 
   public List<Description> capture(List<TableName> tables) {
+    List<Description> refused = new ArrayList<>();
+    List<Description> others =
+        IllegibleNames.apart(
+            tables,
+            this::captureLegible,
+            table ->
+                refused.add(
+                    new Description.Refused(table, CaptureProblems.illegible(table).sentence())));
+    return Stream.concat(others.stream(), refused.stream()).toList();
+  }
+
+  private List<Description> captureLegible(List<TableName> tables) {
     List<Found> found = find(tables);
     List<Description> descriptions =
         new ArrayList<>(
@@ -75,7 +89,7 @@ public record Publication(Database database, Installation installation, SourceOp
 
   /** Returns false if a table stayed locked. */
   public boolean release(List<TableName> tables) {
-    return publish(find(tables), false);
+    return publish(IllegibleNames.apart(tables, this::find, _ -> {}), false);
   }
 
   private Description describe(ResultSet row, Function<TableColumns, Set<String>> gates)

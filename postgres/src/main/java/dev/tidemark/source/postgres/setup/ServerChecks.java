@@ -6,7 +6,6 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.source.postgres.connection.ServerErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -161,24 +160,6 @@ public record ServerChecks(Database database, Names names, SourceOptions options
               "the database's encoding is %s, and one character that UTF-8 lacks would cost every table a gap"
                   .formatted(encoding),
               "convert the database to UTF8"));
-    }
-    try {
-      database.execute(
-          """
-          SELECT count(convert_to(name, 'UTF8')) FROM (
-            SELECT nspname FROM pg_namespace UNION ALL SELECT relname FROM pg_class
-            UNION ALL SELECT attname FROM pg_attribute UNION ALL SELECT typname FROM pg_type
-            UNION ALL SELECT enumlabel FROM pg_enum) names (name)
-          """);
-    } catch (SourceException e) {
-      if (!ServerErrors.isBadText(e)) {
-        throw e;
-      }
-      problems.add(
-          new Problem(
-              "the name of a schema, table, column, type or enum label cannot be converted to UTF-8",
-              "rename it",
-              true));
     }
   }
 
