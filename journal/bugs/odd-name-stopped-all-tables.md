@@ -6,7 +6,7 @@
 
 **Cause.** PostgreSQL fails a whole query that would send such a name, so the relay refused the database if any name in its catalog was one.
 
-**Fix.** That refusal is gone. `IllegibleNames` asks a failed query again: one of all tables leaves out the schemas and tables with such names, and one of given tables is halved until the culprit is alone, which is then refused. A definition from the log is refused too.
+**Fix.** That refusal is gone. `IllegibleNames` asks a failed query again: one of all tables leaves out the schemas and tables with such names, and one of given tables is halved until the culprit is alone, which is then refused. The triggers, which gave every table a gap at such a name, log a replacement character, and that definition is refused too.
 
 **Cost.** Nothing in a UTF-8 database. Elsewhere PostgreSQL logs an error at each look at a table that has failed in this way. A table whose own name cannot be converted counts as excluded.
 

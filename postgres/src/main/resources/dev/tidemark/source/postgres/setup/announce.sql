@@ -83,6 +83,25 @@ BEGIN
               WHERE cause <> 'UNKNOWN' AND oid = ANY (relations)));
 END $$;
 
+-- JSON with the replacement character for whatever UTF-8 lacks, so that only its table is refused.
+CREATE OR REPLACE FUNCTION @name@.in_utf8(message text) RETURNS bytea LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  run text[];
+  converted bytea := '';
+BEGIN
+  IF getdatabaseencoding() = 'UTF8' OR message !~ '[^[:ascii:]]' THEN
+    RETURN convert_to(message, 'UTF8');
+  END IF;
+  FOR run IN SELECT regexp_matches(message, '[[:ascii:]]+|[^[:ascii:]]+', 'g') LOOP
+    BEGIN
+      converted := converted || convert_to(run[1], 'UTF8');
+    EXCEPTION WHEN data_exception THEN
+      converted := converted || decode('efbfbd', 'hex');
+    END;
+  END LOOP;
+  RETURN converted;
+END $$;
+
 -- Logs the new definition of a group of alike tables, which had "older" columns before the command.
 CREATE OR REPLACE FUNCTION @name@.announce_group(relations oid[], cause text, older int DEFAULT 32767)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -91,7 +110,7 @@ DECLARE
     @name@.latest('@name@.announcement(%L, %L, %s)', relations::text, cause, older::text);
 BEGIN
   IF message IS NOT NULL THEN
-    PERFORM @name@.emit('D', convert_to(message, 'UTF8'));
+    PERFORM @name@.emit('D', @name@.in_utf8(message));
     -- Decoding orders a message by where its record ends, and a row by where its record begins. So
     -- the next row would tie with this message, and across subtransactions it could be sent first.
     PERFORM pg_logical_emit_message(true, '@name@', ''::text);
