@@ -69,6 +69,7 @@ final class Broker {
   final Refusals refusals;
   final Oracle oracle;
   final Judge judge;
+  final LanesOracle lanesOracle;
   final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
   final TableRecords tables = new TableRecords();
@@ -101,6 +102,7 @@ final class Broker {
     this.judge = judge;
     this.world = world;
     this.oracle = oracle;
+    lanesOracle = new LanesOracle(world);
     refusals = new Refusals(world);
     journaled = world.new Bell();
     sharedTopic = world.chance(0.3);
@@ -125,6 +127,7 @@ final class Broker {
   private void store(Topics topics, Oracle.Sent sent) {
     committed.add(sent);
     judge.committed(shards.indexOf(topics), sent);
+    lanesOracle.committed(sent);
   }
 
   /** As the host knows them. */

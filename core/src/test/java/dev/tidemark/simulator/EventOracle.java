@@ -89,6 +89,11 @@ final class EventOracle {
         || own(write, sent.id(), sent.lanes()).noneMatch(own -> without(told, own).isEmpty())) {
       throw new AssertionError("an event that is no change of its table: " + sent);
     }
+    Oracle.require(
+        sent.lanes() == 1
+            || without(toldByAll(sent.id().table(), sent.lanes(), commit), write.halves()).isEmpty(),
+        "another lane has had this event: %s",
+        sent);
   }
 
   void reported(ShardProgress report, int history) {
@@ -189,14 +194,16 @@ final class EventOracle {
 
   /** Whether every change of this commit of the first history has its event. */
   boolean hasAll(TableName table, long pos, int lanes) {
+    List<Database.Half> told = toldByAll(table, lanes, new Commit(0, pos));
+    return without(database.writes(0, table).get(pos).halves(), told).isEmpty();
+  }
+
+  private List<Database.Half> toldByAll(TableName table, int lanes, Commit commit) {
     List<Database.Half> told = new ArrayList<>();
     for (int lane = 0; lane < lanes; lane++) {
-      told.addAll(
-          account(new Oracle.LaneId(table, lane))
-              .events
-              .getOrDefault(new Commit(0, pos), List.of()));
+      told.addAll(account(new Oracle.LaneId(table, lane)).events.getOrDefault(commit, List.of()));
     }
-    return without(database.writes(0, table).get(pos).halves(), told).isEmpty();
+    return told;
   }
 
   private boolean isUndone(Commit commit, int history) {

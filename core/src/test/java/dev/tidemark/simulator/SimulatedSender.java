@@ -178,6 +178,7 @@ final class SimulatedSender {
         broker.oracle.blanked(progress);
       } else {
         broker.judge.reported(progress, Places.boot(commit.place()));
+        broker.lanesOracle.reported(progress);
         if (commit.state() != null) {
           boolean allLive =
               topics.lanes.values().stream().allMatch(lane -> lane.state() == TableState.LIVE);

@@ -333,6 +333,19 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
         .containsExactly(HEAD_POS, HEAD_POS, 0L);
   }
 
+  /** The merger would meet the new log below its cursor, and could only announce a gap from 0. */
+  @Test
+  void afterAFailoverItIsFoundUnderThoseOfAnEarlierRunThoughTheyAreAboveTheSlot() {
+    binding = binding.with(History.UNBROKEN, 5, 0);
+    last = Fixtures.lineage(1, 5, 0, 0, 0, 1, 0);
+    late = List.of(batch(Fixtures.lineage(1, 4, 0, 0, 0, 1, 0), 165));
+    RestoreDetector history = new RestoreDetector(this, this);
+    Promoted tail = new Promoted(100, 160L, 170L, 210L);
+    history.open("address", tail);
+
+    assertThat(history.start(tail)).isEqualTo(210);
+  }
+
   @ParameterizedTest
   @CsvSource({"true,0", "false,250"})
   void theSlotTellsOfALostJournalOnlyOnceTheEpochHasBegun(boolean isNew, long journaledPos) {

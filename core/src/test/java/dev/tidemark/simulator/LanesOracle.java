@@ -1,0 +1,108 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.output.Op;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Checks that a placement's lanes end alike: no retirement takes the rows of one and leaves those
+ * of another. {@link EventOracle} checks that they deal rows out alike.
+ */
+final class LanesOracle {
+  private static final class Table {
+    final Map<Integer, LaneProgress> lanes = new TreeMap<>();
+    final Set<Long> retirements = new HashSet<>();
+
+    /** The lanes whose rows a retirement has taken, and that have had no start since. */
+    final Set<Integer> emptied = new HashSet<>();
+  }
+
+  private final World world;
+  private final Map<Placement.Id, Table> tables = new HashMap<>();
+  private int epoch;
+
+  LanesOracle(World world) {
+    this.world = world;
+  }
+
+  void journaled(Batch batch) {
+    if (!isPresent(batch.lineage().epoch())) {
+      return;
+    }
+    long pos = 0;
+    for (Entry entry : batch.entries()) {
+      if (entry instanceof Entry.Begin begin) {
+        pos = begin.pos();
+      } else if (entry instanceof Entry.Marked(long _, Mark.Retire retire)) {
+        table(retire.placement()).retirements.add(pos);
+      }
+    }
+  }
+
+  void committed(Oracle.Sent sent) {
+    if (sent.row().op() == Op.TRUNCATE
+        && table(sent.placement()).retirements.contains(sent.row().pos())) {
+      table(sent.placement()).emptied.add(sent.id().lane());
+    }
+  }
+
+  void reported(ShardProgress report) {
+    if (!isPresent(report.epoch())) {
+      return;
+    }
+    List<LaneProgress> lanes =
+        report.lanes().stream().filter(lane -> lane.placement().lanes() > 1).toList();
+    for (LaneProgress lane : lanes) {
+      Table table = table(lane.placement());
+      table.lanes.put(lane.lane(), lane);
+      if (lane.retracting() && table.retirements.contains(lane.generation())) {
+        table.emptied.add(lane.lane());
+      } else if (lane.eventsTo() == null) {
+        table.emptied.remove(lane.lane());
+      }
+    }
+    lanes.forEach(lane -> check(lane.placement()));
+  }
+
+  private void check(Placement placement) {
+    Table table = table(placement);
+    List<LaneProgress> retired =
+        table.lanes.values().stream().filter(lane -> lane.state() == TableState.RETIRED).toList();
+    if (table.emptied.isEmpty() || retired.size() < placement.lanes()) {
+      return;
+    }
+    world.count("lanes emptied at their end");
+    for (LaneProgress lane : retired) {
+      Oracle.require(
+          lane.digest().rows() == 0,
+          "the rows of the lanes %s have gone, and those of this one stay: %s",
+          table.emptied,
+          lane);
+    }
+    table.emptied.clear();
+  }
+
+  /** Positions and reports of an earlier epoch say nothing of this one. */
+  private boolean isPresent(int seen) {
+    if (seen > epoch) {
+      epoch = seen;
+      tables.clear();
+    }
+    return seen == epoch;
+  }
+
+  private Table table(Placement placement) {
+    return tables.computeIfAbsent(placement.id(), _ -> new Table());
+  }
+}
