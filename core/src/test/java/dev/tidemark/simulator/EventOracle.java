@@ -91,7 +91,8 @@ final class EventOracle {
     }
     Oracle.require(
         sent.lanes() == 1
-            || without(toldByAll(sent.id().table(), sent.lanes(), commit), write.halves()).isEmpty(),
+            || without(toldByAll(sent.id().table(), sent.lanes(), commit), write.halves())
+                .isEmpty(),
         "another lane has had this event: %s",
         sent);
   }

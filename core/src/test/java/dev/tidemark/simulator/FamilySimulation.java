@@ -176,7 +176,7 @@ final class FamilySimulation {
     broker.shards.stream()
         .flatMap(shard -> shard.lanes.values().stream())
         .filter(FamilyOracle::asksAboutKeptRows)
-        .forEach(lane -> mark(new Mark.Resnapshot(lane.placement(), true)));
+        .forEach(lane -> mark(new Mark.Resnapshot(lane.placement(), true, lane.generation())));
     world.after(5000, this::resume);
   }
 

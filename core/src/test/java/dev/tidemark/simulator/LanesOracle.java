@@ -1,13 +1,13 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.output.Op;
-import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Op;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -112,7 +112,9 @@ final class Operator {
       if (KeptRowsOracle.asksWhetherRowsStay(lane)) {
         world.count("asked whether rows stay");
         return new Mark.Resnapshot(
-            table, table.table().equals(database.droppedAs.get(lane.relation())));
+            table,
+            table.table().equals(database.droppedAs.get(lane.relation())),
+            lane.generation());
       }
     }
     long base;

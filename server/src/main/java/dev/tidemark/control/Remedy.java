@@ -34,7 +34,8 @@ public enum Remedy {
         throw new IllegalStateException(
             table.table() + " has the rows of an earlier table; give --keep-rows or --delete-rows");
       }
-      return new Mark.Resnapshot(table, this == KEEP_ROWS);
+      long askedAt = lanes.stream().mapToLong(LaneProgress::generation).max().orElseThrow();
+      return new Mark.Resnapshot(table, this == KEEP_ROWS, askedAt);
     }
     if (this != EMPTIED && asksFor(lanes, "--emptied")) {
       throw new IllegalStateException(

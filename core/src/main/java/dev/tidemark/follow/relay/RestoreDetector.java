@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -134,7 +135,7 @@ final class RestoreDetector {
       return beginEpoch(address, tail);
     }
     if (!binding.history().isNew()) {
-      uncoverHeads(tail);
+      uncoverHeads(binding.boot(), tail);
     }
     predatesEpoch =
         binding.boot() != tail.boot()
@@ -206,28 +207,33 @@ final class RestoreDetector {
   /**
    * A relay that was held up can append old batches after its successor's. Every shard has had all
    * that the source was told, so a head below that is such a batch, and the true one lies under it.
+   * A promoted standby was told less, so there any batch of an earlier run than the bound one may
+   * be.
    */
-  private void uncoverHeads(LogTail tail) {
+  private void uncoverHeads(long boundBoot, LogTail tail) {
     long confirmed = tail.confirmedAtLeast();
     for (int shard = 0; shard < heads.size(); shard++) {
       Head last = heads.get(shard);
       if (last.pos() < confirmed || last.equals(Head.NONE)) {
-        heads.set(
-            shard,
-            journal
-                .newestFirst(shard)
-                .limit(MAX_LATE_BATCHES)
-                .flatMap(batch -> BatchParser.parseIfIntact(batch).stream())
-                .filter(batch -> batch.lineage().epoch() == epoch())
-                .map(Head::of)
-                // One that is further than the tail is a successor's.
-                .filter(head ->
-                    head.pos() >= confirmed
-                        && (head.pos() <= tail.end() || head.boot() != tail.boot()))
-                .findFirst()
-                .orElse(last));
+        uncover(shard, tail, head -> head.pos() >= confirmed);
+      } else if (last.forkPos(tail) != 0 && last.boot() != boundBoot) {
+        uncover(shard, tail, head -> head.pos() > last.pos());
       }
     }
+  }
+
+  private void uncover(int shard, LogTail tail, Predicate<Head> isTrue) {
+    journal
+        .newestFirst(shard)
+        .limit(MAX_LATE_BATCHES)
+        .flatMap(batch -> BatchParser.parseIfIntact(batch).stream())
+        .filter(batch -> batch.lineage().epoch() == epoch())
+        .map(Head::of)
+        // One that is further than the tail is a successor's.
+        .filter(head -> head.pos() <= tail.end() || head.boot() != tail.boot())
+        .filter(isTrue)
+        .findFirst()
+        .ifPresent(head -> heads.set(shard, head));
   }
 
   /** The runs of the source that the heads are of. */

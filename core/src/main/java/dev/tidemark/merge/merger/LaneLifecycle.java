@@ -72,7 +72,7 @@ final class LaneLifecycle {
           lane.note(Events.Simple.AWAIT);
         }
       }
-      case Mark.Resnapshot resnapshot -> resnapshot(lane, resnapshot.keepsRows());
+      case Mark.Resnapshot resnapshot -> resnapshot(lane, resnapshot);
       case Mark.FreshCopy fresh -> freshCopy(lane, fresh);
 
       case Mark.Obsolete _ -> {}
@@ -136,19 +136,9 @@ final class LaneLifecycle {
     }
   }
 
-  private static void resnapshot(LaneState lane, @Nullable Boolean keepsRows) {
-    if (keepsRows != null && lane.work().awaitsOperator()) {
-      lane.output.note(keepsRows ? Rows.Fact.DROP : Rows.Fact.DISOWNED);
-      if (lane.verdict().question().isPresent()) {
-        if (keepsRows && lane.verdict() == Verdict.VANISHED) {
-          lane.output.forgive(lane.hasTable());
-        } else if (!keepsRows && lane.verdict() == Verdict.REPLACED) {
-          lane.output.oweEarlierRows();
-        }
-        lane.setVerdict(keepsRows ? Verdict.SETTLED : Verdict.DELETE);
-        // Rows can stay even if something keeps them from being repaired or deleted.
-        lane.move(Work.Step.APPROVE);
-      }
+  private static void resnapshot(LaneState lane, Mark.Resnapshot mark) {
+    if (mark.keepsRows() != null) {
+      Answers.heed(lane, mark.keepsRows(), mark.askedAt());
     }
     approve(lane);
   }

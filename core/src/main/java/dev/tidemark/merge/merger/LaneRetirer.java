@@ -57,7 +57,8 @@ final class LaneRetirer {
 
   private static void settle(LaneState lane, Mark.Retire retire) {
     LaneOutput output = lane.output;
-    LaneLifecycle.agreeOnRows(lane, retire.written());
+    // Another lane may have missed the answer, and this one would then owe deletes at every mark.
+    LaneLifecycle.agreeOnRows(lane, retire.written() && lane.verdict() != Verdict.DELETE);
     boolean disowned =
         retire.empties()
             || (retire.rejoins() && output.rows() == Rows.NONE)

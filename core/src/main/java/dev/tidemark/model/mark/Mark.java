@@ -286,11 +286,19 @@ public sealed interface Mark {
    * An operator wants the table read again. Also clears a failure.
    *
    * @param keepsRows whether the rows of a table that had the name before are to stay; null unless
-   *     the lane has asked
+   *     a lane has asked
+   * @param askedAt the position of that question; with zero, only the lanes that ask heed the
+   *     answer
    */
   record Resnapshot(
-      Placement placement, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean keepsRows)
+      Placement placement,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean keepsRows,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long askedAt)
       implements ForTable {
+    public Resnapshot(Placement placement, @Nullable Boolean keepsRows) {
+      this(placement, keepsRows, 0);
+    }
+
     public Resnapshot(Placement placement) {
       this(placement, null);
     }
