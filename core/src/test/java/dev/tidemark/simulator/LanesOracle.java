@@ -26,6 +26,9 @@ final class LanesOracle {
 
     /** The lanes whose rows a retirement has taken, and that have had no start since. */
     final Set<Integer> emptied = new HashSet<>();
+
+    /** An operator's last word; null if there has been none. */
+    Boolean keepsRows;
   }
 
   private final World world;
@@ -44,8 +47,13 @@ final class LanesOracle {
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Begin begin) {
         pos = begin.pos();
-      } else if (entry instanceof Entry.Marked(long _, Mark.Retire retire)) {
+      } else if (entry instanceof Entry.Marked(long _, Mark.Retire retire)
+          // A topic that the config gives up stays as it is, even in the middle of deletes.
+          && !retire.equals(Mark.Retire.ofAbandoned(retire.placement(), retire.written()))) {
         table(retire.placement()).retirements.add(pos);
+      } else if (entry instanceof Entry.Marked(long _, Mark.Resnapshot answer)
+          && answer.keepsRows() != null) {
+        table(answer.placement()).keepsRows = answer.keepsRows();
       }
     }
   }
@@ -85,12 +93,18 @@ final class LanesOracle {
     world.count("lanes emptied at their end");
     for (LaneProgress lane : retired) {
       Oracle.require(
-          lane.digest().rows() == 0,
+          lane.digest().rows() == 0
+              || (table.keepsRows == null ? mayHaveMissedATruncate(lane) : table.keepsRows),
           "the rows of the lanes %s have gone, and those of this one stay: %s",
           table.emptied,
           lane);
     }
     table.emptied.clear();
+  }
+
+  /** It has had no start since its shard's loss, and says that its rows may be out of date. */
+  private static boolean mayHaveMissedATruncate(LaneProgress lane) {
+    return lane.settings() == null && lane.error() != null;
   }
 
   /** Positions and reports of an earlier epoch say nothing of this one. */
