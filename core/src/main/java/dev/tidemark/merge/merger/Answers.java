@@ -31,10 +31,12 @@ final class Answers {
   /** It has none if it has gone on with a table that is there, or with one that has come since. */
   private static boolean hasRowsInQuestion(LaneState lane, long askedAt) {
     LaneOutput output = lane.output;
+    boolean areItsTables =
+        lane.hasTable() && output.isOf(lane.table().capture().shape().relation());
     boolean hasGoneOn =
-        lane.hasTable() && output.isOf(lane.table().capture().shape().relation())
-            ? lane.events().following() || lane.debutPos() > askedAt
-            : lane.events().following() && lane.work().active();
+        areItsTables
+            ? (lane.events().following() || lane.debutPos() > askedAt)
+            : (lane.events().following() && lane.work().active());
     return (output.isStarted() || output.isInherited())
         && !hasGoneOn
         && lane.verdict() != Verdict.DELETE;
