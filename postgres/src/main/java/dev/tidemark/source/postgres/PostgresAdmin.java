@@ -13,6 +13,7 @@ import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.OtherHostsSlots;
+import dev.tidemark.source.postgres.setup.OtherTriggers;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
@@ -61,6 +62,7 @@ record PostgresAdmin(
                     .formatted(names().object()),
                 "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop"));
       }
+      problems.addAll(OtherTriggers.problems(database, names()));
       problems.addAll(standbys.problems(database));
       problems.addAll(FailoverCheck.of(database, connector.primary(), names()).problems(database));
       if (IllegibleNames.search(database)) {

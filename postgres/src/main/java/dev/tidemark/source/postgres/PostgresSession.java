@@ -78,6 +78,7 @@ final class PostgresSession implements Session {
 
     markWriter = new MarkWriter(database, names, options.markKey());
     identity = database.identity();
+    installation.refuseImpostor(database);
   }
 
   @Override

@@ -31,13 +31,13 @@ class ArrivalsIT {
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
   private final String role = database.name + "_capture";
+  private final String owner = database.name + "_owner";
   private TestDatabase.Client application;
   private Session session;
   private LogRecorder log;
 
   @BeforeEach
   void setUpForOrdinaryRoles() {
-    String owner = database.name + "_owner";
     database.execute(
         "CREATE ROLE " + role + " LOGIN REPLICATION; CREATE ROLE " + owner,
         "GRANT CREATE ON DATABASE %s TO %s; GRANT CREATE ON SCHEMA public TO %2$s"
@@ -49,7 +49,7 @@ class ArrivalsIT {
     log.events(session);
     database.execute(
         Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{*.tmp_*, hidden.*}')"));
-    application = database.client().execute("SET ROLE " + owner);
+    application = another();
   }
 
   /** An arrival is its table and its past, with an exclamation mark if it is refused. */
@@ -103,6 +103,96 @@ class ArrivalsIT {
     assertThat(arrivals(0)).isEqualTo(arrivals);
   }
 
+  @ParameterizedTest(name = "{1}; {2}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT 1                   | CREATE TABLE tmp_a (n int)        | ALTER TABLE tmp_a RENAME TO t | t ELSEWHERE
+          CREATE TABLE t (n int)     | ALTER TABLE t RENAME TO tmp_a     | ALTER TABLE tmp_a RENAME TO t | t ELSEWHERE
+          SELECT 1                   | CREATE UNLOGGED TABLE t (n int)   | ALTER TABLE t SET LOGGED      | t UNLOGGED
+          SELECT 1                   | CREATE TABLE t (n int)            | ALTER TABLE t ADD m int       | ''
+          CREATE TABLE tmp_b (n int) | ALTER TABLE tmp_b RENAME TO tmp_a | ALTER TABLE tmp_a RENAME TO t; ALTER TABLE t ADD m int | t ELSEWHERE
+          SELECT 1 | CREATE TABLE tmp_a (n int) PARTITION BY LIST (n); CREATE TABLE t PARTITION OF tmp_a DEFAULT | ALTER TABLE tmp_a RENAME TO whole | t NONE
+          """)
+  void soItIsUnderASnapshotThatLacksAnothersCommand(
+      String earlier, String unseen, String ddl, String arrivals) {
+    run(BY_DEFAULT, earlier, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+    another().execute(unseen);
+    log.events(session);
+    int before = log.arrivals().size();
+
+    run(ddl, "COMMIT", "INSERT INTO t VALUES (1)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+    assertThat(arrivals(before)).isEqualTo(arrivals);
+  }
+
+  @Test
+  void andIfItsRenameHasWaitedForTheTransactionThatMadeIt() {
+    run(BY_DEFAULT, "CREATE TABLE a (n int)");
+    TestDatabase.Client first =
+        another().execute("BEGIN", "ALTER TABLE a RENAME TO b", "CREATE TABLE a (n int)");
+
+    var second = CompletableFuture.runAsync(() -> run("ALTER TABLE a RENAME TO c"));
+    database.await("bool_or(NOT granted) FROM pg_locks");
+    first.execute("COMMIT");
+    second.join();
+
+    log.events(session);
+    assertThat(arrivals(1)).isEqualTo("b ELSEWHERE, a NONE, c ELSEWHERE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE hidden.whole SET SCHEMA public",
+        "ALTER SCHEMA hidden RENAME TO shown",
+        "ALTER TABLE mid DETACH PARTITION t",
+        "ALTER TABLE mid DETACH PARTITION t CONCURRENTLY",
+        "ALTER TABLE hidden.whole DETACH PARTITION mid"
+      })
+  void aPartitionArrivesWhenNoExcludedTableIsLeftAboveIt(String ddl) {
+    run(BY_DEFAULT, "CREATE SCHEMA hidden CREATE TABLE whole (n int) PARTITION BY LIST (n)");
+    run("CREATE TABLE mid PARTITION OF hidden.whole FOR VALUES IN (1) PARTITION BY LIST (n)");
+    run("CREATE TABLE t PARTITION OF mid FOR VALUES IN (1)", "INSERT INTO t VALUES (1)");
+
+    run(ddl, "INSERT INTO t VALUES (1)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+    assertThat(arrivals(0)).isEqualTo("t UNLOGGED");
+  }
+
+  @Test
+  void aTableArrivesWithItsExtension() {
+    run(BY_DEFAULT, "CREATE SCHEMA hidden CREATE TABLE t (n int)");
+    database.execute(
+        "CREATE EXTENSION citext SCHEMA hidden", "ALTER EXTENSION citext ADD TABLE hidden.t");
+
+    database.execute("ALTER EXTENSION citext SET SCHEMA public");
+
+    log.events(session);
+    assertThat(arrivals(0)).isEqualTo("t ELSEWHERE");
+  }
+
+  @Test
+  void aCommentDoesNotMakeACommandOneOfTidemarks() {
+    String ddl = "DO $$ BEGIN CREATE TABLE t /* @name@.adopt( */ (n int); END $$";
+    run(BY_DEFAULT, Names.of(database.name).sql(ddl));
+
+    log.events(session);
+    assertThat(arrivals(0)).isEqualTo("t NONE");
+  }
+
+  @Test
+  void aTableThatIsMadeWhileThePatternsAreLostIsAGap() {
+    database.execute(Names.of(database.name).sql("SELECT setval('@name@.selection_aside', 1)"));
+
+    run("SET client_min_messages = error", "CREATE TABLE t (n int)");
+
+    assertThat(log.events(session)).singleElement().asString().contains("could not follow");
+  }
+
   @Test
   void aTableThatCannotBeAnnouncedIsLoggedWithoutItsName() {
     database.execute(Names.of(database.name).sql("DROP FUNCTION @name@.wanted"));
@@ -134,7 +224,7 @@ class ArrivalsIT {
     IntStream.range(0, made).forEach(n -> run("CREATE TABLE t%d (n int)".formatted(n)));
     database.execute(
         """
-        CREATE FUNCTION turn() RETURNS event_trigger LANGUAGE plpgsql
+        CREATE FUNCTION turn() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
         AS 'BEGIN PERFORM pg_advisory_xact_lock(1); END';
         CREATE EVENT TRIGGER turn ON ddl_command_end WHEN TAG IN ('ALTER PUBLICATION')
         EXECUTE FUNCTION turn()
@@ -281,6 +371,10 @@ class ArrivalsIT {
             database.query(
                 "SELECT string_agg(schemaname || '.' || tablename, ' ' ORDER BY schemaname, tablename) FROM pg_publication_tables"))
         .isEqualTo(readable);
+  }
+
+  private TestDatabase.Client another() {
+    return database.client().execute("SET ROLE " + owner);
   }
 
   private Source source() {

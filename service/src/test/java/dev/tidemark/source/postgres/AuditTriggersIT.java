@@ -111,7 +111,7 @@ class AuditTriggersIT {
   /** Names with no schema are found under the application's search path, but not Tidemark's. */
   private void audit(String event, String action) {
     database.execute(
-        "CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$"
+        "CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN %s; END $$"
             .formatted(action),
         "CREATE EVENT TRIGGER audit ON " + event + " EXECUTE FUNCTION audit()");
   }

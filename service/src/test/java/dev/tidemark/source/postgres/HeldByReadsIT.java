@@ -73,7 +73,7 @@ class HeldByReadsIT {
   void aReadOfWholeTablesLocksOnlyTheTableInHand() {
     var _ = freeze(images -> session.readWhole(List.of(shape), images, _ -> {}));
 
-    assertThat(lockedByTheRead()).isEqualTo("t t_id");
+    assertThat(lockedByTheRead()).isEqualTo("t");
   }
 
   @Test

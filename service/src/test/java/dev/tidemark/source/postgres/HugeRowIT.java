@@ -49,6 +49,19 @@ class HugeRowIT {
   }
 
   @Test
+  void soItDoesWithoutALookIfThatWouldRunItsOwnersFunction() {
+    Spy owner = Spy.in(DATABASE);
+    DATABASE.execute("ALTER TABLE t OWNER TO " + owner.client().query("SELECT current_user"));
+    owner.execute("CREATE INDEX odd ON t ((n + spy()))");
+
+    DATABASE.execute("SET client_min_messages = error", DATABASE.source().admin().setUpScript());
+    owner.execute("DROP INDEX odd");
+
+    owner.assertGainedNothing();
+    assertThat(DATABASE.query("UPDATE t SET n = 4 RETURNING n")).isEqualTo("4");
+  }
+
+  @Test
   @KnownIssue("a row that grows past 1 GB in a captured table can be neither updated nor deleted")
   void itCanBeUpdatedInATableThatIsCaptured() {
     DATABASE.capture("t");

@@ -70,6 +70,27 @@ class InstallationUpgradeIT {
     }
   }
 
+  /** The guard of 0.6.0 counted fewer triggers, so this release's is another number. */
+  @Test
+  void theLogOfTheLastReleaseStaysReadableWithItsNewTables() throws IOException {
+    long start = install("0.6.0", administrator.role());
+    run("CREATE TABLE u (id int); GRANT SELECT ON u TO " + administrator.role());
+    Source source = administrator.source();
+    assertThatThrownBy(() -> source.tail("relay")).hasMessageContaining("earlier release");
+
+    administrator.setUp();
+    administrator.setUp();
+    run("INSERT INTO u VALUES (1)");
+
+    assertThat(source.admin().check()).isEmpty();
+    LogRecorder log = database.closeLater(new LogRecorder(source.tail("relay")));
+    assertThat(log.tail().start()).isEqualTo(start);
+    assertThat(log.events(database.closeLater(source.connect("node"))))
+        .filteredOn(Changed.class::isInstance)
+        .hasSize(2);
+    assertThat(log.arrivals().getLast().refusal()).isNull();
+  }
+
   /** The old nodes may write until the script ends their relay, and even after that. */
   @Test
   void marksWithoutAKeyCountUntilTheFirstNewRelay() throws IOException {
@@ -152,6 +173,14 @@ class InstallationUpgradeIT {
   void aLogThatWasUnguardedBeforeIsStillPassedOver() throws IOException {
     long start = installEarlierRelease("postgres");
     run("ALTER EVENT TRIGGER @name@_end DISABLE", "ALTER EVENT TRIGGER @name@_end ENABLE ALWAYS");
+
+    assertThat(database.log().tail().start()).isGreaterThan(start);
+  }
+
+  @Test
+  void soIsOneWhoseTriggerForNewTablesIsOff() throws IOException {
+    long start = install("0.6.0", "postgres");
+    run("ALTER EVENT TRIGGER @name@_new DISABLE");
 
     assertThat(database.log().tail().start()).isGreaterThan(start);
   }
@@ -247,6 +276,9 @@ class InstallationUpgradeIT {
             "GRANT SELECT ON t TO " + role,
             "SELECT @name@.publish('t'::regclass, true, true), @name@.accept_guard(@name@.guard())",
             "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('@name@', 'pgoutput')");
+    if (release.equals("0.6.0")) {
+      start = run("SELECT @name@.keep_floor(" + start + ")", "SELECT @name@.known_floor()");
+    }
     run(
         "INSERT INTO t VALUES (1)",
         "ALTER TABLE t ADD c int",

@@ -201,7 +201,7 @@ class KeptRequestsIT {
   private void addEventTrigger(String action) {
     database.execute(
         "CREATE TABLE ddl_log (tag text)",
-        "CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$"
+        "CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN %s; END $$"
             .formatted(action),
         "CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION audit()");
   }

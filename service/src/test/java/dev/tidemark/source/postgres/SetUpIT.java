@@ -106,7 +106,7 @@ class SetUpIT {
     String untouched = inventory(database);
     database.capture("t");
     List<String> listed = database.source().admin().destroy(false);
-    assertThat(listed).hasSize(13);
+    assertThat(listed).hasSize(14);
 
     assertThat(database.source().admin().destroy(true)).isEqualTo(listed);
 

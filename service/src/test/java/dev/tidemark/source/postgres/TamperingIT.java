@@ -28,6 +28,8 @@ class TamperingIT {
           """
           ALTER EVENT TRIGGER @name@_start DISABLE        | SELECT 1
           ALTER EVENT TRIGGER @name@_start DISABLE        | ALTER EVENT TRIGGER @name@_start ENABLE ALWAYS
+          ALTER EVENT TRIGGER @name@_new DISABLE          | ALTER EVENT TRIGGER @name@_new ENABLE ALWAYS
+          DROP EVENT TRIGGER @name@_owned                 | SELECT 1
           DROP EVENT TRIGGER @name@_start                 | SELECT 1
           DROP SCHEMA @name@ CASCADE                      | SELECT 1
           DROP PUBLICATION @name@                         | SELECT 1

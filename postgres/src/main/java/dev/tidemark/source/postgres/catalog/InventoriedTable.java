@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param namingColumns those that print other objects' names
  * @param unloggedColumns those that are generated, before version 18
  * @param bulky whether it has over 1 GB of values out of line, which may all be in one row
+ * @param code some {@link OwnersCode} that it has
  * @param outsider why the role that set Tidemark up, or another publication, rules it out
  */
 public record InventoriedTable(
@@ -39,6 +40,7 @@ public record InventoriedTable(
     List<String> misprintedMoneyColumns,
     GeneratedColumns generatedColumns,
     boolean bulky,
+    Optional<String> code,
     boolean published,
     Optional<Problem> outsider,
     Optional<Problem> doubt) {
@@ -76,9 +78,7 @@ public record InventoriedTable(
         .ifPresent(found::add);
     CaptureProblems.lostExclusion(name, columns, excluded).ifPresent(found::add);
     if (granted) {
-      Set<String> uncaptured = new HashSet<>(generatedColumns.widen(excluded));
-      uncaptured.addAll(unloggedColumns);
-      CaptureProblems.withheld(name, role, except(withheldColumns, uncaptured).toList())
+      CaptureProblems.withheld(name, role, except(withheldColumns, uncaptured(options)).toList())
           .ifPresent(found::add);
     }
     if (rowSecurity) {
@@ -131,9 +131,29 @@ public record InventoriedTable(
         problems.add(new Problem(found.cause() + "; it is being captured", found.remedy(), false)));
     problems.addAll(steps(role));
     problems.addAll(cautions());
+    unreadable(options)
+        .or(() -> code.map(found -> OwnersCode.readInOneScan(name, found)))
+        .ifPresent(problems::add);
     except(unloggedColumns, options.gates().lists().of(name, parents))
         .forEach(column -> problems.add(CaptureProblems.unloggedColumn(name, column)));
     return problems;
+  }
+
+  Optional<Problem> unreadable(SourceOptions options) {
+    return code.filter(_ -> isOrdinary() && needsAQuery(options))
+        .map(found -> OwnersCode.unreadable(name, found));
+  }
+
+  private boolean needsAQuery(SourceOptions options) {
+    List<String> captured = except(columns, uncaptured(options)).toList();
+    return captured.isEmpty() || captured.stream().anyMatch(generatedColumns.inputs()::containsKey);
+  }
+
+  private Set<String> uncaptured(SourceOptions options) {
+    Set<String> uncaptured =
+        new HashSet<>(generatedColumns.widen(options.gates().lists().of(name, parents)));
+    uncaptured.addAll(unloggedColumns);
+    return uncaptured;
   }
 
   private static Stream<String> except(List<String> columns, Set<String> excluded) {

@@ -102,6 +102,7 @@ public record Inventory(
             (misprintsMoney(database, options) ? columnsOfType(TypeParts.MONEY) : columns("false"))
                 + " AS money",
             BULKY + " AS bulky",
+            Names.of(options.pipeline()).sql(OwnersCode.sql("current_user")) + " AS code",
             "(SELECT %s FROM pg_attribute g WHERE g.attrelid = c.oid) AS generated"
                 .formatted(GeneratedColumns.SQL),
             PUBLISHED + " AS published",
@@ -206,6 +207,11 @@ public record Inventory(
         .toList();
   }
 
+  /** For the tables that another role's code keeps from being read. */
+  public List<Problem> unreadable() {
+    return tables.stream().flatMap(table -> table.unreadable(options).stream()).toList();
+  }
+
   /** The tables that need only the set-up script in order to be captured. */
   public List<InventoriedTable> unprepared() {
     return tables.stream()
@@ -233,6 +239,7 @@ public record Inventory(
         texts(row, "money"),
         GeneratedColumns.in(row),
         row.getBoolean("bulky"),
+        Optional.ofNullable(row.getString("code")),
         row.getBoolean("published"),
         outsider(name, row),
         exclusionLookup.about(row, row.findColumn("parents")));

@@ -27,15 +27,16 @@ public final class Database implements AutoCloseable {
 
   /**
    * The first group decides how values print. The rest keep the server's and the role's defaults
-   * from hiding rows, cutting a read short, making each chunk a scan, or making a mark wait for a
-   * standby, and have a backend give up its place soon after its client has gone.
+   * from hiding rows, running a constraint's code, cutting a read short, making each chunk a scan,
+   * or making a mark wait for a standby, and have a backend give up its place soon after its client
+   * has gone.
    */
   private static final String SETTINGS =
       """
       SET DateStyle = 'ISO, YMD'; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
       SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C';
       SET search_path = pg_catalog, pg_temp; SET quote_all_identifiers = off;
-      SET standard_conforming_strings = on;
+      SET standard_conforming_strings = on; SET constraint_exclusion = off;
       SET row_security = off; SET synchronous_commit = local; SET statement_timeout = 0;
       SET lock_timeout = '5s'; SET idle_in_transaction_session_timeout = 0;
       SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';

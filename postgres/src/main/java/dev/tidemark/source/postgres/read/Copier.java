@@ -2,21 +2,24 @@ package dev.tidemark.source.postgres.read;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.blob.LargeRow;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.connection.Wire;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a query through COPY and gives its rows as images. */
+/** Runs COPY and gives its rows as images. */
 public final class Copier {
   /** An answer of this size is likely to go on, and is then fetched in bulk. */
   private static final int STREAM_BYTES = 64 << 10;
@@ -41,9 +44,25 @@ public final class Copier {
   /** What to do with the rows of one COPY, and after the last of them. */
   record Answer(TableName table, int columns, Consumer<Slice> images, Runnable end) {}
 
+  /** The statement that reads a whole table. It plans nothing, and refuses a view. */
+  static String unplanned(Shape shape) {
+    return shape.columns().stream()
+        .map(column -> Names.quote(column.name()))
+        .collect(
+            Collectors.joining(", ", "COPY " + Names.quote(shape.name()) + " (", ") TO STDOUT"));
+  }
+
+  void copyWhole(Shape shape, Consumer<Slice> images) {
+    runOne(unplanned(shape), shape.name(), shape.columns().size(), images);
+  }
+
   void copy(String query, TableName table, int columns, Consumer<Slice> images) {
+    runOne("COPY (" + query + ") TO STDOUT", table, columns, images);
+  }
+
+  private void runOne(String script, TableName table, int columns, Consumer<Slice> images) {
     Answer answer = new Answer(table, columns, images, () -> {});
-    SourceException error = run("COPY (" + query + ") TO STDOUT", List.of(answer)).orElse(null);
+    SourceException error = run(script, List.of(answer)).orElse(null);
     if (error != null) {
       RuntimeException blamed = blame(error, table);
       if (blamed instanceof SourceException) {

@@ -22,7 +22,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code REPEATABLE READ} transaction that holds the ordinary read lock on one table. */
+/**
+ * A {@code REPEATABLE READ} transaction that holds the ordinary read lock on one table. Without a
+ * {@link Clearance} to plan queries, it offers the table only whole.
+ */
 public final class PostgresSnapshot implements Snapshot {
   /** Enough for bounds that are good to a fraction of a part. */
   private static final int SAMPLE_PAGES_PER_PART = 16;
@@ -35,6 +38,9 @@ public final class PostgresSnapshot implements Snapshot {
 
   private final Database database;
   private final Copier copier;
+  private final Shape shape;
+  private final Clearance clearance;
+  private final boolean plans;
   private final TableName name;
   private final long relation;
   private final List<Attribute> attributes;
@@ -51,9 +57,13 @@ public final class PostgresSnapshot implements Snapshot {
       Shape shape,
       Shape now,
       List<Attribute> attributes,
+      Clearance clearance,
       Token token,
       boolean seesPlaces) {
-    this.seesPlaces = seesPlaces;
+    this.shape = shape;
+    this.clearance = clearance;
+    plans = clearance.code() == null;
+    this.seesPlaces = seesPlaces && plans;
     lostIndex = columns -> isIndexed(shape, columns) && !isIndexed(now, columns);
     this.database = database;
     this.copier = copier;
@@ -80,6 +90,9 @@ public final class PostgresSnapshot implements Snapshot {
 
   @Override
   public List<List<String>> sample(List<Integer> columns, int parts) {
+    if (!plans) {
+      return List.of();
+    }
     double percent = Math.min(100, 100.0 * SAMPLE_PAGES_PER_PART * parts / Math.max(1, pages()));
     preferIndexes(true);
     return bounds(over(columns).sample(percent, parts), columns);
@@ -87,7 +100,7 @@ public final class PostgresSnapshot implements Snapshot {
 
   @Override
   public Optional<List<String>> boundAfter(List<Integer> columns, Range range, long rows) {
-    if (lostIndex.test(columns)) {
+    if (!plans || lostIndex.test(columns)) {
       // Every chunk would now cost a scan, so the rest of the range is best read in one.
       return Optional.empty();
     }
@@ -105,9 +118,13 @@ public final class PostgresSnapshot implements Snapshot {
   @Override
   public void read(List<Integer> columns, Range range, Consumer<Slice> images) {
     boolean whole = range.equals(Range.ALL);
+    if (whole && !plans) {
+      copier.copyWhole(shape, images);
+      return;
+    }
     preferIndexes(!whole);
-    copier.copy(
-        whole ? select() : over(columns).rows(select(), range), name, attributes.size(), images);
+    String query = whole ? select() : over(columns).rows(select(), range);
+    copier.copy(planned(query), name, attributes.size(), images);
   }
 
   @Override
@@ -123,7 +140,7 @@ public final class PostgresSnapshot implements Snapshot {
       }
       return;
     }
-    if (!seesPlaces) {
+    if (plans && !seesPlaces) {
       throw new SourceException(
           "the grant on " + name + " no longer covers ctid, by which its scan was cut into pieces");
     }
@@ -132,7 +149,7 @@ public final class PostgresSnapshot implements Snapshot {
       query += " AND ctid < '(" + extent * (piece + 1) / pieces + ",0)'";
     }
     preferIndexes(true);
-    copier.copy(query, name, attributes.size(), images);
+    copier.copy(planned(query), name, attributes.size(), images);
   }
 
   /** In pages. Only ctid can cut a table into pieces. */
@@ -175,6 +192,23 @@ public final class PostgresSnapshot implements Snapshot {
     }
   }
 
+  /**
+   * No lock on a standby holds up the primary's DDL. So there the clearance is confirmed once more
+   * as planning begins, and the planner may not wait after that.
+   */
+  private String planned(String query) {
+    if (!plans) {
+      throw new TableException(
+          "%s can no longer be read in parts, as %s; its copy restarts in one scan"
+              .formatted(name, clearance.code()));
+    }
+    if (standbyProof == null) {
+      return query;
+    }
+    database.execute("SET LOCAL lock_timeout = '1ms'");
+    return "SELECT * FROM (%s) cleared WHERE %s".formatted(query, clearance.confirm());
+  }
+
   private long pages() {
     return database.number(
         "SELECT pg_relation_size(?::oid) / current_setting('block_size')::int", relation);
@@ -197,7 +231,7 @@ public final class PostgresSnapshot implements Snapshot {
   private List<List<String>> bounds(String query, List<Integer> columns) {
     List<List<String>> bounds = new ArrayList<>();
     copier.copy(
-        query,
+        planned(query),
         name,
         columns.size(),
         image ->

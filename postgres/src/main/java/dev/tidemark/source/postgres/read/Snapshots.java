@@ -7,9 +7,11 @@ import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
+import dev.tidemark.source.postgres.catalog.Attribute;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.OwnersCode;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
@@ -36,24 +38,26 @@ public record Snapshots(
 
   /** {@code adopt} is a statement that imports another snapshot, or empty. */
   public PostgresSnapshot begin(Shape shape, String adopt) {
-    return begin(shape, "", adopt);
+    return begin(shape, Clearance.ask(database, names, shape), "", adopt);
   }
 
   /** {@code before} ends with a semicolon, and runs just ahead of the transaction. */
-  public PostgresSnapshot begin(Shape shape, String before, String adopt) {
+  public PostgresSnapshot begin(Shape shape, Clearance clearance, String before, String adopt) {
     database.requireIdle();
     boolean byColumns = unlockable.contains(shape.relation());
     try {
       // LOCK takes no snapshot. One taken before the lock could see a rewritten table as empty.
+      // A subquery that nothing refers to takes its lock too, and is not planned.
       String lock =
           byColumns
-              ? "%2$s; SELECT FROM ONLY %1$s LIMIT 0"
+              ? "%2$s; WITH unread AS (SELECT FROM ONLY %1$s) SELECT"
               : "LOCK TABLE ONLY %s IN ACCESS SHARE MODE; %s";
       database.execute(
           before
               + "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
               + lock.formatted(Names.quote(shape.name()), adopt)
               + ";"
+              + clearance.hold()
               + BEFORE_CATALOG);
       Found found = find(shape);
       Definition definition =
@@ -67,26 +71,31 @@ public record Snapshots(
         throw new ShapeChangedException(
             shape.name(), readsAlike(now, shape.withLabelsOf(now.columns())));
       }
-      if (found.rowSecurity()) {
-        throw refusal(shape, true);
+      if (!found.granted() || found.rowSecurity()) {
+        throw refusal(shape, found.granted());
       }
       if (definition.describe(denied, options) instanceof Description.Refused refused) {
         throw new TableException(refused.reason());
       }
       admit(definition, denied, found);
-      database.execute(AFTER_CATALOG + PostgresSnapshot.plannerSettings(true));
+      List<Attribute> captured = definition.captured(denied);
+      if (clearance.code() != null
+          && (captured.isEmpty()
+              || captured.stream().anyMatch(one -> !one.generated().isEmpty()))) {
+        throw new TableException(OwnersCode.unreadable(shape.name(), clearance.code()).sentence());
+      }
+      database.execute(
+          "SELECT "
+              + clearance.confirm()
+              + ";"
+              + AFTER_CATALOG
+              + PostgresSnapshot.plannerSettings(true));
       return new PostgresSnapshot(
-          database,
-          copier,
-          shape,
-          now,
-          definition.captured(denied),
-          found.token(),
-          found.seesPlaces());
+          database, copier, shape, now, captured, clearance, found.token(), found.seesPlaces());
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
       if (ServerErrors.state(e).equals("42501") && unlockable.add(shape.relation())) {
-        return begin(shape, before, adopt);
+        return begin(shape, clearance, before, adopt);
       }
       throw switch (ServerErrors.state(e)) {
         case "42P01", "3F000", "42809" -> new ShapeChangedException(shape.name());
@@ -105,6 +114,7 @@ public record Snapshots(
       boolean rowSecurity,
       boolean sameFile,
       boolean seesPlaces,
+      boolean granted,
       List<String> withheld) {}
 
   private Found find(Shape shape) {
@@ -113,7 +123,8 @@ public record Snapshots(
             """
             SELECT pg_current_snapshot()::text, @name@.describe(id), row_security_active(id),
               relfilenode = pg_relation_filenode(to_regclass(format('%%I.%%I', ?, ?))),
-              has_column_privilege(c.oid, 'ctid', 'SELECT'), %s AS withheld
+              has_column_privilege(c.oid, 'ctid', 'SELECT'), has_any_column_privilege(c.oid, 'SELECT'),
+              %s AS withheld
             FROM (SELECT ?::oid) wanted (id) LEFT JOIN pg_class c ON c.oid = id
             """
                 .formatted(Inventory.WITHHELD_COLUMNS)),
@@ -124,6 +135,7 @@ public record Snapshots(
                 row.getBoolean(3),
                 row.getBoolean(4),
                 row.getBoolean(5),
+                row.getBoolean(6),
                 Inventory.texts(row, "withheld")),
         shape.name().schema(),
         shape.name().table(),

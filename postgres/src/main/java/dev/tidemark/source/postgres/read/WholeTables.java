@@ -41,10 +41,12 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
   }
 
   private void read(
-      List<Shape> shapes,
+      List<Shape> wanted,
       Function<Shape, String> statements,
       Consumer<Slice> images,
       Consumer<Token> ends) {
+    // COPY takes no empty list of columns.
+    List<Shape> shapes = wanted.stream().takeWhile(shape -> !shape.columns().isEmpty()).toList();
     List<Copier.Answer> answers = new ArrayList<>();
     for (Shape shape : shapes) {
       List<Token> token = new ArrayList<>(1);
@@ -95,15 +97,13 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
     LOCK TABLE ONLY %1$s IN ACCESS SHARE MODE NOWAIT; %6$s
     COPY (SELECT pg_current_snapshot(), %2$s(%3$s::oid), row_security_active(%3$s::oid) OR %5$s) TO STDOUT;
     %7$s
-    COPY (SELECT %4$s FROM ONLY %1$s) TO STDOUT;
+    %4$s;
     """
         .formatted(
             table,
             names.sql("@name@.describe"),
             Long.toString(shape.relation()),
-            shape.columns().stream()
-                .map(column -> Names.quote(column.name()))
-                .collect(Collectors.joining(", ")),
+            Copier.unplanned(shape),
             replaced,
             Snapshots.BEFORE_CATALOG,
             Snapshots.AFTER_CATALOG);

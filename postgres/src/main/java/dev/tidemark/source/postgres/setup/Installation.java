@@ -11,6 +11,28 @@ import java.util.Optional;
 /** The schema, event triggers and publications of one pipeline. */
 public record Installation(Names names, String role, SourceOptions.Patterns patterns) {
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  private static final String RUN_THE_SCRIPT =
+      " have an administrator run the script that `tidemark check --sql` prints";
+
+  /** Only an administrator can name an event trigger, so one vouches for the schema {@code n}. */
+  private static final String VOUCHED =
+      """
+      EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
+              WHERE pronamespace = n.oid AND evtname ^@ n.nspname)\
+      """;
+
+  /** Throws if the schema's functions, which a session will call, could be any user's. */
+  public void refuseImpostor(Database database) {
+    if (database.test(
+        "SELECT NOT (pg_has_role(nspowner, current_user, 'USAGE') OR %s) FROM pg_namespace n WHERE nspname = ?"
+            .formatted(VOUCHED),
+        names.object())) {
+      throw new SourceException(
+          names.sql(
+                  "the schema @name@ belongs to another user, and its event triggers are missing;")
+              + RUN_THE_SCRIPT);
+    }
+  }
 
   /** A value that changes whenever a trigger or the publication does; empty if one is missing. */
   public Optional<String> guard(Database database) {
@@ -73,7 +95,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
     if (remove && !found.isEmpty()) {
       new ReplicationSlot(database, names).drop();
       try {
-        database.execute(String.join("\n", undo()));
+        database.execute(InstallationScript.QUIETLY + String.join("\n", undo()));
       } catch (SourceException e) {
         throw needsSuperuser(
             e, "the slot is gone, but only a superuser may run " + String.join(" ", undo()));
@@ -114,14 +136,10 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
 
   /** Zero if there is no installation that this role may use. */
   private long version(Database database) {
-    // Only an administrator can make an event trigger, so one vouches for the schema's functions.
     boolean trusted =
         database.test(
-            """
-            SELECT has_schema_privilege(n.oid, 'USAGE') FROM pg_event_trigger e
-            JOIN pg_proc p ON p.oid = e.evtfoid JOIN pg_namespace n ON n.oid = p.pronamespace
-            WHERE n.nspname = ?
-            """,
+            "SELECT has_schema_privilege(n.oid, 'USAGE') FROM pg_namespace n WHERE nspname = ? AND "
+                + VOUCHED,
             names.object());
     if (!trusted) {
       return 0;
@@ -142,9 +160,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
     } catch (SourceException e) {
       database.close();
       throw needsSuperuser(
-          e,
-          "%s, and %s may not create them;".formatted(lack, role)
-              + " have an administrator run the script that `tidemark check --sql` prints");
+          e, "%s, and %s may not create them;".formatted(lack, role) + RUN_THE_SCRIPT);
     }
     database.execute(names.sql("SELECT pg_advisory_unlock(hashtext('@name@'))"));
     return guard(database)

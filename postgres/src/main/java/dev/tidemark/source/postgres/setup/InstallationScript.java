@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.tidemark.source.postgres.catalog.ConflictingPublication;
 import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.OwnersCode;
 import dev.tidemark.source.postgres.catalog.Subscriptions;
 import dev.tidemark.source.postgres.catalog.TypeParts;
 import dev.tidemark.source.postgres.connection.Names;
@@ -13,7 +14,7 @@ import java.util.List;
 /** The SQL that makes a pipeline's objects, or brings those of an earlier release up to date. */
 final class InstallationScript {
   /** Rises whenever nodes need something that earlier scripts did not make. */
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   /**
    * Follows {@code SELECT}. The large object of ledger.sql is in no schema, and bears a comment.
@@ -23,6 +24,13 @@ final class InstallationScript {
           + " JOIN pg_catalog.pg_largeobject_metadata ON oid = objoid AND pg_catalog.pg_has_role(lomowner, 'USAGE')"
           + " WHERE classoid = 'pg_catalog.pg_largeobject'::regclass::oid AND description = '@name@'";
 
+  private static final String MUTE = Names.resource(InstallationScript.class, "mute.sql").strip();
+
+  /** Keeps the {@link OtherTriggers} out of the rest of a transaction. */
+  static final String QUIETLY =
+      "DO $$\nDECLARE\n  lenders CONSTANT jsonb := %s;\nBEGIN\n  %s\nEND $$;"
+          .formatted(OtherTriggers.BY_MODE, MUTE);
+
   private static final List<String> PARTS =
       List.of(
           "state.sql",
@@ -30,17 +38,20 @@ final class InstallationScript {
           "ledger.sql",
           "receipts.sql",
           "latest.sql",
+          "commands.sql",
           "types.sql",
           "describe.sql",
           "announce.sql",
           "affected.sql",
           "publication.sql",
+          "planning.sql",
           "oversized.sql",
           "identity.sql",
           "protection.sql",
           "spares.sql",
           "selection.sql",
           "partitions.sql",
+          "changes.sql",
           "moves.sql",
           "arrivals.sql",
           "unlogged.sql",
@@ -60,11 +71,18 @@ final class InstallationScript {
       SET LOCAL client_min_messages = warning;
       SELECT pg_advisory_xact_lock(hashtext('@name@'));
       SET LOCAL lock_timeout = '500ms';
+      @quietly@
 
       @parts@
       SELECT @name@.prepare_receipts();
       SELECT @name@.accept_guard(@name@.guard()) WHERE current_setting('@name@.guarded') = 'yes';
       COMMIT;
+
+      -- If that has failed and the client goes on, the calls below could reach another user's functions.
+      DO $$ BEGIN
+        PERFORM pg_terminate_backend(pg_backend_pid()) WHERE NOT EXISTS (
+          SELECT FROM pg_namespace WHERE nspname = '@name@' AND pg_has_role(nspowner, current_user, 'USAGE'));
+      END $$;
 
       -- A running relay may hold an older secret or guard.
       CALL @name@.attempt($$SELECT pg_catalog.pg_terminate_backend(active_pid)
@@ -82,6 +100,10 @@ final class InstallationScript {
     String script =
         FRAME
             .replace("@parts@", parts)
+            .replace("@quietly@", QUIETLY)
+            .replace("@mute@", MUTE)
+            .replace("@lenders@", OtherTriggers.BY_MODE)
+            .replace("@owners_code@", OwnersCode.sql("runner"))
             .replace("@version@", Integer.toString(VERSION))
             .replace("@spares@", Integer.toString(Names.SPARE_PUBLICATIONS))
             .replace("@clash@", ConflictingPublication.SQL)

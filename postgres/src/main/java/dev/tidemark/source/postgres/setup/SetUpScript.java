@@ -11,6 +11,9 @@ import java.util.stream.Collectors;
 
 /** Writes the DBA's script. Its undo is commented out, so the whole can be piped to psql. */
 public final class SetUpScript {
+  private static final String SETTINGS =
+      "SET search_path = pg_catalog, pg_temp; SET client_encoding = 'UTF8';";
+
   private final List<String> steps = new ArrayList<>();
   private final List<String> undo = new ArrayList<>();
 
@@ -20,13 +23,13 @@ public final class SetUpScript {
     SetUpScript script = new SetUpScript();
     script.steps.add(
         "-- Sets this database up for Tidemark. Run it with psql, as an administrator.");
+    // The database's owner chooses its defaults, and could have the text below mean something else.
+    script.add(SETTINGS, SETTINGS);
     // The triggers log messages too, so this cannot wait for the first node.
     for (Problem reader : server.otherReaders()) {
-      script.steps.add(
-          "DO $$ BEGIN RAISE %s USING MESSAGE = %s; END $$;"
-              .formatted(
-                  reader.fatal() ? "EXCEPTION" : "NOTICE", Names.literal(reader.sentence())));
+      script.raise(reader.fatal() ? "EXCEPTION" : "NOTICE", reader);
     }
+    inventory.unreadable().forEach(table -> script.raise("WARNING", table));
     script.undo.add(
         installation
             .names()
@@ -39,9 +42,17 @@ public final class SetUpScript {
     script.role(server);
     script.futureTables(server);
     script.tables(installation.names(), inventory);
+    script.steps.add("RESET search_path;");
     script.steps.add("\n-- To undo it, stop Tidemark and run these lines without their dashes.");
     script.undo.forEach(line -> script.steps.add("-- " + line));
     return String.join("\n", script.steps) + "\n";
+  }
+
+  private void raise(String level, Problem problem) {
+    String body =
+        "BEGIN RAISE %s USING MESSAGE = %s; END"
+            .formatted(level, Names.literal(problem.sentence()));
+    steps.add("DO " + Names.literal(body) + ";");
   }
 
   /** No function or block may run ALTER SYSTEM, so it is psql that passes over it. */

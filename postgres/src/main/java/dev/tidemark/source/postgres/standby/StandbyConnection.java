@@ -10,6 +10,7 @@ import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.connection.Watchdog;
+import dev.tidemark.source.postgres.read.Clearance;
 import dev.tidemark.source.postgres.read.Copier;
 import dev.tidemark.source.postgres.read.PostgresSnapshot;
 import dev.tidemark.source.postgres.read.Snapshots;
@@ -61,7 +62,7 @@ final class StandbyConnection implements AutoCloseable {
   }
 
   /** Begins a read that sees every commit from before the stamp. */
-  Begun begin(Shape shape, PrimaryStamp stamp) {
+  Begun begin(Shape shape, Clearance clearance, PrimaryStamp stamp) {
     await(stamp);
     watchdog.ensure();
     Token seed = stamp.token();
@@ -72,7 +73,7 @@ final class StandbyConnection implements AutoCloseable {
                 seed.end(), seed.running().stream().map(String::valueOf).collect(joining(",")));
     long deadlineNanos = System.nanoTime() + PrimaryStamp.PATIENCE.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      PostgresSnapshot snapshot = snapshots.begin(shape, catchUp, names.sql(PROBE));
+      PostgresSnapshot snapshot = snapshots.begin(shape, clearance, catchUp, names.sql(PROBE));
       String text = database.text(names.sql("SELECT current_setting('@name@.token')"));
       Token token = text.isEmpty() ? null : Snapshots.parseToken(text);
       if (token != null && token.running().size() <= seed.running().size() + MOST_NEWLY_RUNNING) {

@@ -13,6 +13,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.read.Clearance;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -109,7 +110,9 @@ public final class StandbyReads implements AutoCloseable {
 
   private Snapshot begin(Standby standby, Shape shape) {
     StandbyConnection open = connect(standby);
-    StandbyConnection.Begun begun = open.begin(shape, PrimaryStamp.write(primary, names));
+    Clearance clearance = Clearance.ask(primary, names, shape);
+    StandbyConnection.Begun begun =
+        open.begin(shape, clearance, PrimaryStamp.write(primary, names));
     PrimaryStamp after = PrimaryStamp.write(primary, names);
     BrokenReads.Attempt attempt = standbys.brokenReads().begin(shape.relation());
     return begun.snapshot().onStandby(begun.token(), () -> prove(open, after, attempt));

@@ -14,6 +14,9 @@ CREATE OR REPLACE FUNCTION @name@.in_bulk() RETURNS boolean LANGUAGE sql AS $$
 CREATE OR REPLACE FUNCTION @name@.wanted(relation oid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
+  IF @name@.selection_is_aside() AND @name@.selection() IS NULL THEN
+    RAISE 'it lacks the patterns of source.include until a node connects';
+  END IF;
   RETURN EXISTS (SELECT @user_tables@ AND c.oid = relation AND c.relkind = 'r')
     AND @name@.has_secret() AND @name@.selected(relation);
 END $$;
@@ -52,7 +55,7 @@ BEGIN
 END $$;
 
 -- Has the table logged if it can be, and returns the cause with which to announce it. "reason" is
--- "new", "renamed", "attached" or "granted". Null if there is nothing to tell.
+-- "new", "renamed", "attached", "granted", or "freed" from a table above it. Null if there is nothing to tell.
 CREATE OR REPLACE FUNCTION @name@.take_in(relation regclass, reason text) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -66,9 +69,10 @@ BEGIN
   END IF;
   steps := @name@.latest('@name@.preparation(%s)', id);
   IF steps IS NOT NULL THEN
-    EXECUTE steps;
+    PERFORM @name@.run(steps);
     -- Asked again, as the lock may be new.
-    IF @name@.latest('@name@.may_read(@name@.capture_role(), %1$s) AND @name@.publishable(%1$s)', id)::boolean THEN
+    IF @name@.latest('@name@.may_read(@name@.capture_role(), %1$s) AND @name@.publishable(%1$s)
+                      AND @name@.published(%1$s) IS NULL', id)::boolean THEN
       PERFORM @name@.publish_new(relation);
     END IF;
     PERFORM @name@.note('made', '{1}') WHERE reason = 'new' AND NOT @name@.in_bulk();
@@ -154,63 +158,64 @@ BEGIN
   END LOOP;
 END $$;
 
--- What makes each of these tables another, if it changes.
-CREATE OR REPLACE FUNCTION @name@.standing(relations oid[]) RETURNS jsonb
+-- Those that hold rows, and are not published. Unless "parents" is null, only the partitions of those.
+CREATE OR REPLACE FUNCTION @name@.unpublished(relations oid[], parents oid[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off AS $$
 BEGIN
-  RETURN (SELECT jsonb_object_agg(oid, jsonb_build_object(
-      'name', relnamespace || '.' || relname, 'logged', relpersistence = 'p',
-      'hidden', CASE WHEN relrowsecurity THEN NOT @name@.shows_every_row(oid) ELSE false END))
-    FROM pg_class WHERE oid = ANY (relations) AND relkind = 'r');
+  RETURN ARRAY(
+    SELECT oid FROM pg_class WHERE oid = ANY (relations) AND relkind = 'r' AND (parents IS NULL
+      OR EXISTS (SELECT FROM pg_partition_ancestors(oid) WHERE relid = ANY (parents)))
+    EXCEPT SELECT unnest(@name@.followed(relations)));
 END $$;
 
--- Those that are partitions, and are not published.
-CREATE OR REPLACE FUNCTION @name@.loose_partitions(relations oid[]) RETURNS oid[]
+-- The relations of these schemas or extensions.
+CREATE OR REPLACE FUNCTION @name@.tables_in(catalog regclass, objects oid[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off AS $$
 BEGIN
-  RETURN ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (relations) AND relispartition AND relkind = 'r'
-               EXCEPT SELECT unnest(@name@.followed(relations)));
-END $$;
-
-CREATE OR REPLACE FUNCTION @name@.tables_in(namespaces oid[]) RETURNS oid[]
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
-SET enable_seqscan = off AS $$
-BEGIN
-  RETURN ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass
-               AND refobjid = ANY (namespaces) AND classid = 'pg_class'::regclass);
+  RETURN ARRAY(SELECT objid FROM pg_depend WHERE refclassid = catalog
+               AND refobjid = ANY (objects) AND classid = 'pg_class'::regclass);
 END $$;
 
 -- Being STABLE, this sees the catalog without what the command did.
-CREATE OR REPLACE FUNCTION @name@.follow_arrivals(created oid[], altered oid[], namespaces oid[])
+CREATE OR REPLACE FUNCTION @name@.follow_arrivals(created oid[], altered oid[], namespaces oid[], extensions oid[])
 RETURNS void LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  arrived oid[] := created;
   renamed oid[];
-  attached oid[];
+  logged oid[];
   hidden oid[];
+  unseen oid[];
+  moved oid[];
+  attached oid[];
+  freed oid[];
 BEGIN
-  IF altered IS NOT NULL THEN
-    SELECT array_agg(id::oid) FILTER (WHERE was -> 'name' <> now -> 'name'),
-      arrived || array_agg(id::oid) FILTER (WHERE was -> 'logged' < now -> 'logged'),
-      array_agg(id::oid) FILTER (WHERE was -> 'hidden' < now -> 'hidden')
-    INTO renamed, arrived, hidden
-    FROM jsonb_each(@name@.standing(altered)) before (id, was)
-    JOIN jsonb_each(@name@.latest('@name@.standing(%L)', altered::text)::jsonb) after (id, now) USING (id);
-    attached := @name@.moved(altered);
+  IF extensions IS NOT NULL THEN
+    altered := altered || @name@.latest('@name@.tables_in(%L, %L)', 'pg_extension', extensions::text)::oid[];
   END IF;
-  IF attached <> '{}' THEN
-    attached := @name@.latest('@name@.loose_partitions(%L)', attached::text);
+  IF altered <> '{}' THEN
+    SELECT * INTO renamed, logged, hidden, unseen FROM @name@.changes(altered);
+    moved := @name@.moved(altered);
   END IF;
   IF namespaces IS NOT NULL THEN
-    renamed := renamed || @name@.latest('@name@.tables_in(%L)', namespaces::text)::oid[];
+    renamed := renamed || @name@.latest('@name@.tables_in(%L, %L)', 'pg_namespace', namespaces::text)::oid[];
   END IF;
-  PERFORM @name@.announce_known(array_agg(id)) FROM unnest(arrived || renamed || attached) id
-  WHERE CASE WHEN id = ANY (created) THEN false ELSE @name@.selected(id) END;
-  PERFORM @name@.adopt_all(arrived, 'new') WHERE arrived <> '{}';
+  IF moved <> '{}' THEN
+    attached := @name@.latest('@name@.unpublished(%L, %L)', moved::text, altered::text);
+  END IF;
+  -- A partition is selected only while no table above it is excluded.
+  IF moved || renamed <> '{}' THEN
+    freed := ARRAY(
+      SELECT unnest(@name@.latest('@name@.unpublished(@name@.family(%L) || %L::oid[], NULL)',
+                                  renamed::text, moved::text)::oid[])
+      EXCEPT SELECT unnest(renamed || attached));
+  END IF;
+  PERFORM @name@.announce_known(array_agg(id)) FROM unnest(logged || renamed || attached || freed) id
+  WHERE id = ANY (unseen) OR @name@.selected(id);
+  PERFORM @name@.adopt_all(created || logged, 'new') WHERE created || logged <> '{}';
   PERFORM @name@.adopt_all(renamed, 'renamed') WHERE renamed <> '{}';
   PERFORM @name@.adopt_all(attached, 'attached') WHERE attached <> '{}';
+  PERFORM @name@.adopt_all(freed, 'freed') WHERE freed <> '{}';
   -- Row-level security comes just after CREATE TABLE, and shows that the grant was not meant.
   PERFORM @name@.latest('@name@.unpublish_all(%L)', ARRAY[relation]::text) FROM unnest(hidden) relation
   WHERE @name@.latest('@name@.unused(%s)', relation::text)::boolean;
@@ -223,26 +228,29 @@ DECLARE
   created oid[];
   altered oid[];
   namespaces oid[];
+  extensions oid[];
   granted boolean;
 BEGIN
-  IF @name@.own_command() THEN
+  IF TG_TAG = 'GRANT' AND @name@.own_command() THEN
     RETURN;
   END IF;
   SELECT array_agg(DISTINCT objid) FILTER (WHERE object_type = 'table' AND command_tag !~ '^ALTER'),
     array_agg(DISTINCT objid) FILTER (WHERE object_type = 'table' AND TG_TAG ~ '^ALTER'),
     array_agg(objid) FILTER (WHERE CASE WHEN command_tag = 'ALTER SCHEMA' THEN NOT @name@.keeps_name(objid) END),
+    array_agg(objid) FILTER (WHERE command_tag = 'ALTER EXTENSION'),
     bool_or(command_tag = 'GRANT' AND object_type IN ('TABLE', 'SCHEMA'))
-  INTO created, altered, namespaces, granted
+  INTO created, altered, namespaces, extensions, granted
   FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp';
   -- Ending a subtransaction is slow after a large command, so none is begun in vain.
   IF @name@.in_bulk() AND granted IS NOT TRUE THEN
-    PERFORM @name@.follow_arrivals(created, altered, namespaces);
-  ELSIF granted OR coalesce(created, altered, namespaces) IS NOT NULL THEN
+    PERFORM @name@.follow_arrivals(created, altered, namespaces, extensions);
+  ELSIF granted OR coalesce(created, altered, namespaces, extensions) IS NOT NULL THEN
     BEGIN
-      PERFORM @name@.follow_arrivals(created, altered, namespaces);
+      PERFORM @name@.follow_arrivals(created, altered, namespaces, extensions);
       PERFORM @name@.adopt_granted() WHERE granted;
     EXCEPTION WHEN OTHERS THEN
-      PERFORM @name@.announce_group('{0}', 'UNKNOWN') WHERE coalesce(created, altered, namespaces) IS NOT NULL;
+      PERFORM @name@.announce_group('{0}', 'UNKNOWN')
+      WHERE coalesce(created, altered, namespaces, extensions) IS NOT NULL;
       -- A warning quotes the command, so with a bad character it could not be sent either.
       IF SQLSTATE NOT IN ('22021', '22P05') THEN
         RAISE WARNING 'Tidemark could not look for new tables in this command (%); run tidemark check', SQLERRM;
@@ -251,7 +259,7 @@ BEGIN
   END IF;
 END $$;
 
--- Whether the command that fired a trigger is one of Tidemark's own.
+-- Whether the command that fired a trigger is one of Tidemark's own. A user's command can pass for one.
 CREATE OR REPLACE FUNCTION @name@.own_command() RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   stack text;
@@ -263,4 +271,5 @@ END $$;
 -- The first takes its event trigger with it.
 DROP FUNCTION IF EXISTS @name@.on_partition() CASCADE;
 DROP FUNCTION IF EXISTS @name@.adopt(regclass), @name@.new_partitions(), @name@.publish_partition(regclass),
-  @name@.add_to_spare(regclass);
+  @name@.add_to_spare(regclass), @name@.follow_arrivals(oid[], oid[], oid[]), @name@.tables_in(oid[]),
+  @name@.loose_partitions(oid[]);

@@ -14,7 +14,7 @@ CREATE OR REPLACE FUNCTION @name@.note_capture_role() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF obj_description('@name@.capture_role'::regproc, 'pg_proc') IS DISTINCT FROM session_user::text THEN
-    EXECUTE format('COMMENT ON FUNCTION @name@.capture_role IS %L', session_user);
+    PERFORM @name@.run(format('COMMENT ON FUNCTION @name@.capture_role IS %L', session_user));
   END IF;
 EXCEPTION WHEN OTHERS THEN
   -- Another's event trigger has failed, which must not stop the output. The next start tries again.
@@ -77,6 +77,7 @@ DECLARE
   qualified CONSTANT text := format('%I.%I', schema_name, table_name);
   reader CONSTANT regrole := @name@.capture_role();
   target pg_class;
+  oversized boolean;
 BEGIN
   FOR locked IN 0..1 LOOP
     SELECT c.* INTO target FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -89,22 +90,28 @@ BEGIN
       RETURN;
     END IF;
     EXIT WHEN target.relreplident = 'f' OR target.relkind = 'p';
-    IF locked = 0 AND @name@.oversized(target.oid) THEN
+    oversized := CASE locked WHEN 0 THEN @name@.oversized(target.oid) ELSE false END;
+    IF oversized IS NULL THEN
+      RAISE WARNING '% may have a row of over 1 GB, and keeps its replica identity', qualified
+      USING DETAIL = 'To look for one would run another role''s code with your rights.',
+            HINT = format('If no row is that large, run ALTER TABLE %s REPLICA IDENTITY FULL.', qualified);
+      EXIT;
+    ELSIF oversized THEN
       RAISE WARNING '% has a row of over 1 GB, and is left as it is', qualified
       USING DETAIL = 'With REPLICA IDENTITY FULL, that row could be neither updated nor deleted.',
             HINT = 'Shorten the row, or exclude the table.';
       RETURN;
     END IF;
     PERFORM @name@.oust_autovacuum(qualified) WHERE locked = 0;
-    EXECUTE format(CASE locked WHEN 0 THEN 'LOCK TABLE ONLY %s'
-                               ELSE 'ALTER TABLE ONLY %s REPLICA IDENTITY FULL' END, qualified);
+    PERFORM @name@.run(format(CASE locked WHEN 0 THEN 'LOCK TABLE ONLY %s'
+                              ELSE 'ALTER TABLE ONLY %s REPLICA IDENTITY FULL' END, qualified));
   END LOOP;
   IF NOT has_schema_privilege(reader, target.relnamespace, 'USAGE') THEN
-    EXECUTE format('GRANT USAGE ON SCHEMA %I TO %s', schema_name, reader);
+    PERFORM @name@.run(format('GRANT USAGE ON SCHEMA %I TO %s', schema_name, reader));
   END IF;
   -- Whoever has granted single columns means to keep the others back.
   IF NOT has_any_column_privilege(reader, target.oid, 'SELECT') THEN
-    EXECUTE format('GRANT SELECT ON %s TO %s', qualified, reader);
+    PERFORM @name@.run(format('GRANT SELECT ON %s TO %s', qualified, reader));
   END IF;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   -- The tables after it need not wait for another run.

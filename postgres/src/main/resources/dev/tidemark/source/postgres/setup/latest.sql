@@ -66,12 +66,6 @@ BEGIN
   RETURN answer;
 END $$;
 
--- A STABLE function may not run such a statement itself.
-CREATE OR REPLACE FUNCTION @name@.run(statement text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  EXECUTE statement;
-END $$;
-
 -- How far a 32-bit transaction id lies past the last that has ended; negative if before it.
 CREATE OR REPLACE FUNCTION @name@.ahead(id xid) RETURNS int LANGUAGE sql STABLE AS $$
   SELECT (id::text::bigint - pg_snapshot_xmax(pg_current_snapshot())::text::bigint)::bit(32)::int $$;

@@ -105,9 +105,10 @@ BEGIN
     PERFORM @unlink_ledger@;
     id := lo_create((2 ^ 31 * (1.25 + random() / 2))::bigint::oid);
     PERFORM @name@.pack_ledger(id, '{}');
-    EXECUTE format('COMMENT ON LARGE OBJECT %1$s IS ''@name@''; GRANT SELECT ON LARGE OBJECT %1$s TO PUBLIC;'
+    PERFORM @name@.run(format(
+      'COMMENT ON LARGE OBJECT %1$s IS ''@name@''; GRANT SELECT ON LARGE OBJECT %1$s TO PUBLIC;'
       || 'ALTER LARGE OBJECT %1$s OWNER TO %2$s',
-      id, (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = '@name@'));
+      id, (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = '@name@')));
     PERFORM setval('@name@.ledger_id', id::bigint);
   END IF;
 EXCEPTION WHEN OTHERS THEN

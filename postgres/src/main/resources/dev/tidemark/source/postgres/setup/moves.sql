@@ -1,5 +1,14 @@
 -- Finds the partitions whose parents a command has changed. ATTACH and DETACH report only the parent.
 
+-- Those that may be partitioned. A partition that is younger than the snapshot counts too.
+CREATE OR REPLACE FUNCTION @name@.partitioned(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT id FROM unnest(relations) id WHERE pg_partition_root(id) IS NOT NULL
+               AND NOT EXISTS (SELECT FROM pg_class WHERE oid = id AND relkind <> 'p'));
+END $$;
+
 -- Each child of these partitioned tables, with the transaction that attached it.
 CREATE OR REPLACE FUNCTION @name@.children(parents oid[]) RETURNS bigint[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
@@ -26,9 +35,8 @@ CREATE OR REPLACE FUNCTION @name@.moved(relations oid[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off AS $$
 DECLARE
-  parents CONSTANT oid[] := ARRAY(
-    SELECT id FROM unnest(relations) id WHERE pg_partition_root(id) IS NOT NULL
-      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = id AND relkind <> 'p'));
+  parents CONSTANT oid[] := @name@.partitioned(relations);
+  has_committed CONSTANT boolean := current_setting('@name@.first_oid', true) = '';
   tops oid[];
 BEGIN
   IF parents = '{}' THEN
@@ -38,25 +46,24 @@ BEGIN
     SELECT (child & 4294967295)::oid FROM unnest(
       @name@.children(parents) || @name@.latest('@name@.children(%L)', parents::text)::bigint[]) child
     GROUP BY child HAVING count(*) = 1);
-  IF current_setting('transaction_isolation') NOT LIKE 'read %' OR current_setting('@name@.first_oid', true) = '' THEN
-    tops := tops || @name@.latest('@name@.maybe_detached(%L)', parents::text)::oid[];
+  IF current_setting('transaction_isolation') NOT LIKE 'read %' OR has_committed THEN
+    tops := tops || ARRAY(
+      SELECT id FROM unnest(@name@.latest('@name@.maybe_detached(%L)', parents::text)::oid[]) id
+      WHERE has_committed OR NOT EXISTS (
+        SELECT FROM pg_class WHERE oid = id AND NOT relispartition AND @name@.stands(xmax)));
   END IF;
   RETURN @name@.latest('@name@.family(%L)', tops::text)::oid[];
 END $$;
 
--- These partitioned tables, if the command has renamed them or moved them to another schema, and all
--- below them. The command's own snapshot has the old name, and the server's cache the new one.
+-- These partitioned tables, if the command may have renamed them or moved them to another schema, and
+-- all below them.
 CREATE OR REPLACE FUNCTION @name@.under_new_names(relations oid[]) RETURNS oid[]
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
-SET enable_seqscan = off AS $$
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  parents CONSTANT oid[] := ARRAY(
-    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid = ANY (relations) AND CASE WHEN relkind = 'p' THEN ARRAY[nspname, relname]::text[]
-      <> (pg_identify_object_as_address('pg_class'::regclass, c.oid, 0)).object_names END);
+  parents oid[] := @name@.partitioned(relations);
 BEGIN
-  IF parents = '{}' THEN
-    RETURN '{}';
+  IF parents <> '{}' THEN
+    parents := (@name@.changes(parents)).renamed;
   END IF;
-  RETURN @name@.latest('@name@.family(%L)', parents::text)::oid[];
+  RETURN CASE WHEN parents <> '{}' THEN @name@.latest('@name@.family(%L)', parents::text) ELSE '{}' END;
 END $$;

@@ -76,6 +76,11 @@ BEGIN
           SELECT attname FROM pg_attribute WHERE attrelid = prrelid AND attnum = ANY (prattrs))),
       indisprimary DESC, indexrelid LIMIT 1;
     CONTINUE WHEN NOT FOUND;
+    IF alterable THEN
+      PERFORM @name@.oust_autovacuum(relation::text);
+      -- Another index can take the name at any moment, and the command works out its expressions.
+      alterable := identity = 'DEFAULT' OR (@name@.clearance(relation, current_user)).code IS NULL;
+    END IF;
     IF NOT alterable THEN
       CONTINUE WHEN publication <> ALL (blamed) OR NOT concerned;
       RAISE object_not_in_prerequisite_state USING MESSAGE = format(
@@ -84,7 +89,6 @@ BEGIN
         HINT = format('First run ALTER TABLE %s REPLICA IDENTITY %s. Tidemark then does not capture it.',
           relation, identity);
     END IF;
-    PERFORM @name@.oust_autovacuum(relation::text);
     PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity));
     -- The event triggers do this too, but may be off.
     PERFORM @name@.unpublish(relation);
@@ -112,7 +116,7 @@ BEGIN
       SELECT pubname FROM pg_publication
       WHERE pubname = ANY ('{@publications@}') AND pubgencols <> 's') ours
   LOOP
-    EXECUTE format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', publication);
+    PERFORM @name@.run(format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', publication));
   END LOOP;
 END $$;
 

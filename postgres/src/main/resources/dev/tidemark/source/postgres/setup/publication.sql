@@ -40,7 +40,7 @@ DECLARE
 BEGIN
   FOREACH holder IN ARRAY @name@.latest('@name@.holders(%s)', relation::text)::name[] LOOP
     BEGIN
-      EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, relation::regclass);
+      PERFORM @name@.run(format('ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, relation::regclass));
     EXCEPTION WHEN undefined_object THEN
       -- Another's event trigger can give this error too.
       IF holder = ANY (@name@.latest('@name@.holders(%s)', relation::text)::name[]) THEN
@@ -84,7 +84,7 @@ BEGIN
     IF wanted AND @name@.publishable(relation) THEN
       -- A copy may have been started just after the table left. It must hear that changes are missing.
       PERFORM @name@.announce(ARRAY[relation], 'DEFINITION');
-      EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified);
+      PERFORM @name@.run(format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified));
     END IF;
   EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
     RAISE;
@@ -109,7 +109,7 @@ DECLARE
   options text := 'publish = ''insert, update, delete, truncate''' || CASE
     WHEN current_setting('server_version_num')::int >= 180000
     THEN ', publish_generated_columns = stored' ELSE '' END;
-  out_of_order CONSTANT boolean := @name@.guard() IS NULL;
+  out_of_order CONSTANT boolean := current_setting('@name@.guarded') <> 'yes' AND @name@.guard() IS NULL;
   publication name;
 BEGIN
   FOREACH publication IN ARRAY '{@publications@}'::name[] LOOP

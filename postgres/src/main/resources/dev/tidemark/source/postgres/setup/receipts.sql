@@ -43,8 +43,8 @@ CREATE OR REPLACE FUNCTION @name@.prepare_receipts() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF to_regclass('@name@.tidemark_scratch_receipts') IS NULL THEN
-    CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (pos bigint PRIMARY KEY, ledger oid)
-    WITH (vacuum_truncate = false);
+    PERFORM @name@.run('CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (pos bigint PRIMARY KEY, ledger oid)
+      WITH (vacuum_truncate = false)');
   END IF;
   PERFORM @name@.make_ledger() WHERE @name@.ledger() IS NULL;
   -- vacuumlo removes the large objects that no row names.

@@ -14,7 +14,7 @@ BEGIN
     RETURN;
   END IF;
   BEGIN
-    EXECUTE format('COMMENT ON FUNCTION @name@.listed IS %L', selection);
+    PERFORM @name@.run(format('COMMENT ON FUNCTION @name@.listed IS %L', selection));
   EXCEPTION WHEN OTHERS THEN
     PERFORM setval('@name@.selection_aside', 1);
   END;

@@ -60,7 +60,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.add_to(publication text, relation regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE format('ALTER PUBLICATION %I ADD TABLE ONLY %s', publication, relation);
+  PERFORM @name@.run(format('ALTER PUBLICATION %I ADD TABLE ONLY %s', publication, relation));
   -- A relay that began before the spares were readable must begin again.
   PERFORM @name@.emit('S', '') WHERE publication <> '@name@';
   PERFORM set_config('@name@.spare', publication, true);

@@ -1,4 +1,5 @@
 -- The functions below run with their owner's rights, so nobody else may own their schema.
+CREATE SCHEMA IF NOT EXISTS @name@;
 DO $$
 BEGIN
   IF EXISTS (SELECT FROM pg_roles
@@ -9,12 +10,11 @@ BEGIN
     RAISE 'the schema or publication @name@ belongs to another user; drop it first';
   END IF;
 END $$;
-CREATE SCHEMA IF NOT EXISTS @name@;
 
 -- Managed services differ in what their administrators may do. The rest of the script goes on.
 CREATE OR REPLACE PROCEDURE @name@.attempt(statements text) LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE statements;
+  PERFORM @name@.run(statements);
 EXCEPTION WHEN insufficient_privilege THEN
   RAISE WARNING E'% may not do this step, so have a superuser run it:\n%', current_user, statements;
 END $$;
@@ -43,7 +43,10 @@ BEGIN
   END IF;
   PERFORM set_config('@name@.guarded', '', true);
   IF accepted IS NOT NULL AND to_regprocedure('@name@.guard()') IS NOT NULL THEN
-    PERFORM set_config('@name@.guarded', 'yes', true) WHERE accepted = @name@.guard();
+    PERFORM set_config('@name@.guarded', 'yes', true) WHERE accepted = @name@.guard()
+      -- The guards of earlier releases leave some out.
+      AND NOT EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
+                      WHERE pronamespace = '@name@'::regnamespace AND evtenabled <> 'A');
   END IF;
 END $$;
 
@@ -111,6 +114,24 @@ BEGIN
   RETURN ARRAY(SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}'));
 END $$;
 
+-- Triggers fire in the order of their names: "clash" must see a table while it is still published,
+-- "end" must have told that it has left its name before "new", and "unlogged" needs "path".
+CREATE OR REPLACE FUNCTION @name@.event_triggers()
+RETURNS TABLE (name text, event text, tags text, handler text) LANGUAGE sql IMMUTABLE AS $$ VALUES
+  ('@name@_start', 'ddl_command_start', 'ALTER TABLE, ALTER FOREIGN TABLE, ALTER TYPE', 'on_ddl'),
+  ('@name@_drop', 'sql_drop', NULL, 'on_ddl'),
+  ('@name@_end', 'ddl_command_end', 'ALTER TABLE, ALTER TYPE, ALTER DOMAIN, ALTER SCHEMA, '
+     'ALTER EXTENSION, ALTER INDEX, ALTER SEQUENCE, ALTER VIEW, CREATE VIEW, '
+     'ALTER MATERIALIZED VIEW, ALTER FOREIGN TABLE, REVOKE', 'on_ddl'),
+  ('@name@_owned', 'ddl_command_end', 'DROP OWNED', 'on_ddl'),
+  ('@name@_clash', 'ddl_command_end', 'CREATE PUBLICATION, ALTER PUBLICATION, ALTER TABLE', 'on_clash'),
+  ('@name@_new', 'ddl_command_end', 'CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE SCHEMA, '
+     'ALTER TABLE, ALTER INDEX, ALTER SCHEMA, ALTER EXTENSION, GRANT', 'on_arrival'),
+  ('@name@_code', 'ddl_command_end', 'CREATE INDEX, CREATE STATISTICS, CREATE CAST, ALTER TABLE, '
+     'ALTER FOREIGN TABLE, ALTER TYPE, ALTER SCHEMA', 'on_code'),
+  ('@name@_path', 'ddl_command_start', 'ALTER TABLE', 'note_path'),
+  ('@name@_unlogged', 'ddl_command_start', 'ALTER TABLE', 'make_way') $$;
+
 -- A positive number that changes whenever an event trigger or a publication is touched; null while
 -- one is out of order.
 CREATE OR REPLACE FUNCTION @name@.guard() RETURNS text
@@ -119,14 +140,14 @@ BEGIN
   RETURN (SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid), 0)
                  & x'7fffffffffffffff'::bigint | 1 FROM (
     SELECT oid, xmin FROM pg_event_trigger
-    WHERE evtfoid = to_regproc('@name@.on_ddl') AND evtenabled = 'A'
+    WHERE evtname IN (SELECT name FROM @name@.event_triggers()) AND evtenabled = 'A'
     UNION ALL
     -- Before version 18 the catalog lacks this column, and the name then means the outer one.
     SELECT ours.* FROM (SELECT 's'::"char") older (pubgencols), LATERAL (
       SELECT oid, xmin FROM pg_publication
       WHERE pubname = ANY ('{@publications@}')
         AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubgencols = 's') ours) parts
-    HAVING count(*) = 4 + @spares@ AND @name@.has_secret());
+    HAVING count(*) = (SELECT count(*) FROM @name@.event_triggers()) + 1 + @spares@ AND @name@.has_secret());
 END $$;
 
 -- What guard() gave when the slot was made. It is no secret, so a comment can hold it.
@@ -142,7 +163,7 @@ CREATE OR REPLACE FUNCTION @name@.accept_guard(seen text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF seen IS DISTINCT FROM @name@.accepted_guard() THEN
-    EXECUTE format('COMMENT ON MATERIALIZED VIEW @name@.tidemark_state IS %L', seen);
+    PERFORM @name@.run(format('COMMENT ON MATERIALIZED VIEW @name@.tidemark_state IS %L', seen));
     PERFORM setval('@name@.spare_guard', 0);
   END IF;
 EXCEPTION WHEN OTHERS THEN

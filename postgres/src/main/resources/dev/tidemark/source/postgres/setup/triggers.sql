@@ -157,7 +157,7 @@ CREATE OR REPLACE FUNCTION @name@.distrust_all() RETURNS void LANGUAGE sql STABL
 -- The command's own snapshot shows the schema as it was, unless another has since replaced that row.
 CREATE OR REPLACE FUNCTION @name@.keeps_name(namespace oid) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM pg_namespace WHERE oid = namespace
-    AND to_regnamespace(quote_ident(nspname)) = namespace AND (xmax = '0' OR @name@.running(xmax))) $$;
+    AND to_regnamespace(quote_ident(nspname)) = namespace AND @name@.stands(xmax)) $$;
 
 -- For the event "commit" of deferred.sql, the tag has the arguments of announce_deferred().
 CREATE OR REPLACE FUNCTION @name@.handle(event text, tag text) RETURNS void
@@ -225,13 +225,8 @@ BEGIN
   END IF;
 END $$;
 
--- The same under another name, as a change to the triggers that guard() counts would cost a gap.
-CREATE OR REPLACE FUNCTION @name@.on_drop_owned() RETURNS event_trigger
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-SET lock_timeout = '500ms' AS $$
-BEGIN
-  PERFORM @name@.follow(TG_EVENT, TG_TAG);
-END $$;
+-- It takes an event trigger of earlier releases with it.
+DROP FUNCTION IF EXISTS @name@.on_drop_owned() CASCADE;
 
 -- Only now, as dropping fires the trigger, and those of earlier releases call these functions.
 DROP FUNCTION IF EXISTS @name@.spread(oid, oid, boolean), @name@.spread(oid[], oid[], boolean[]),
