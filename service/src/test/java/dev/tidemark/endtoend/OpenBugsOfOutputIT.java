@@ -65,9 +65,9 @@ class OpenBugsOfOutputIT {
 
     server.execute(
         """
-        ALTER EVENT TRIGGER tidemark_rig_new DISABLE; ALTER TABLE before_it RENAME TO after_it;
+        SELECT tidemark_rig.select_tables('{}', '{}'); ALTER TABLE before_it RENAME TO after_it;
         INSERT INTO after_it VALUES (1); DROP TABLE after_it;
-        ALTER EVENT TRIGGER tidemark_rig_new ENABLE ALWAYS
+        SELECT tidemark_rig.select_tables('{*}', '{}')
         """);
 
     Programs.await(
