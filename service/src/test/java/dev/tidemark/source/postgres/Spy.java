@@ -19,8 +19,9 @@ record Spy(TestDatabase.Client client) {
           PERFORM pg_advisory_lock_shared(7, 7) WHERE current_user <> '%s';
           RETURN 1;
         END $$
-        """;
-    return new Spy(database.client().execute("SET ROLE " + role, function.formatted(role)));
+        """
+            .formatted(role);
+    return new Spy(database.client().execute("SET ROLE " + role, function));
   }
 
   void execute(String... statements) {
