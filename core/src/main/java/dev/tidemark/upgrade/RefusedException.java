@@ -11,4 +11,12 @@ public final class RefusedException extends IllegalStateException {
   public RefusedException(String causeAndRemedy) {
     super(causeAndRemedy);
   }
+
+  /** Throws unless what this run has read still stands. */
+  public static void requireAlone(boolean isUnchanged) {
+    if (!isUnchanged) {
+      throw new RefusedException(
+          "a node or another upgrade has written meanwhile; stop it, and upgrade again");
+    }
+  }
 }

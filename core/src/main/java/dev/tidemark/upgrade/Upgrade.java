@@ -8,6 +8,8 @@ import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.config.Config;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,11 +23,14 @@ public final class Upgrade {
   private final OldStore store;
   private final Map<Integer, OldStore.Shard> stored = new TreeMap<>();
   private final OldData old;
+  private final SortedMap<Long, Slice> records;
+  private final long journaledPos;
 
   /** Reads all and takes the steps, but writes nothing. No node may run. */
   public Upgrade(Config config, OldStore store) {
     this.store = store;
-    Map<Long, Slice> records = store.catalog();
+    records = store.catalog();
+    RefusedException.requireAlone(isNeeded(records));
     ObjectNode catalog = OldCatalog.fold(records);
     for (int index = 0; index < store.shards(); index++) {
       int shard = index;
@@ -44,15 +49,19 @@ public final class Upgrade {
     old = new OldData(config, catalog, shards, schemas, store);
     NoPendingLoss.require(old, records, store.receipts());
 
-    long journaledPos = store.journaledPos();
+    journaledPos = store.journaledPos();
     Steps.all(journaledPos).forEach(step -> step.apply(old));
     shards.forEach(shard -> shard.merger().put("numberedAbove", journaledPos));
   }
 
   /** Whether the catalog has records of an earlier release that no snapshot has replaced. */
   public static boolean isNeeded(OldStore store) {
+    return isNeeded(store.catalog());
+  }
+
+  private static boolean isNeeded(SortedMap<Long, Slice> records) {
     boolean needed = false;
-    for (Map.Entry<Long, Slice> record : store.catalog().entrySet()) {
+    for (Map.Entry<Long, Slice> record : records.entrySet()) {
       if (StateVersion.isEarlier(record.getValue())) {
         needed = true;
       } else if (needed) {
@@ -94,15 +103,31 @@ public final class Upgrade {
 
   /** Call after {@link #rehearse}. */
   public void write() {
+    // An old node may have woken. Only the first write shuts it out, but that leaves no way back.
+    requireSameShards();
+    RefusedException.requireAlone(store.catalog().equals(records));
     long begun = store.appendToCatalog(BEGUN);
+    RefusedException.requireAlone(begun == records.lastKey() + 1);
+    requireSameShards();
+
     due().forEach(shard -> replay(shard, true));
     store.tune(old.catalog().path("claims").propertyNames());
     long offset = store.appendToCatalog(seal(old.catalog().put("basis", begun)));
-    if (offset != begun + 1) {
-      throw new IllegalStateException(
-          "another process has written to the catalog meanwhile; stop it, and upgrade again");
-    }
+    RefusedException.requireAlone(offset == begun + 1);
     store.trimCatalog(offset);
+  }
+
+  /** Fences each again, and takes in its tails as they are now. */
+  private void requireSameShards() {
+    for (int index = 0; index < store.shards(); index++) {
+      int shard = index;
+      Optional<OldStore.Shard> earlier = Optional.ofNullable(stored.get(shard));
+      Optional<OldStore.Shard> now = store.open(shard);
+      RefusedException.requireAlone(
+          now.map(OldStore.Shard::saved).equals(earlier.map(OldStore.Shard::saved)));
+      now.ifPresent(found -> stored.put(shard, found));
+    }
+    RefusedException.requireAlone(store.journaledPos() == journaledPos);
   }
 
   private List<OldShard> due() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.cli.Main;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.BatchParser;
@@ -41,13 +42,17 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code tidemark upgrade}, on the topics that each earlier release has really left. */
@@ -143,6 +148,67 @@ class UpgradeIT {
 
     upgrade(0, "--yes");
     assertGoesOnLike("0.4.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"_catalog, false", "_checkpoints, false", "_catalog, true", "_checkpoints, true"})
+  void whatAnOldNodeWritesMeanwhileIsNotOverwritten(String topic, boolean atTheLastMoment)
+      throws Exception {
+    new SavedRelease("0.5.0").restore(pipeline, admin);
+    Config config = Config.load(configFile);
+    try (KafkaOldStore store = new KafkaOldStore(config)) {
+      Runnable wake = () -> writeAnEarlierRecord(PIPELINE + "." + topic);
+      Upgrade upgrade = new Upgrade(config, before("appendToCatalog", 1, wake, store));
+      upgrade.rehearse();
+      if (!atTheLastMoment) {
+        wake.run();
+      }
+
+      assertThatThrownBy(upgrade::write).hasMessageContaining("meanwhile");
+      assertThat(store.open(0).orElseThrow().isUpgraded()).isFalse();
+      assertThat(StateVersion.isEarlier(store.catalog().lastEntry().getValue()))
+          .as("old nodes can still run")
+          .isEqualTo(!atTheLastMoment);
+    }
+  }
+
+  /** The first run stands still before its first write, or between its last look and a shard's. */
+  @ParameterizedTest
+  @CsvSource({"catalog, 1", "appendToCatalog, 1", "journaledPos, 3"})
+  void aRunThatAnotherOvertakesUndoesNothing(String method, int call) throws Exception {
+    new SavedRelease("0.5.0").restore(pipeline, admin);
+    Config config = Config.load(configFile);
+    AtomicInteger checkpoints = new AtomicInteger();
+    Runnable other =
+        () -> {
+          upgrade(0, "--yes");
+          checkpoints.set(checkpoints());
+        };
+    try (KafkaOldStore store = new KafkaOldStore(config)) {
+      assertThatThrownBy(() -> new Upgrade(config, before(method, call, other, store)).write())
+          .hasMessageContaining("meanwhile");
+    }
+
+    assertThat(checkpoints).hasValue(checkpoints());
+    assertThat(upgrade(0)).contains("needs no upgrade");
+    assertGoesOnLike("0.5.0");
+  }
+
+  private int checkpoints() {
+    return Observe.committed(pipeline, PIPELINE + "._checkpoints", 0).size();
+  }
+
+  private void writeAnEarlierRecord(String topic) {
+    int partition = topic.endsWith("_catalog") ? 0 : 1;
+    var earlier =
+        Observe.committed(pipeline, topic, partition).stream()
+            .filter(one -> one.key() == null || Slice.of(one.key()).text().equals("place"))
+            .findFirst()
+            .orElseThrow();
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
+      var _ = producer.send(new ProducerRecord<>(topic, partition, earlier.key(), earlier.value()));
+    }
   }
 
   @Test
@@ -243,14 +309,22 @@ class UpgradeIT {
   }
 
   private static OldStore diesAtItsLastWrite(OldStore store) {
-    AtomicInteger writes = new AtomicInteger();
+    Runnable die =
+        () -> {
+          throw new IllegalStateException("killed");
+        };
+    return before("appendToCatalog", 2, die, store);
+  }
+
+  private static OldStore before(String name, int call, Runnable action, OldStore store) {
+    AtomicInteger calls = new AtomicInteger();
     return (OldStore)
         Proxy.newProxyInstance(
             OldStore.class.getClassLoader(),
             new Class<?>[] {OldStore.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("appendToCatalog") && writes.incrementAndGet() == 2) {
-                throw new IllegalStateException("killed");
+              if (method.getName().equals(name) && calls.incrementAndGet() == call) {
+                action.run();
               }
               return method.invoke(store, arguments);
             });

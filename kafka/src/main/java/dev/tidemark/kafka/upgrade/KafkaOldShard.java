@@ -55,10 +55,7 @@ final class KafkaOldShard implements OldStore.Shard {
 
   @Override
   public OldStore.Replay replay(ShardLog.Saved upgraded, boolean writes) {
-    TailOutlet outlet =
-        new TailOutlet(
-            tails.copy(),
-            writes ? new UpgradeWriter(clients, topics.names().transactionalId(shard)) : null);
+    TailOutlet outlet = new TailOutlet(tails.copy(), writes ? writer() : null);
     KafkaStaging staging = new KafkaStaging(clients.brokerClients(), topics);
     ShardMirror mirror =
         new ShardMirror(shard, clients, topics, staging, () -> Optional.of(upgraded), outlet);
@@ -89,6 +86,20 @@ final class KafkaOldShard implements OldStore.Shard {
         outlet.close();
       }
     };
+  }
+
+  /** Whoever commits after this look has fenced the writer first. */
+  private UpgradeWriter writer() {
+    var writer = new UpgradeWriter(clients, topics.names().transactionalId(shard));
+    try {
+      TopicPartition checkpoints = topics.names().partition(Topic.CHECKPOINTS, shard);
+      RefusedException.requireAlone(
+          OldCheckpoint.read(reads, checkpoints).equals(Optional.of(checkpoint)));
+      return writer;
+    } catch (RuntimeException e) {
+      writer.close();
+      throw e;
+    }
   }
 
   private void readTails() {
