@@ -66,15 +66,13 @@ final class Faults {
   private static final Set<Kind> LOSE_SLOT =
       Set.of(Kind.RESTORE, Kind.LOG_EXPIRY, Kind.RENAME_OR_REFUSE);
 
-  /** A tear is a passing fault only while its records can be read and written again. */
-  private static final Set<Kind> HINDER_FINISHING =
-      Set.of(
-          Kind.LOSE_CHECKPOINTS,
-          Kind.LOSE_CHECKPOINTS_AND_JOURNAL,
-          Kind.DELETE_TAIL,
-          Kind.OUTPUT_GOES_BACK,
-          Kind.RESTORE_KAFKA,
-          Kind.REFUSE_WRITES);
+  /** The simulated checkpoints do not lose their record of a torn commit. */
+  private static final Set<Kind> TOUCH_CHECKPOINTS =
+      Set.of(Kind.LOSE_CHECKPOINTS, Kind.LOSE_CHECKPOINTS_AND_JOURNAL, Kind.RESTORE_KAFKA);
+
+  /** These can hide the only commit marker of a torn commit, unless the checkpoints have one. */
+  private static final Set<Kind> HIDE_MARKERS =
+      Set.of(Kind.DELETE_TAIL, Kind.OUTPUT_GOES_BACK, Kind.REFUSE_WRITES);
 
   private final Simulation simulation;
   private final World world;
@@ -137,8 +135,11 @@ final class Faults {
   }
 
   private void inject(Kind kind) {
-    if (HINDER_FINISHING.contains(kind)
-        && broker.shards.stream().anyMatch(one -> one.tears.isTorn())) {
+    if (broker.shards.stream()
+        .filter(one -> one.tears.isTorn())
+        .anyMatch(one ->
+            TOUCH_CHECKPOINTS.contains(kind)
+                || (HIDE_MARKERS.contains(kind) && !one.tears.isSaved()))) {
       return;
     }
 
@@ -189,9 +190,11 @@ final class Faults {
       case OUTPUT_GOES_BACK -> {
         lose(shard, Lost.OUTPUT);
         shard.output.forEach(this::goBack);
+        noteLostParts(shard.tears);
       }
       case DELETE_TAIL -> {
         shard.output.forEach(this::deleteTail);
+        noteLostParts(shard.tears);
         inject(world.pick(List.of(Kind.KILL, Kind.PAUSE)));
       }
       case REFUSE_WRITES -> {
@@ -232,6 +235,21 @@ final class Faults {
     if (broker.binding != null) {
       broker.catalogLost = true;
       excuses.stops.loseCatalog();
+    }
+  }
+
+  /** Once a part of a torn commit is gone, nothing shows whether consumers have had it. */
+  private void noteLostParts(Tears tears) {
+    for (Tears.Part part : List.copyOf(tears.parts)) {
+      OutputPartition partition = broker.partition(part.in());
+      if (partition.log.start() > part.from() || partition.log.end() < part.end()) {
+        world.count("torn and lost");
+        tears.parts.remove(part);
+        tears.lost.add(part);
+        excuses.stops.damage(
+            part.in(),
+            part.records().stream().map(one -> one.id().table()).collect(Collectors.toSet()));
+      }
     }
   }
 

@@ -50,12 +50,24 @@ final class OutputPartition {
     log.append(new Stored(null, false, producer, -1));
   }
 
+  /** These aborted records of a torn commit count as committed, and can no longer be copied. */
+  void lose(List<Oracle.Sent> records) {
+    if (consumer != null) {
+      records.forEach(consumer);
+      records.stream().filter(one -> !one.early()).forEach(one -> holes.add(one.id()));
+    }
+  }
+
   void abort() {
     if (!uncommitted.isEmpty()) {
       uncommitted.forEach(record -> log.append(new Stored(record, true, producer, sequence++)));
-      log.append(new Stored(null, true, producer, -1));
+      markAborted();
     }
     uncommitted.clear();
+  }
+
+  void markAborted() {
+    log.append(new Stored(null, true, producer, -1));
   }
 
   void show(BatchScan scan) {

@@ -2,9 +2,11 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Attempt;
+import dev.tidemark.merge.delivery.Attempt.Markers;
 import dev.tidemark.merge.delivery.BatchScan;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Finisher;
+import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Written;
@@ -51,7 +53,13 @@ final class SimulatedCommitter implements Finisher.Log {
       parts.put(PROGRESS, new Manifest.Part(offset, offset, 1, offset));
     }
     Set<Destination> aborted = drawAborted(parts.keySet(), offsets, finishes);
-    outlet.end(offsets, aborted);
+    boolean counts = aborted.size() <= parts.size();
+    for (Tears.Part part : tears.lost) {
+      if (counts && part.isAborted() && !(finishes && parts.containsKey(part.in()))) {
+        broker.partition(part.in()).lose(part.records());
+      }
+    }
+    List<Tears.Part> ended = outlet.end(offsets, aborted);
 
     var manifest = new Manifest(new Manifest.Producer(0, producer.epoch), finishes, parts);
     boolean isSaved = !aborted.contains(CHECKPOINTS);
@@ -60,22 +68,30 @@ final class SimulatedCommitter implements Finisher.Log {
             offsets,
             place,
             state,
-            isSaved ? Attempt.Markers.COMMIT : Attempt.Markers.ABORT)
+            aborted.isEmpty() ? Markers.COMMIT : isSaved ? Markers.BOTH : Markers.ABORT)
         .addTo(tears.attempts);
     if (isSaved) {
       topics.place = place.toArray();
-      topics.offsets = offsets.encode();
+      topics.offsets = offsets.withIntents(aborted.isEmpty() ? Set.of() : parts.keySet()).encode();
       tears.savedBy = producer.epoch;
       topics.state = state == null ? topics.state : state.toArray();
     }
     if (report != null) {
-      tears.reports.add(new Tears.Reported(report, producer.epoch, !aborted.contains(PROGRESS)));
+      tears.reports.add(
+          new Tears.Reported(
+              report, producer.epoch, !aborted.contains(PROGRESS), !aborted.isEmpty()));
       if (!aborted.contains(PROGRESS)) {
         report.show().run();
       }
     }
 
-    if (aborted.size() <= parts.size()) {
+    if (counts) {
+      tears.parts.clear();
+      tears.parts.addAll(aborted.isEmpty() ? List.of() : ended);
+      // The aborted partitions are those of the broker that has restarted.
+      ended.stream()
+          .filter(Tears.Part::isAborted)
+          .forEach(one -> broker.partition(one.in()).elections++);
       tears.committed(report, finishes, aborted.isEmpty());
       aborted.forEach(one -> broker.world.count("torn " + (finishes ? "again" : kindOf(one))));
     }
@@ -124,6 +140,9 @@ final class SimulatedCommitter implements Finisher.Log {
           Tears.Reported stored = tears.reports.get(offset);
           scan.batch(new Manifest.Producer(0, stored.producer()), 1, offset);
           scan.marker(offset, 0, stored.isCommitted());
+          if (stored.isCommitted() && stored.isTorn()) {
+            scan.marker(offset, 0, false);
+          }
         }
         return;
       }
@@ -134,6 +153,7 @@ final class SimulatedCommitter implements Finisher.Log {
   @Override
   public void requireReadable(Set<Destination> destinations) {
     if (destinations.stream().anyMatch(broker.refusals::denies)) {
+      broker.world.count("torn and denied");
       throw new Broker.Unreachable("a part of a torn commit is denied");
     }
   }
@@ -151,10 +171,14 @@ final class SimulatedCommitter implements Finisher.Log {
       copiedReport = tears.reports.get((int) part.from()).report();
       return new Written(1, end, end + 1);
     }
+    if (!broker.refusals.takesAll(in)) {
+      throw new Broker.Unreachable("the topic refuses the copies");
+    }
     return outlet.store(
         in,
         LongStream.range(part.from(), part.from() + part.records())
-            .mapToObj(offset -> broker.partition(in).log.get(offset).orElseThrow().record())
+            .mapToObj(broker.partition(in).log::get)
+            .map(stored -> stored.orElseThrow(() -> new HoleException(in)).record())
             .toList());
   }
 

@@ -134,20 +134,29 @@ final class SimulatedOutlet implements Outlet<Oracle.Sent> {
     });
   }
 
-  void end(Offsets offsets, Set<Destination> aborted) {
+  List<Tears.Part> end(Offsets offsets, Set<Destination> aborted) {
+    List<Tears.Part> ended = new ArrayList<>();
     transaction.forEach((to, records) -> {
       OutputPartition partition = broker.partition(to);
+      long from = partition.log.end();
       if (aborted.contains(to)) {
         partition.abort();
       } else {
         partition.commit(records);
+        if (!aborted.isEmpty()) {
+          partition.markAborted();
+        }
       }
       if (!records.isEmpty() && offsets.next().get(to).topicId() != partition.topicId) {
         // They were written before the topic was made again, and have gone with the old one.
         partition.log.trim(partition.log.end());
       }
+      if (!records.isEmpty()) {
+        ended.add(new Tears.Part(to, records, from, partition.log.end(), aborted.contains(to)));
+      }
     });
     transaction.clear();
+    return ended;
   }
 
   @Override
