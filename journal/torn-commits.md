@@ -17,7 +17,7 @@ Each partition takes whichever marker comes first, so any subset can be committe
 | who goes on | what can happen |
 |---|---|
 | A successor | Its fence ends after the abort markers, which have a higher producer epoch. Later commit markers are refused, so what it finds is final. |
-| An owner whose request got no answer | It never sends it again, and gives the shard up. |
+| An owner whose request got no answer | It asks the next coordinator, which commits the rest. It then gives the shard up, as the first copy could still end its next transaction. |
 | An owner that got an error, and asks the next coordinator | Both commit. The next transaction begins after markers of the new coordinator's epoch, which shut out the old one's. |
 | The same, where the lone record was a `PrepareAbort` | It is told "committed", but Kafka gives up at the first refused marker and stays in `PrepareCommit`. The owner could go on only under its spare id, and now refuses to if a partition has a later producer epoch. This was read, and never run. |
 
@@ -61,18 +61,53 @@ The journal, staging, blobs and the catalog use no transactions. A claim and a t
 ## A partition with no saved offset
 
 The repeated records showed a second hole: checkpoints that really lose a partition's first commit went unnoticed. An owner saves an offset for each partition that it writes to.
-So `FirstWrites` stops the shard if such a partition has committed records of the last manifest's producer epoch, or a later one. It misses those under another producer id, such as the spare's. The simulator does not run it.
+So `FirstWrites` stops the shard if such a partition has committed records of the last commit's producer epoch, or a later one. It misses those under another producer id, such as the spare's.
+
+## A late marker
+
+All of an owner's transactions share a producer epoch. So a marker that Kafka has sent twice can arrive in a later transaction, and commits whatever that has stored in the partition so far.
+That does no harm if the owner goes on to commit. If it dies, invariant 1 does not hold, as the rest may never have been stored.
+
+| option | why not |
+|---|---|
+| Version 2 of Kafka's transactions, which raises the epoch at each commit | Kafka 3 lacks it, and `ProducerFencer` would need a second set of rules. |
+| Raise the epoch by a request after each commit | One more replicated write in every commit. A successor's look would never find a living owner's epoch at rest, and a deposed leader's old view would pass for a lost outcome. |
+| **Finish from the manifest, or else from the journal (chosen)** | It runs only where the shard used to stop. |
+
+The first two were judged on paper.
+
+| the marker commits | the successor |
+|---|---|
+| Records, and the manifest is stored | It copies only those after the marker. Sequence numbers say which they are. |
+| Records, and there is no manifest | `RecordsAhead` drops as many of the merger's next records, compares their hash, and holds all commits back until they agree. If they differ, or the journal ends first, the shard stops. |
+| A state or a place, before their offsets | `CheckpointScan` does not count them. |
+
+Records beyond a saved offset look the same when the checkpoints have gone back. So they are left out only if one leader epoch has stored both the last commit and the successor's claim.
+
+## A tear and a second fault
+
+A coordinator that aborts sends that marker to every partition, also to those that were committed. So an abort marker directly after the checkpoints' commit marker is a sign of a tear, even if the aborted part cannot be seen.
+It is no proof, as an owner that dies just after its next transaction has opened leaves the same. `DeniedMarkerIT` showed that, so every committed part must have the sign too.
+
+| before the takeover | what happens |
+|---|---|
+| A part is denied, or its topic refuses the copies | The shard waits. Parking the copies was turned down, as the report that counts them may already be out. |
+| A part expires, or is lost or compacted | Its table fails. If only the sign shows the tear, that takes an election, which a broker's restart is. |
 
 ## What is left
 
-Earlier releases and `upgrade` write no manifest. An upgrade's transaction leaves the checkpoints' partition only if it found records beyond the last commit.
-The checker stops reading reports before it reads the output, so a tear in the very last commit that it judges would be a false finding.
+- A late marker, its owner's death before the manifest, and then an election for the checkpoints. The shard stops. So it does if those records were being parked or drained.
+- The only committed part is denied at the takeover. The shard stops once it shows. Waiting for every aborted transaction's topics would hold a shard up after a plain death.
+- The only committed part has expired, in a partition with no saved offset or no election. Its records are sent again, with the same `seq` and bytes.
+- A report and its manifest go to their brokers at the same time. If the owner dies with only one stored, and a late marker commits that transaction, the report is lost or comes early. Ordering the two would cost each commit a round trip.
+- Releases up to 0.6.0 and `upgrade` write no manifest. A tear in their last commit stops the table or the shard, and one in `schemas` alone is not seen: nothing tells its aborted records from those of the next transaction.
+- The checker stops reading reports before it reads the output, so a tear in the very last commit that it judges would be a false finding.
 
-The rest take a tear and a second fault before the takeover.
+## Checks
 
-- The aborted records are lost, compacted or unreadable for a denial. Their table fails. If the only committed part is unreadable, the shard stops once it shows.
-- Their topic refuses the copies. The shard waits, as it does not park them.
-- They expire, and all other parts were committed. That looks like committed records that have expired, and a consumer sees a hole in `seq`.
-- The checkpoints lose a repair and keep the commit that it finished. That can fail the table, and not stop the shard.
+`TornCommitIT` has every subset of five partitions on a real broker, and the late markers, denials and expiry. The simulator's `TEAR_COMMITS` also meets denials, refusals and losses where the checkpoints have the commit.
+It has no late marker, and loses no checkpoints during a tear.
 
-The simulator has `TEAR_COMMITS`, and leaves out those second faults while a commit is torn. `FinisherTest` has the losses, and `TornCommitIT` every subset of five partitions on a real broker.
+The simulator caught one wrong step at once. A first version passed over records with later sequence numbers. Where a partition had lost only a commit marker, it then took the committed records for aborted, and sent them twice.
+
+A pipeline of 0.6.0 went on exactly under writes, both after a clean stop and after a kill.
