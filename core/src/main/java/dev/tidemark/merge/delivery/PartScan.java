@@ -50,9 +50,9 @@ final class PartScan implements BatchScan {
   public void batch(Manifest.Producer of, int count, int lastSequence) {
     if (ending != Ending.UNKNOWN) {
       isFollowed |= !of.equals(Manifest.Producer.NONE);
-    } else if (of.equals(producer)) {
+    } else if (of.id() == producer.id()) {
       // Where another transaction's records follow with no marker between, Kafka has lost that.
-      boolean isOwn = part.after(lastSequence) < part.records();
+      boolean isOwn = of.equals(producer) && part.after(lastSequence) < part.records();
       met = isOwn ? met + count : 0;
       coming = isOwn ? part.after(lastSequence) : rest.records();
     }

@@ -3,8 +3,11 @@ package dev.tidemark.merge.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Attempt.Markers;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +42,7 @@ class FinisherTest {
   void soIsAHoleThatOtherRecordsHaveFilled() {
     assertThat(finish("0C34A")).isNull();
     assertThat(finish("0C123A")).as("only the marker was lost").isNull();
+    assertThat(finish("0C12xA")).as("and a successor has written").isNull();
   }
 
   @Test
@@ -82,6 +86,27 @@ class FinisherTest {
     assertThat(finish(kafka, Markers.COMMIT)).isNull();
   }
 
+  @Test
+  void aManifestKeepsItsBytes() {
+    var parts = new TreeMap<>(Map.of(TOPIC, new Manifest.Part(2, 3, 2, 300)));
+    Manifest manifest = new Manifest(PRODUCER, true, parts);
+    String body = "070101" + "0a702e5f7061726b656400" + "020102ac02";
+    byte[] saved = Envelope.seal(1, Slice.of(HexFormat.of().parseHex(body)));
+
+    assertThat(manifest.encode()).isEqualTo(saved);
+    assertThat(Manifest.decode(Slice.of(saved))).isEqualTo(manifest);
+  }
+
+  @Test
+  @KnownIssue(
+      "an aborted transaction does not wait for a denied topic, which may have committed it")
+  void aDeniedPartMayBeTheOnlyCommittedOne() {
+    Kafka kafka = new Kafka("0C12CA");
+    kafka.denies = true;
+
+    assertThatThrownBy(() -> finish(kafka, Markers.ABORT)).hasMessage("denied");
+  }
+
   private static Written firstWrites(String log, Manifest.Producer owner) {
     Kafka kafka = new Kafka(log);
     return FirstWrites.ahead(kafka::find, owner, kafka.ends(Set.of(TOPIC))).get(TOPIC);
@@ -108,7 +133,10 @@ class FinisherTest {
     return new Backlog(from, end, 0, "");
   }
 
-  /** Each character is a record's sequence number, a marker's initial, or a deleted offset. */
+  /**
+   * Each character is a record's sequence number, x for a successor's record, a marker's initial,
+   * or a deleted offset.
+   */
   private static final class Kafka implements Finisher.Log {
     private final String log;
     private Offsets saved;
@@ -138,6 +166,8 @@ class FinisherTest {
           char stored = log.charAt(at);
           if (Character.isDigit(stored)) {
             scan.batch(PRODUCER, 1, stored - '0');
+          } else if (stored == 'x') {
+            scan.batch(new Manifest.Producer(PRODUCER.id(), PRODUCER.epoch() + 1), 1, 0);
           } else if (stored != '-') {
             scan.marker(at, PRODUCER.id(), stored == 'C');
           }
