@@ -93,6 +93,10 @@ record Debts(
       // A coordinator can see a restored source, and begin a move, before a relay halts it.
       if (settings.keepOnDrop() && record.leaving() == TableRecord.Leaving.KEEP) {
         verdict = Verdict.UNWATCHED;
+      } else if (settings.keepOnDrop()
+          && !present.contains(name)
+          && config.keepsOnDrop(name, record.parents(), lanes)) {
+        verdict = Verdict.VANISHED;
       }
     } else if (present.contains(name)) {
       if (settings.keepOnDrop()

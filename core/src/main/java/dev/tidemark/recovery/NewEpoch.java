@@ -21,6 +21,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Question;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Lane;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
@@ -145,7 +146,17 @@ public final class NewEpoch {
             .filter(table -> present.contains(table.table()) && shards.containsAll(table.shards()))
             .toList());
     turn.bury(endings.tombstones(catalog.tables().values(), lanes));
+    Leftovers leftovers =
+        new Leftovers(
+            doubts, last.map(Binding::epoch).orElse(fenced.getFirst().epoch()), catalog.tables());
+    List<ShardProgress> forgotten = catalog.endings();
     for (ShardProgress report : reports) {
+      List<Lane> ended = endings.lastReports(report);
+      List<ShardProgress> past =
+          Stream.concat(
+                  forgotten.stream().filter(one -> one.shard() == report.shard()),
+                  ended.stream().map(lane -> requireNonNull(lane.lastReport())))
+              .toList();
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
         turn.confirm();
         BlankShard.commit(
@@ -153,8 +164,9 @@ public final class NewEpoch {
             log,
             based,
             () -> whole ? 0 : session.heartbeat(),
-            endings.lastReports(report),
-            debts.of(report));
+            ended,
+            debts.of(report),
+            leftovers.among(past, owed));
       }
     }
     // A Kafka that has this write also has each checkpoint that is found after it.

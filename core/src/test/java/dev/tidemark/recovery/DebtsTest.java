@@ -15,6 +15,7 @@ import dev.tidemark.output.Samples;
 import dev.tidemark.source.Session.Relayed;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -99,6 +100,23 @@ class DebtsTest {
             new Doubts(true, Map.of(), Relayed.NOTHING));
 
     assertThat(debts.of(REPORT)).extracting(Debt::verdict).containsExactly(verdict);
+  }
+
+  @Test
+  void oneThatHasGoneInTheMiddleOfAMoveAsks() {
+    TableRecord moving =
+        TableRecord.of(KEPT.placement(), false)
+            .movedTo(KEPT.placement().withTopic("p.root"), TableRecord.Leaving.DELETE, 1000);
+    Debts debts =
+        new Debts(
+            config("public.*", "keep"),
+            Map.of(moving.name(), moving),
+            Set.of(),
+            Map.of(),
+            false,
+            new Doubts(true, Map.of(), Relayed.NOTHING));
+
+    assertThat(debts.of(REPORT)).extracting(Debt::verdict).containsExactly(Verdict.VANISHED);
   }
 
   private static Config config(String section, String onDrop) {

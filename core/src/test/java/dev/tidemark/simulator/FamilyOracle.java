@@ -1,6 +1,8 @@
 package dev.tidemark.simulator;
 
 import static dev.tidemark.simulator.Oracle.require;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
@@ -9,8 +11,10 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
+import dev.tidemark.simulator.LeftRowsOracle.Held;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +24,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Reads each topic as a stock sink does: it keeps one row for each key, whichever table it came
@@ -28,8 +34,6 @@ import java.util.function.Predicate;
  */
 final class FamilyOracle implements Judge {
   private record Slot(String topic, String key) {}
-
-  private record Held(TableName table, Slice row) {}
 
   private record Run(Oracle.LaneId lane, String topic) {}
 
@@ -41,6 +45,7 @@ final class FamilyOracle implements Judge {
 
   private final Map<Oracle.LaneId, List<Oracle.Sent>> records = new HashMap<>();
   private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
+  private final List<ShardProgress> endings = new ArrayList<>();
   private final Set<Integer> epochs = new HashSet<>();
   private final Map<Run, Long> seqs = new HashMap<>();
   private final Map<Slot, Held> sink = new HashMap<>();
@@ -49,7 +54,7 @@ final class FamilyOracle implements Judge {
   private final Map<TableName, Set<LaneProgress.Gap>> gaps = new TreeMap<>();
 
   /** For a format with truncates, whose consumers keep each table's rows apart. */
-  private final Map<Run, Set<Slice>> mirrors = new HashMap<>();
+  private final Map<Run, Map<Slice, Held>> mirrors = new HashMap<>();
 
   /** Whether a delete may hit another leaf's row, if that is emitted again afterwards. */
   boolean mayBeLate;
@@ -58,16 +63,28 @@ final class FamilyOracle implements Judge {
   boolean hasLost;
 
   final Edges edges = new Edges();
+  final LeftRowsOracle leftRows;
+
+  /** Gives the relation of a record. */
+  ToLongFunction<Oracle.Sent> relations;
+
+  private final Map<Integer, Set<LaneProgress.Gap>> shardGaps = new HashMap<>();
 
   FamilyOracle(World world, Database database, Setup setup) {
     this.world = world;
     this.database = database;
     this.setup = setup;
+    leftRows = new LeftRowsOracle(world);
   }
 
   @Override
   public List<Oracle.Sent> records(Oracle.LaneId lane) {
     return records.computeIfAbsent(lane, _ -> new ArrayList<>());
+  }
+
+  @Override
+  public List<ShardProgress> endings() {
+    return endings;
   }
 
   @Override
@@ -97,15 +114,15 @@ final class FamilyOracle implements Judge {
     records(sent.id()).add(sent);
     if (setup.canTruncate()) {
       require(row.seq() == last + 1 || row.op() == Op.TRUNCATE, "seq jumps: %s", sent);
-      Set<Slice> mirror = mirrors.computeIfAbsent(run, _ -> new HashSet<>());
+      Map<Slice, Held> mirror = mirrors.computeIfAbsent(run, _ -> new HashMap<>());
       List<Slice> removed =
-          mirror.stream()
+          mirror.keySet().stream()
               .filter(one -> row.op() == Op.TRUNCATE || one.equals(row.before()))
               .toList();
       checkEdge(sent, removed);
-      removed.forEach(mirror::remove);
+      removed.forEach(one -> noteRemoval(mirror.remove(one), sent));
       if (row.after() != null) {
-        mirror.add(row.after());
+        mirror.put(row.after(), add(sent));
       }
       return;
     }
@@ -117,15 +134,36 @@ final class FamilyOracle implements Judge {
         sent);
     checkEdge(sent, row.before() == null ? List.of() : List.of(row.before()));
     Held was = sink.remove(slot);
+    if (was != null) {
+      noteRemoval(was, sent);
+    }
     if (row.after() != null) {
-      sink.put(slot, new Held(sent.id().table(), row.after()));
+      sink.put(slot, add(sent));
     }
     // A leaf that was dropped unannounced cannot stop its heir in time, which then joins again.
     require(
-        was == null || row.after() != null || was.table().equals(sent.id().table()) || mayBeLate,
+        was == null
+            || row.after() != null
+            || was.relation() == relations.applyAsLong(sent)
+            || was.sent().id().table().equals(sent.id().table())
+            || mayBeLate,
         "the delete takes away a row of %s: %s",
         was,
         sent);
+  }
+
+  private Held add(Oracle.Sent sent) {
+    Held held = new Held(relations.applyAsLong(sent), sent);
+    leftRows.added(held);
+    return held;
+  }
+
+  private void noteRemoval(Held was, Oracle.Sent by) {
+    if (by.row().origin() == Change.Origin.REPAIR && by.row().after() == null) {
+      leftRows.takenBack(was, relations.applyAsLong(by), by.row());
+    } else if (by.row().before() == null && by.row().after() != null) {
+      leftRows.overwritten(was, relations.applyAsLong(by));
+    }
   }
 
   private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
@@ -136,7 +174,14 @@ final class FamilyOracle implements Judge {
   public void reported(ShardProgress report, long boot) {
     world.trace(report);
     epochs.add(report.epoch());
+    if (report.gap() != null) {
+      report
+          .gap()
+          .stretches()
+          .forEach(shardGaps.computeIfAbsent(report.shard(), _ -> new HashSet<>())::add);
+    }
     for (LaneProgress lane : report.lanes()) {
+      leftRows.reported(report.pos(), lane);
       TableName name = lane.placement().table();
       boolean mayAsk =
           KeptRowsOracle.asksAfterALoss(lane)
@@ -151,7 +196,7 @@ final class FamilyOracle implements Judge {
       require(
           lane.state() != TableState.FAILED || lane.retry() || mayAsk, "failed: %s", lane.error());
       if (lane.gap() != null) {
-        gaps.computeIfAbsent(lane.placement().table(), _ -> new HashSet<>()).add(lane.gap());
+        lane.gap().stretches().forEach(gaps.computeIfAbsent(name, _ -> new HashSet<>())::add);
       }
       if (lane.finishing()) {
         world.count("copy cut off");
@@ -186,10 +231,12 @@ final class FamilyOracle implements Judge {
    */
   void settled(String prefix) {
     // A new epoch itself ends a table that is gone, with an error that no shard reports.
+    Predicate<TableName> mayHaveEnded = name -> hasLost && database.find(name).isEmpty();
+    endings.forEach(last -> last.lanes().forEach(lane -> leftRows.reported(last.pos(), lane)));
     if (setup.keepsOnDrop()) {
-      edges.settled(
-          name -> hasLost && database.find(name).isEmpty(),
-          epochs.stream().filter(epoch -> epoch > 1).count() > 1);
+      boolean hasLostTwice = epochs.stream().filter(epoch -> epoch > 1).count() > 1;
+      edges.settled(mayHaveEnded, hasLostTwice);
+      leftRows.settled(hasLostTwice);
     }
     Map<String, Set<Slice>> expected = new TreeMap<>();
     for (Relation table : database.relations) {
@@ -199,21 +246,24 @@ final class FamilyOracle implements Judge {
           .computeIfAbsent(prefix + (byPattern ? "leaves" : root), _ -> new TreeSet<>())
           .addAll(table.logged.values());
     }
-    Map<String, Set<Slice>> found = new TreeMap<>();
-    sink.forEach(
-        (slot, held) -> found.computeIfAbsent(slot.topic(), _ -> new TreeSet<>()).add(held.row()));
-    mirrors.forEach(
-        (run, rows) -> found.computeIfAbsent(run.topic(), _ -> new TreeSet<>()).addAll(rows));
+    Map<String, List<Held>> found =
+        Stream.concat(
+                sink.values().stream(),
+                mirrors.values().stream().flatMap(rows -> rows.values().stream()))
+            .collect(groupingBy(held -> held.sent().placement().topic(), TreeMap::new, toList()));
     found.keySet().removeIf(topic -> !topic.startsWith(prefix));
     expected.forEach((topic, rows) -> {
       Set<Slice> lost = new TreeSet<>(rows);
-      lost.removeAll(found.getOrDefault(topic, Set.of()));
+      found.getOrDefault(topic, List.of()).forEach(held -> lost.remove(held.row()));
       require(lost.isEmpty(), "the sink of %s lacks %s", topic, text(lost));
     });
     found.forEach((topic, rows) -> {
-      rows.removeAll(expected.getOrDefault(topic, Set.of()));
-      require(
-          rows.isEmpty() || setup.keepsOnDrop(), "the sink of %s has also %s", topic, text(rows));
+      for (Held held : rows) {
+        if (!expected.getOrDefault(topic, Set.of()).contains(held.row())) {
+          require(setup.keepsOnDrop(), "the sink of %s has also %s", topic, held);
+          leftRows.left(held);
+        }
+      }
     });
   }
 
@@ -236,8 +286,9 @@ final class FamilyOracle implements Judge {
               require(
                   events.getOrDefault(new Event(table, pos), List.of()).size()
                           == write.halves().size()
-                      || database.expiredMicros >= 0
-                      || gaps.getOrDefault(table, Set.of()).stream()
+                      || Stream.concat(
+                              gaps.getOrDefault(table, Set.of()).stream(),
+                              shardGaps.values().stream().flatMap(Set::stream))
                           .anyMatch(gap -> gap.from() < pos && pos <= gap.to()),
                   "the change to %s at %d has no event, and is in none of %s",
                   table,

@@ -42,12 +42,14 @@ final class FamilySimulation {
     oracle = new FamilyOracle(world, database, setup);
     Oracle unused = new Oracle(world, database, setup.canTruncate());
     broker = new Broker(world, unused, oracle, setup.config().shards());
+    oracle.relations = sent -> broker.captures.get(sent).shape().relation();
     network = new Network(broker);
     trees =
         new PartitionTrees(
             world,
             database,
             oracle.edges,
+            oracle.leftRows,
             setup.hasTopicByPattern(),
             name ->
                 Optional.ofNullable(broker.tables.of(name)).map(TableRecord::leaving).isPresent());
@@ -101,10 +103,9 @@ final class FamilySimulation {
     settle();
     oracle.settled(setup.toml().contains(Growing.WIDER) ? Growing.WIDER : "simulated.");
     // A pending table's truncate is a gap, as is a mark that meets DDL. A move by itself is none.
-    if (!losses.hasLost) {
-      oracle.checkEvents(
-          livePos, name -> database.expiredMicros >= 0 || trees.disturbed.contains(name));
-    }
+    oracle.checkEvents(
+        livePos,
+        name -> losses.hasLost || database.expiredMicros >= 0 || trees.disturbed.contains(name));
   }
 
   private void lose() {

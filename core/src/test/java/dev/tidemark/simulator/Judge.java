@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.model.progress.ShardProgress;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Sees all that mergers put out, and throws if it breaks a promise. */
@@ -14,4 +15,9 @@ interface Judge {
 
   /** What has been committed to the lane's topics, in order. */
   List<Oracle.Sent> records(Oracle.LaneId lane);
+
+  /** The last reports in the schemas topic, to which a merger adds. Only families keep them. */
+  default List<ShardProgress> endings() {
+    return new ArrayList<>();
+  }
 }

@@ -52,6 +52,7 @@ final class PartitionTrees {
   private final Database database;
   private final Predicate<TableName> isMoving;
   private final Edges edges;
+  private final LeftRowsOracle leftRows;
   private final boolean hasOneRoot;
 
   /** The names under which rows may still be on their way out, after some earlier DDL. */
@@ -71,9 +72,11 @@ final class PartitionTrees {
       World world,
       Database database,
       Edges edges,
+      LeftRowsOracle leftRows,
       boolean hasOneRoot,
       Predicate<TableName> isMoving) {
     this.edges = edges;
+    this.leftRows = leftRows;
     this.hasOneRoot = hasOneRoot;
     this.isMoving = isMoving;
     this.world = world;
@@ -171,6 +174,7 @@ final class PartitionTrees {
     seat(table, seat);
     announce(table);
     names.getOrDefault(table.id, List.of()).forEach(this::unsettle);
+    upset(table);
     world.count("attached");
   }
 
@@ -181,6 +185,7 @@ final class PartitionTrees {
     if (settled) {
       edges.keep(table.name, table.logged.values());
     }
+    depart(table, false);
     edges.detached.add(table.name);
     world.count("detached");
     // As an archive job does.
@@ -195,6 +200,7 @@ final class PartitionTrees {
   private void drop(Relation table) {
     endReads(table);
     world.trace(List.of("DDL", database.pos, table.name, table.id, "dropped"));
+    depart(table, true);
     database.relations.remove(table);
     seats.remove(table.id);
     halves.putIfAbsent(table.name, new ArrayList<>());
@@ -208,6 +214,7 @@ final class PartitionTrees {
 
   private void rename(Relation table, TableName name) {
     halves.putIfAbsent(table.name, new ArrayList<>());
+    upset(table);
     table.name = name;
     announce(table);
     arrive(table, Arrival.Past.ELSEWHERE);
@@ -215,10 +222,13 @@ final class PartitionTrees {
 
   private void truncate(Relation table) {
     endReads(table);
+    world.trace(List.of("DDL", database.pos, table.name, table.id, "truncated"));
     unsettled.add(table.name);
     TableName name = table.name;
     boolean attached = seats.containsKey(table.id);
     atCommit.add(pos -> edges.truncated(name, pos, attached));
+    upset(table);
+    table.logged.values().forEach(row -> atCommit.add(pos -> leftRows.deleted(table.id, pos, row)));
     table.logged.clear();
     table.visible.clear();
     halves.putIfAbsent(table.name, new ArrayList<>());
@@ -235,6 +245,9 @@ final class PartitionTrees {
     for (Relation table : database.relations) {
       unsettled.add(table.name);
       Seat seat = seats.get(table.id);
+      if (seat != null) {
+        leftRows.rootRenamed(table.id);
+      }
       table.parents = seat == null ? List.of() : List.of(seat.root().name);
     }
     world.count("roots swapped");
@@ -248,6 +261,15 @@ final class PartitionTrees {
             ? Attachment.NONE
             : new Attachment(seat.root().id, "" + database.newId(), seat.slot() == CATCH_ALL, true)
                 .under(table.parents);
+  }
+
+  private void depart(Relation table, boolean dropped) {
+    Set<Slice> rows = Set.copyOf(table.logged.values());
+    atCommit.add(pos -> leftRows.departed(table.id, pos, dropped, rows));
+  }
+
+  private void upset(Relation table) {
+    atCommit.add(pos -> leftRows.upset(table.id, pos));
   }
 
   private void unsettle(TableName name) {
@@ -268,6 +290,8 @@ final class PartitionTrees {
   private void arrive(Relation table, Arrival.Past past) {
     world.trace(List.of("DDL", database.pos, table.name, table.id, past));
     unsettle(table.name);
+    TableName name = table.name;
+    atCommit.add(pos -> leftRows.named(name, pos));
     names.computeIfAbsent(table.id, _ -> new ArrayList<>()).add(table.name);
     Arrival arrival = new Arrival(table.shape(), table.parents, past, null);
     halves.putIfAbsent(table.name, new ArrayList<>());
@@ -278,6 +302,12 @@ final class PartitionTrees {
     Slice before = table.logged.get(key);
     if (before == null && after == null) {
       return;
+    }
+    if (before != null) {
+      atCommit.add(pos -> leftRows.deleted(table.id, pos, before));
+    }
+    if (after != null) {
+      atCommit.add(_ -> leftRows.inserted(table.id, after));
     }
     table.logged.compute(key, (_, _) -> after);
     table.visible.compute(key, (_, _) -> after);

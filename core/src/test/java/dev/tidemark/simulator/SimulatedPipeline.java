@@ -93,6 +93,11 @@ record SimulatedPipeline(Broker broker, Host host)
   }
 
   @Override
+  public List<ShardProgress> endings() {
+    return List.copyOf(broker.judge.endings());
+  }
+
+  @Override
   public List<GateHistory> gates() {
     return broker.call(host, broker.gates::gates);
   }

@@ -248,6 +248,9 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
         .laneFunctions()
         .named(lane.earlyShape() == null ? capture : capture.with(lane.earlyShape(), List.of()));
     afterNextCommit(() -> broker.describedSeq = Math.max(broker.describedSeq, seq));
+    if (lane.lastReport() != null) {
+      afterNextCommit(() -> broker.judge.endings().add(lane.lastReport()));
+    }
   }
 
   private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending, long number) {

@@ -12,7 +12,10 @@ import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.output.debezium.StoredKey;
 import dev.tidemark.output.encoding.LatestByKey;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -29,6 +32,18 @@ final class OwnedRows implements AutoCloseable {
     void accept(Slice image, long count, boolean taken);
   }
 
+  private record Earlier(Slice table, Repair.Stretch records) {
+    boolean has(TopicReader.Stored record) {
+      return records.firstSeq() <= record.lastSeq()
+          && record.lastSeq() <= records.lastSeq()
+          && table.equals(record.table());
+    }
+
+    boolean follows(TopicReader.Stored record) {
+      return record.lastSeq() <= records.firstSeq() && table.equals(record.table());
+    }
+  }
+
   private final Capture capture;
   private final Repair.Records wanted;
   private final Repair.@Nullable Abandoned abandoned;
@@ -42,6 +57,11 @@ final class OwnedRows implements AutoCloseable {
   private final BitSet hashes = new BitSet();
 
   private final int hashBits;
+  private final List<Earlier> earlier;
+
+  /** Those whose first record has not been met. */
+  private final Set<Earlier> unreached;
+
   private @Nullable OutputRow decoded;
   private long oldestSeq = Long.MAX_VALUE;
   private boolean hasUnknownRows;
@@ -58,6 +78,13 @@ final class OwnedRows implements AutoCloseable {
     this.sink = sink;
     this.capture = capture;
     table = Slice.utf8(capture.name().toString());
+    earlier =
+        abandoned == null
+            ? List.of()
+            : abandoned.earlier().stream()
+                .map(one -> new Earlier(Slice.utf8(one.table().toString()), one))
+                .toList();
+    unreached = new HashSet<>(earlier);
     DebeziumCodec codec = new DebeziumCodec(capture);
     keys = codec.keys();
     decoder = codec.recordDecoder(row -> decoded = row);
@@ -73,19 +100,29 @@ final class OwnedRows implements AutoCloseable {
     }
     Slice key = record.key();
     Slice value = record.value();
-    if (table.equals(record.table())) {
+    unreached.removeIf(one -> one.follows(record));
+    boolean isEarlier = earlier.stream().anyMatch(one -> one.has(record));
+    boolean hasName = table.equals(record.table());
+    if (hasName) {
       oldestSeq = Math.min(oldestSeq, record.lastSeq());
       hasReportedSeq |= abandoned != null && record.lastSeq() == abandoned.reportedSeq();
-      if (record.lastSeq() < wanted.firstSeq() || record.lastSeq() > wanted.lastSeq()) {
-        return;
-      }
+    }
+    if (isEarlier
+        || (hasName
+            && wanted.firstSeq() <= record.lastSeq()
+            && record.lastSeq() <= wanted.lastSeq())) {
       if (key != null) {
         hashes.set(bit(slot(key)));
         latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value));
       } else if (value != null && abandoned != null) {
-        count(record.lastSeq(), value, abandoned.neededSeq());
+        count(
+            record.lastSeq(),
+            value,
+            isEarlier ? (Long) Repair.Abandoned.UNREPORTED : abandoned.neededSeq());
       }
-    } else if (key != null && capture.placement().family() && hashes.get(bit(slot(key)))) {
+    } else if (key != null
+        && (hasName ? !earlier.isEmpty() : capture.placement().family())
+        && hashes.get(bit(slot(key)))) {
       latest.putOthers(slot(key), record.offset(), value != null && DebeziumCodec.leavesRow(value));
     }
   }
@@ -99,6 +136,9 @@ final class OwnedRows implements AutoCloseable {
     });
     if (abandoned == null || hasUnknownRows) {
       return !hasUnknownRows;
+    }
+    if (!unreached.isEmpty() && (!capture.isCompacted() || hasExpired.getAsBoolean())) {
+      return false;
     }
     long reportedSeq = abandoned.reportedSeq();
     if (reportedSeq != 0

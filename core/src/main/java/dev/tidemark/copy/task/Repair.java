@@ -1,8 +1,12 @@
 package dev.tidemark.copy.task;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.TableName;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,22 +32,45 @@ public record Repair(
    * @param partial whether Kafka may have lost later ones, whose keys consumers can still hold
    * @param reportedSeq that of the last record that a report has counted, which must be there; or
    *     zero
+   * @param earlier the records whose rows the table had left in the topic before it came back
    */
   public record Abandoned(
       long fromSeq,
       @Nullable Long neededSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partial,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long reportedSeq) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long reportedSeq,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Stretch> earlier) {
     public static final long UNREPORTED = Long.MAX_VALUE;
+
+    public Abandoned(long fromSeq, @Nullable Long neededSeq, boolean partial, long reportedSeq) {
+      this(fromSeq, neededSeq, partial, reportedSeq, List.of());
+    }
+
+    public Abandoned and(List<Stretch> more) {
+      return new Abandoned(
+          fromSeq,
+          neededSeq,
+          partial,
+          reportedSeq,
+          Stream.concat(earlier.stream(), more.stream()).toList());
+    }
 
     public Abandoned needingNone() {
       return new Abandoned(fromSeq, 0L, false, 0);
     }
 
     public Abandoned orPartial(boolean lost) {
-      return new Abandoned(fromSeq, neededSeq, partial || lost, reportedSeq);
+      return new Abandoned(fromSeq, neededSeq, partial || lost, reportedSeq, earlier);
     }
   }
+
+  /**
+   * A name's records in one partition, with both ends included.
+   *
+   * @param leftPos no other leaf has been started in the range of their keys below this position
+   */
+  public record Stretch(TableName table, long firstSeq, long lastSeq, long leftPos) {}
 
   /** For one lane's retraction. */
   public Repair of(Abandoned records) {

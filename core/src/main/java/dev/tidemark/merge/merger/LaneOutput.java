@@ -4,20 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Lane;
+import dev.tidemark.source.TableException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a lane's topic holds. {@link #empty} is the only way to take its rows back, and takes one of
- * three {@linkplain Cause causes}. DDL, gaps and losses are only noted.
+ * What a lane's topic holds. {@link #empty} is the only way to take its rows back, and takes a
+ * {@link Cause}. DDL, gaps and losses are only noted.
  */
 final class LaneOutput {
   private static final String UNDELETABLE =
       "its earlier rows cannot be deleted downstream, as its topic no longer has them all and cannot take a truncate; empty the table in every sink, and then run tidemark resnapshot --fresh --emptied";
+
+  private static final String UNGUARDED =
+      "its rows are kept, and would go before a new copy is stored; run tidemark resnapshot --delete-rows, and keep the table until it is live";
 
   /** Why a lane is emptied. */
   sealed interface Cause {
@@ -26,6 +33,9 @@ final class LaneOutput {
 
     /** A start mark has brought a capture that cannot go on from the rows. */
     record Start(Capture next) implements Cause {}
+
+    /** The copy that takes the place of the rows is stored. */
+    record Replacement(Capture next) implements Cause {}
 
     /** A retire mark says that the rows go with their table. */
     record Retire() implements Cause {}
@@ -51,6 +61,7 @@ final class LaneOutput {
 
   final LaneEmitter emitter;
 
+  private final Returns returns;
   private final int index;
   private @Nullable Lane lane;
   private @Nullable Capture inherited;
@@ -61,6 +72,7 @@ final class LaneOutput {
 
   LaneOutput(ShardContext shard, int index, Saved saved) {
     this.index = index;
+    returns = shard.returns;
     emitter = new LaneEmitter(shard, saved.emitter());
     inherited = saved.inherited();
     rows = saved.rows();
@@ -119,11 +131,58 @@ final class LaneOutput {
       count = new Count.Exact();
     } else if (count instanceof Count.GivenUp && !hasTruncate()) {
       // No later mark brings a base to a lane that knows its table.
+      remember(0);
       leave();
       describe(capture());
     }
     inherited = null;
     rows = Rows.DROPPED_IN_DOUBT;
+  }
+
+  /**
+   * Call before it ceases to count rows that stay, as their table may come back.
+   *
+   * @param leftPos as in a {@link Stretch}
+   */
+  void remember(long leftPos) {
+    if (!isStarted() || hasTruncate() || isOf(0) || rows == Rows.NONE) {
+      return;
+    }
+    Abandoned counted = counted();
+    List<Stretch> records = new ArrayList<>(counted.earlier());
+    if (counted.fromSeq() <= emitter.save().seq()) {
+      records.add(new Stretch(capture().name(), counted.fromSeq(), emitter.save().seq(), leftPos));
+    }
+    returns.note(capture(), index, records);
+  }
+
+  /** Its table is back, so the rows that it had left become a debt, along with any of its own. */
+  void inherit(Capture table, List<Stretch> left) {
+    if (count instanceof Count.Unreadable) {
+      return;
+    }
+    count =
+        new Count.GivenUp(
+            count instanceof Count.GivenUp given ? given.seqBase() : 0, counted().and(left));
+    inherited = isStarted() ? capture() : table;
+  }
+
+  /** Below this position no other leaf has been started in the range of the keys that it owes. */
+  long debtPos() {
+    Abandoned owed = counted();
+    return hasOnlyItsDebt()
+        ? 0
+        : owed.earlier().stream().mapToLong(Stretch::leftPos).min().orElse(0);
+  }
+
+  private Abandoned counted() {
+    if (count instanceof Count.GivenUp given) {
+      return given.records();
+    }
+    LaneEmitter.Saved emitted = emitter.save();
+    long neededSeq =
+        emitted.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : emitted.firstSeq();
+    return new Abandoned(emitted.firstSeq(), neededSeq, false, 0);
   }
 
   /** Its debt takes in the rows that earlier tables of its name have left. */
@@ -248,8 +307,16 @@ final class LaneOutput {
    * {@link #retracted} follows. There must be no {@link #obstacle}.
    */
   boolean empty(Cause cause) {
+    if (!mayGo(cause)) {
+      throw new TableException(UNGUARDED);
+    }
     boolean clear = rows == Rows.NONE && count instanceof Count.Exact;
-    Capture next = cause instanceof Cause.Start start ? start.next() : inherited;
+    Capture next =
+        switch (cause) {
+          case Cause.Start start -> start.next();
+          case Cause.Replacement replacement -> replacement.next();
+          case Cause.Truncate _, Cause.Retire _ -> inherited;
+        };
     if (next != null && (!isStarted() || hasOnlyItsDebt() || (clear && owesTruncate(next)))) {
       jumpEarly();
       // A truncate must have a schema, and the lane has none in a format with truncates.
@@ -287,6 +354,32 @@ final class LaneOutput {
       count = given;
     }
     return false;
+  }
+
+  /**
+   * The one guard on kept rows. They are {@link Rows#OWED} after a logged truncate or rename, a
+   * move that emits them again, or an operator's word. Any others go only for a reason that is
+   * named here.
+   */
+  private boolean mayGo(Cause cause) {
+    if (!isStarted()
+        || !keepsOnDrop()
+        || rows == Rows.OWED
+        || emitter.save().digest().rows() == 0) {
+      return true;
+    }
+    return switch (cause) {
+      case Cause.Truncate _, Cause.Replacement _ -> true;
+      case Cause.Retire _ -> false;
+      case Cause.Start(Capture next) -> {
+        boolean byConfig =
+            !next.settings().keepOnDrop()
+                || next.settings().format() != capture().settings().format();
+        boolean byAFreshCopy = count instanceof Count.GivenUp && !isInherited();
+        boolean byANamesake = hasTruncate() && rows.dropped() && !isOf(next.shape().relation());
+        yield byConfig || byAFreshCopy || byANamesake;
+      }
+    };
   }
 
   /** The deletes that {@link #empty} has called for are out. */

@@ -68,7 +68,12 @@ final class LaneRetirer {
     }
     boolean kept = !disowned && retire.listedAfter() != null;
     boolean leavesRows =
-        kept || (!disowned && retire.moves() && (lane.placement.isTiedLeaf() || retire.rejoins()));
+        kept
+            || (!disowned
+                && retire.moves()
+                && (lane.placement.isTiedLeaf()
+                    || retire.rejoins()
+                    || (output.keepsOnDrop() && !lane.isLive())));
     if (leavesRows) {
       output.note(lane.isLive() && !retire.rejoins() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }
@@ -93,6 +98,7 @@ final class LaneRetirer {
       if (output.count() instanceof Count.GivenUp given
           && given.seqBase() > output.emitter.save().seq()) {
         // Its tombstone, and its schemas, must lie above the seqs that were lost.
+        output.remember(0);
         output.leave();
         if (output.isStarted()) {
           output.describe(output.capture());

@@ -101,10 +101,20 @@ final class LaneStarter {
     if (output.isStarted()
         ? output.rows().dropped() && mayLeaveRows(lane, start)
         : output.rows() != Rows.NONE) {
+      output.remember(0);
       output.leave();
+    }
+    lane.shard.returns.welcome(lane, next);
+    if (lane.verdict().question().isPresent()) {
+      output.describe(next);
+      lane.stop(lane.verdict().question().get());
+      return;
     }
     if (output.isInherited() && next.settings().keepOnDrop() && output.rows() != Rows.OWED) {
       output.adopt(next);
+    }
+    if (output.rows().dropped() && output.isOf(start.relation()) && next.settings().keepOnDrop()) {
+      output.note(Rows.Fact.CONFIRMED);
     }
     boolean mustEmpty = mustEmpty(lane, next, hadRows);
     if (output.obstacle().isPresent()) {
@@ -134,7 +144,7 @@ final class LaneStarter {
   /** The copy that is to replace the rows has been read. Returns whether they are gone. */
   static boolean replace(LaneState lane) {
     Capture next = requireNonNull(lane.copy()).capture();
-    boolean empty = lane.output.empty(new Cause.Start(next));
+    boolean empty = lane.output.empty(new Cause.Replacement(next));
     if (empty) {
       replaced(lane);
     } else {

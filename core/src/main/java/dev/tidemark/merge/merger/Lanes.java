@@ -146,6 +146,14 @@ final class Lanes {
         .filter(lane -> lane.placement.topic().equals(leaf.placement.topic()));
   }
 
+  /** Those of its siblings that have retired with this relation's rows. */
+  List<LaneState> formerSelvesOf(LaneState leaf, long relation) {
+    return siblingsOf(leaf)
+        .filter(lane -> lane.work() instanceof Work.Retired)
+        .filter(lane -> lane.output.isOf(relation) && lane.output.rows() != Rows.NONE)
+        .toList();
+  }
+
   /** The other leaves of its family that may get this one's keys as soon as it has gone. */
   List<LaneState> heirsOf(LaneState leaf) {
     boolean deletes = leaf.retraction() != null || !leaf.output.keepsOnDrop();

@@ -13,6 +13,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
@@ -183,7 +184,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         List.copyOf(shard.pausedTables),
         gap.save(),
         saved,
-        shard.numberedAbove);
+        shard.numberedAbove,
+        shard.returns.save());
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -319,6 +321,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     if (altered.relation() == LogListener.UNKNOWN_RELATION) {
       loseTrack();
     }
+    shard.returns.setDropped(
+        altered.relation(),
+        altered.now() instanceof Description.Dropped ? shard.transaction.commitMicros() : 0);
     for (LaneState lane : lanes.all()) {
       if (SourceChanges.concerns(lane, altered)) {
         if (SourceChanges.leavesFamily(lane, altered)) {
@@ -379,6 +384,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private void markLane(LaneState lane, Mark.ForTable mark) {
     boolean wasStarted = lane.output.isStarted();
     Work before = lane.work();
+    if (mark instanceof Mark.Start start && lane.placement.family()) {
+      lanes
+          .formerSelvesOf(lane, start.relation())
+          .forEach(former -> apply(former, Returns::takeOver));
+    }
     apply(lane, _ -> LaneLifecycle.mark(lane, mark));
 
     if (mark instanceof Mark.Start || mark instanceof Mark.Created) {
@@ -406,6 +416,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
             lane.isSwapping()
                 ? leaf.isSwapping()
                 : !lane.output.isInherited() && lane.retraction() == null)
+        .filter(lane ->
+            lane.generation() >= leaf.output.debtPos()
+                || !lane.hasTable()
+                || lane.table().capture().inheritsKeys())
         .toList()
         .forEach(lane -> apply(lane, LaneState::freeze));
   }

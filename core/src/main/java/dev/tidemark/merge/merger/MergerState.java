@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param gap the latest stretch of the log that tables with no lane have missed
  * @param numberedAbove records up to this position have no number, as they may have been sent
  *     without
+ * @param left the oldest first
  */
 public record MergerState(
     int epoch,
@@ -28,7 +29,9 @@ public record MergerState(
         List<TableName> pausedTables,
     LaneProgress.@Nullable Gap gap,
     List<SavedLane> lanes,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long numberedAbove) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long numberedAbove,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<LeftRows> left) {
 
   public static final MergerState EMPTY = blank(0, false, List.of(), 0);
 
@@ -44,7 +47,22 @@ public record MergerState(
         List.of(),
         gap,
         debts.stream().map(debt -> debt.lane(seqBase)).toList(),
-        0);
+        0,
+        List.of());
+  }
+
+  public MergerState with(List<LeftRows> rows) {
+    return new MergerState(
+        epoch,
+        transaction,
+        changes,
+        emitted,
+        paused,
+        pausedTables,
+        gap,
+        lanes,
+        numberedAbove,
+        rows);
   }
 
   /** Whether a mark has made or moved any of its lanes. */

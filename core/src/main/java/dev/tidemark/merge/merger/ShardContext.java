@@ -16,6 +16,7 @@ final class ShardContext {
   final StagingReader staging;
   final WindowStore windowStore;
   final SpillManager spills;
+  final Returns returns;
 
   /** The lanes that {@link Lanes} is to let go of. */
   final Set<Placement.Slot> forgotten = new HashSet<>();
@@ -62,6 +63,7 @@ final class ShardContext {
     this.staging = staging;
     this.windowStore = windowStore;
     this.spills = spills;
+    returns = new Returns(state.left());
     this.output = output;
     transaction = state.transaction();
     emitted = state.emitted();

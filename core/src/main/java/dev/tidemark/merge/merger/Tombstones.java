@@ -52,6 +52,11 @@ final class Tombstones {
               ? lane.table().early()
               : new Lane(new Capture(none, lane.placement, any, List.of()), lane.index));
     }
+    lane.output.remember(lane.generation());
+    tombstone
+        .relations()
+        .forEach(
+            gone -> lane.shard.returns.setDropped(gone, lane.shard.transaction.commitMicros()));
     lane.shard.forgotten.add(lane.slot);
   }
 

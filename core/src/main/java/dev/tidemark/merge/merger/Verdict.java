@@ -21,7 +21,7 @@ public enum Verdict {
       "its table has left it, and after a lost history nothing shows how; if by a restore, a rename or an attach, run tidemark resnapshot --delete-rows, and if by a drop or a detach, --keep-rows"),
   /** Its table was gone by a new epoch, and a restore may have undone the table or its drop. */
   VANISHED(
-      "its rows are of a table that had gone, and after a lost history nothing shows that this was a drop which still holds; after a rename, or if a restore has undone the table or its drop, run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),
+      "its rows are of a table that had gone, and after a lost history nothing shows that this was a drop which still holds; after a rename, if the table is back, or if a restore has undone it or its drop, run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),
   /** Earlier tables of its name may have left rows, and a restore may have brought one back. */
   REPLACED(
       "its topic may keep rows of an earlier table of its name, and after a lost history nothing shows whether that is back; if it is, run tidemark resnapshot --delete-rows, and otherwise --keep-rows"),

@@ -7,6 +7,7 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.LeftRows;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -49,14 +50,16 @@ public final class BlankShard {
       Catalog.Binding binding,
       LongSupplier present,
       List<Lane> ended,
-      List<Debt> debts) {
+      List<Debt> debts,
+      List<LeftRows> left) {
     // The journal's end comes first, so that no batch below it has anything above the position.
     long offset = log.takeOver(List.of()).journalEnd();
     long pos = present.getAsLong();
     long boot = pos == 0 ? Sequencer.UNKNOWN_BOOT : binding.boot();
     JournalPosition at = new JournalPosition(offset, binding.epoch(), boot, Cursor.after(pos));
     MergerState state =
-        MergerState.blank(binding.epoch(), last.paused(), debts, binding.history().seqBase());
+        MergerState.blank(binding.epoch(), last.paused(), debts, binding.history().seqBase())
+            .with(left);
     List<LaneProgress> lanes = new ArrayList<>();
     for (Lane lane : ended) {
       ShardProgress own = requireNonNull(lane.lastReport());
@@ -90,7 +93,16 @@ public final class BlankShard {
         log,
         new JournalPosition(offset, binding.epoch(), binding.boot(), Cursor.after(mark.pos())),
         new MergerState(
-            binding.epoch(), mark, 0, 0, other.paused(), List.of(), other.gap(), List.of(), 0),
+            binding.epoch(),
+            mark,
+            0,
+            0,
+            other.paused(),
+            List.of(),
+            other.gap(),
+            List.of(),
+            0,
+            List.of()),
         binding,
         null);
   }

@@ -82,6 +82,25 @@ class OwnedRowsTest {
   }
 
   @Test
+  void aTableThatIsBackOwesOnlyWhatItHasLeftUnderItsFormerName() {
+    for (Integer[] key : List.of(new Integer[] {0}, new Integer[0])) {
+      topic.clear();
+      Capture former = table("former", true, key);
+      List.of("1", "2", "3").forEach(id -> insert(former, id, "a"));
+      Repair.Abandoned owed =
+          new Repair.Abandoned(9, Repair.Abandoned.UNREPORTED, false, 0)
+              .and(List.of(new Repair.Stretch(former.name(), 2, 2, 0)));
+
+      assertThat(scan(table("t", true, key), owed)).isTrue();
+      assertThat(owned).containsExactly(Image.of(List.of("2", "a")));
+      topic.subList(0, 2).clear();
+      assertThat(scan(table("t", true, key), owed))
+          .as("whether expired rows pass for known")
+          .isFalse();
+    }
+  }
+
+  @Test
   void aTopicThatLacksItsLastReportedRecordIsDoubted() {
     Capture table = table("t", false, 0);
     insert(table, "1", "a");

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,7 @@ final class Moves {
   private final ProgressView progress;
   private final Sightings sightings;
   private final Departures departures;
+  private final Supplier<Retirements> retirements;
   private final int shards;
 
   /** Tables that are to move once the reports have caught up, or have only just begun to. */
@@ -50,7 +52,9 @@ final class Moves {
       ProgressView progress,
       Sightings sightings,
       Departures departures,
+      Supplier<Retirements> retirements,
       int shards) {
+    this.retirements = retirements;
     this.departures = departures;
     this.placements = placements;
     this.progress = progress;
@@ -198,12 +202,13 @@ final class Moves {
   }
 
   private Mark retire(Placement old, TableRecord record) {
-    boolean written = PendingTable.written(progress.lanes(old));
-    return switch (record.leaving()) {
+    List<LaneProgress> lanes = progress.lanes(old);
+    boolean written = PendingTable.written(lanes);
+    return switch (retirements.get().ofMove(record, old, lanes)) {
       case ABANDON -> Mark.Retire.ofAbandoned(old, written);
       case ASK -> Mark.Retire.ofExposed(old, written);
       case KEEP -> Mark.Retire.ofMove(old, written, false);
-      case null, default -> Mark.Retire.ofMove(old, written, true);
+      case DELETE -> Mark.Retire.ofMove(old, written, true);
     };
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
@@ -8,6 +10,7 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.TableRecord.Leaving;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,25 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     return table == null
         || (!record.parents().isEmpty()
             && record.placement().endsBetween(lastListed(record), table.attachment()));
+  }
+
+  /**
+   * What becomes of the rows in the lanes of a placement that the table has left. Kept ones go only
+   * for the move that is on record, and only while their table is there to emit them again.
+   */
+  Leaving ofMove(TableRecord record, Placement old, List<LaneProgress> lanes) {
+    Leaving recorded = requireNonNullElse(record.leaving(), Leaving.DELETE);
+    if (recorded != Leaving.DELETE
+        || !PendingTable.written(lanes)
+        || !keeps(config, record, lanes)) {
+      return recorded;
+    }
+    boolean isOnRecord =
+        record.leaving() != null && record.earlier().getLast().id().equals(old.id());
+    boolean dropped =
+        lanes.stream()
+            .anyMatch(lane -> lane.relation() != 0 && !existing.containsKey(lane.relation()));
+    return isOnRecord && !dropped ? Leaving.DELETE : Leaving.ABANDON;
   }
 
   /** The log knows the last parents of a table that was attached and dropped between two lists. */

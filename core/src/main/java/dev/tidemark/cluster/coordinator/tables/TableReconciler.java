@@ -66,6 +66,7 @@ public final class TableReconciler implements AutoCloseable {
   private Map<Long, Listing> existing = Map.of();
   private Set<Long> releasedRelations = Set.of();
   private List<TableName> names = List.of();
+  private Token listedAfter = new Token(0, List.of());
   private boolean hasListed;
   private long nextListMillis = Long.MIN_VALUE;
   private long nextLookMillis = Long.MIN_VALUE;
@@ -93,7 +94,7 @@ public final class TableReconciler implements AutoCloseable {
     this.shards = shards;
     sightings = new Sightings(session, progress);
     departures = new Departures(placements, progress, sightings);
-    moves = new Moves(placements, progress, sightings, departures, shards);
+    moves = new Moves(placements, progress, sightings, departures, this::retirements, shards);
     decisionWriter =
         new DecisionWriter(
             session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
@@ -136,6 +137,7 @@ public final class TableReconciler implements AutoCloseable {
     gateKeeper.refresh();
     CatalogSight sight = new CatalogSight(session);
     starts.listsAfter(sight.token());
+    listedAfter = sight.token();
     List<Listing> listed = session.list();
     existing = listed.stream().collect(Collectors.toMap(Listing::relation, table -> table));
     names = listed.stream().map(Listing::name).toList();
@@ -152,7 +154,7 @@ public final class TableReconciler implements AutoCloseable {
     sightings.listed(included);
     gateKeeper.step(listed, placements::isRouted, this::mayBeJudged, this::firstNames);
     move(listed, seqBase, nowMillis);
-    retire(sight.token(), nowMillis);
+    retire(nowMillis);
     releaseRenamed(listed);
     List<PendingTable> pending = pendingTables();
     pending.removeIf(table -> sight.isBehind(table.lanes()));
@@ -250,10 +252,14 @@ public final class TableReconciler implements AutoCloseable {
     return pendingTables;
   }
 
-  private void retire(Token listedAfter, long nowMillis) {
+  private Retirements retirements() {
+    return new Retirements(config, existing, listedAfter);
+  }
+
+  private void retire(long nowMillis) {
     List<Decision> decisions = new ArrayList<>();
     List<TableName> released = new ArrayList<>();
-    Retirements retirements = new Retirements(config, existing, listedAfter);
+    Retirements retirements = retirements();
     for (Placement placement : placements.all()) {
       TableName name = placement.table();
       if (included.containsKey(name) || cooldowns.held(placement) || departures.holds(placement)) {

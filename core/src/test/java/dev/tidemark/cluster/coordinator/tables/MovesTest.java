@@ -31,7 +31,7 @@ class MovesTest {
     Mark start = Fixtures.withSeqBase(Fixtures.start(next, 2, 0, false, 0, 0), BASE);
 
     Decision chosen =
-        new Moves(placements, world, sightings, departures, 1)
+        new Moves(placements, world, sightings, departures, null, 1)
             .review(new Decision(next.placement(), start, 0));
 
     assertThat(((Mark.Created) chosen.mark()).namesake().earlySeqs().getFirst())

@@ -105,6 +105,31 @@ class RetirementsTest {
     assertThat(dropBetweenTwoLists(spills, ATTACHED, Attachment.NONE, other).empties()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, false, DELETE",
+    "true, false, false, ABANDON",
+    "true, true, true, ABANDON",
+    "false, false, true, DELETE"
+  })
+  void keptRowsGoOnlyForAMoveThatCanEmitThemAgain(
+      boolean kept, boolean exists, boolean arrived, TableRecord.Leaving fate) {
+    TableRecord moving =
+        TableRecord.of(DAY.placement(), false)
+            .movedTo(DAY.placement().withTopic("p.root"), TableRecord.Leaving.DELETE, 1000);
+    long id = DAY.shape().relation();
+    Listing table = new Listing(DAY.name(), id, 1, 1, 0, false, PARENTS, ATTACHED);
+    Retirements retirements =
+        new Retirements(config(""), exists ? Map.of(id, table) : Map.of(), new Token(1, List.of()));
+
+    assertThat(
+            retirements.ofMove(
+                arrived ? moving.arrived() : moving,
+                DAY.placement(),
+                List.of(Samples.live(kept ? DAY.keepingOnDrop() : DAY, 1))))
+        .isEqualTo(fate);
+  }
+
   private static Mark.Retire dropBetweenTwoLists(Path spills, Attachment... logged) {
     Shape plain = DAY.shape().withAttachment(Attachment.NONE);
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);

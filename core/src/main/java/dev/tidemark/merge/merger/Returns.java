@@ -1,0 +1,85 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.copy.task.Repair.Stretch;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Remembers a shard's {@link LeftRows}, so that a table which comes back is not taken for a
+ * namesake. It may have been attached again, under any name, or a failover may have undone its end.
+ * A topic's partition stays with its shard, so the lane that it gets is one of this shard's.
+ */
+final class Returns {
+  /** Only a failover to a standby that is further behind brings an older drop back. */
+  private static final long DROP_LASTS_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  /** Each checkpoint has them all. */
+  private static final int MOST = 2_000;
+
+  private final List<LeftRows> left;
+
+  Returns(List<LeftRows> saved) {
+    left = new ArrayList<>(saved);
+  }
+
+  List<LeftRows> save() {
+    return List.copyOf(left);
+  }
+
+  /** The lane with this capture ceases to count these records. */
+  void note(Capture capture, int lane, List<Stretch> records) {
+    Placement table = capture.placement();
+    for (Stretch stretch : records) {
+      left.add(
+          new LeftRows(
+              table.topic(),
+              table.partition(lane),
+              capture.shape().relation(),
+              stretch,
+              Verdict.OPEN,
+              0));
+    }
+    while (left.size() > MOST) {
+      left.remove(
+          left.stream()
+              .filter(rows -> rows.droppedMicros() != 0)
+              .findFirst()
+              .orElse(left.getFirst()));
+    }
+  }
+
+  /** For a retired lane whose table is starting under another name. */
+  static void takeOver(LaneState former) {
+    former.output.remember(former.generation());
+    former.output.leave();
+    former.output.describe(former.output.capture());
+  }
+
+  /** The relation was dropped at this time, or exists after all if that is zero. */
+  void setDropped(long relation, long micros) {
+    left.replaceAll(rows -> rows.relation() == relation ? rows.droppedAt(micros) : rows);
+    left.removeIf(
+        rows -> rows.droppedMicros() != 0 && rows.droppedMicros() < micros - DROP_LASTS_MICROS);
+  }
+
+  /** Makes a debt of any rows that the table which starts has left in the lane's topic. */
+  void welcome(LaneState lane, Capture next) {
+    LaneOutput output = lane.output;
+    List<LeftRows> own = new ArrayList<>(left);
+    own.removeIf(rows -> !rows.areOf(next.shape().relation(), lane.placement, lane.index));
+    left.removeAll(own);
+    if (output.isStarted() || output.isInherited()) {
+      // An answer would be taken for one about the rows that it has itself.
+      own.removeIf(rows -> rows.verdict() != Verdict.OPEN);
+    }
+    boolean truncates =
+        output.isStarted() ? output.hasTruncate() : next.settings().format().hasTruncate();
+    if (!own.isEmpty() && !truncates) {
+      output.inherit(next, own.stream().map(LeftRows::records).toList());
+      lane.setVerdict(own.getFirst().verdict());
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tidemark.recovery;
+
+import dev.tidemark.copy.task.Repair.Stretch;
+import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.LeftRows;
+import dev.tidemark.merge.merger.Verdict;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds the {@link LeftRows} of a shard that starts blank, in the last reports of its lanes. Only
+ * those of tables that the source has matter, such as one that is detached or left out.
+ *
+ * @param epoch the one that has been running
+ */
+record Leftovers(Doubts doubts, int epoch, Map<TableName, TableRecord> records) {
+  private record Owner(String topic, int partition, long relation) {}
+
+  /** {@code endings} are the shard's, in order. */
+  List<LeftRows> among(List<ShardProgress> endings, List<Debt> debts) {
+    Map<TableName, Long> relations = new HashMap<>();
+    doubts.names().forEach((relation, name) -> relations.put(name, relation));
+    Map<Owner, LeftRows> found = new LinkedHashMap<>();
+    for (ShardProgress ending : endings) {
+      for (LaneProgress lane : ending.lanes()) {
+        identify(ending.epoch(), lane, relations)
+            .ifPresent(rows ->
+                found.compute(
+                    new Owner(rows.topic(), rows.partition(), rows.relation()),
+                    (_, _) -> hasLeftRows(lane, debts) ? rows : null));
+      }
+    }
+    return List.copyOf(found.values());
+  }
+
+  /** After a restore an id or a name may be another table's, so it takes both to be sure. */
+  private Optional<LeftRows> identify(
+      int ofEpoch, LaneProgress lane, Map<TableName, Long> relations) {
+    Placement table = lane.placement();
+    TableName name = doubts.names().get(lane.relation());
+    boolean hasItsIds = doubts.hasItsSource() && ofEpoch == epoch;
+    if (name != null && (hasItsIds || name.equals(table.table()))) {
+      return Optional.of(rows(lane, lane.relation(), Verdict.OPEN));
+    }
+    return Optional.ofNullable(relations.get(table.table()))
+        .filter(_ -> lane.debut() == null || hasMoved(table))
+        .or(() -> Optional.of(lane.relation()).filter(_ -> name != null))
+        .filter(_ -> !hasItsIds && lane.relation() != 0)
+        .map(relation -> rows(lane, relation, Verdict.VANISHED));
+  }
+
+  private boolean hasMoved(Placement table) {
+    TableRecord record = records.get(table.table());
+    return record != null && record.placement().version() > table.version();
+  }
+
+  private static boolean hasLeftRows(LaneProgress lane, List<Debt> debts) {
+    Settings settings = lane.settings();
+    return lane.state() == TableState.RETIRED
+        && lane.digest().rows() > 0
+        && settings != null
+        && !settings.format().hasTruncate()
+        && debts.stream()
+            .noneMatch(debt -> debt.capture().placement().id().equals(lane.placement().id()));
+  }
+
+  private static LeftRows rows(LaneProgress lane, long relation, Verdict verdict) {
+    Placement table = lane.placement();
+    Stretch records = new Stretch(table.table(), lane.firstSeq(), lane.seq(), 0);
+    return new LeftRows(table.topic(), table.partition(lane.lane()), relation, records, verdict, 0);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.copy.task.Repair.Stretch;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A kept debezium leaf has left two rows in its topic, and a table starts there. */
+class ReturnsTest {
+  private static final Capture LEAF = leaf("leaf", 0, 7);
+
+  @TempDir private Path spills;
+  private ScriptedMerger shard;
+
+  @BeforeEach
+  void goLive() {
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(LEAF));
+    shard.cover();
+    shard.insert(LEAF);
+    shard.insert(LEAF);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leaf", "another"})
+  void oneThatIsAttachedAgainReplacesThem(String name) {
+    detach();
+    forget(List.of());
+    assertReplacesThem(leaf(name, 2, 7));
+  }
+
+  @Test
+  void alsoWhileItsFormerNameHasItsLane() {
+    detach();
+    assertReplacesThem(leaf("another", 0, 7));
+  }
+
+  @Test
+  void soDoesOneWhoseDropIsUndone() {
+    drop();
+    shard.merger.gap(shard.pos - 3, shard.pos += 50);
+    assertReplacesThem(LEAF);
+  }
+
+  @Test
+  void aNamesakeLeavesThem() {
+    drop();
+    start(leaf("leaf", 0, 8));
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+  }
+
+  @Test
+  void theyAreStillOwedIfItLeavesBeforeItsCopyIsStored() {
+    detach();
+    forget(List.of());
+    Capture again = leaf("leaf", 2, 7);
+    start(again);
+    shard.mark(Mark.Retire.ofMove(again.placement(), false, false));
+    shard.mark(new Mark.Resnapshot(again.placement(), true));
+    shard.mark(Mark.Retire.ofMove(again.placement(), false, false));
+    forget(List.of());
+
+    assertReplacesThem(leaf("leaf", 4, 7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itAsksIfALostHistoryHidesWhoseTheyAre(boolean keeps) {
+    Stretch records = new Stretch(LEAF.name(), 1, 2, 0);
+    LeftRows doubted = new LeftRows(LEAF.placement().topic(), 0, 7, records, Verdict.VANISHED, 0);
+    shard = new ScriptedMerger(spills, MergerState.EMPTY.with(List.of(doubted)));
+    start(LEAF);
+    assertThat(shard.lane().error()).endsWith("--keep-rows");
+
+    shard.mark(new Mark.Resnapshot(LEAF.placement(), keeps));
+    if (keeps) {
+      start(LEAF);
+      assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+    } else {
+      assertReplacesThem(LEAF);
+    }
+  }
+
+  @Test
+  void onlyTheSiblingsThatMayHaveItsKeysAreFrozen() {
+    shard.mark(shard.startOf(leaf("older", 0, 8)));
+    detach();
+    forget(List.of());
+    shard.mark(shard.startOf(leaf("younger", 0, 9)));
+    assertReplacesThem(leaf("leaf", 2, 7));
+
+    assertThat(shard.merger.report(shard.pos, true).lanes())
+        .extracting(LaneProgress::state)
+        .containsExactly(TableState.REPAIRING, TableState.COPYING, TableState.PENDING);
+  }
+
+  @Test
+  void aDropIsForgottenAtAnotherThatIsOverADayLater() {
+    drop();
+    Returns returns = new Returns(shard.reopen().left());
+    returns.setDropped(9, TimeUnit.HOURS.toMicros(23));
+    assertThat(returns.save()).hasSize(1);
+    returns.setDropped(9, TimeUnit.HOURS.toMicros(25));
+    assertThat(returns.save()).isEmpty();
+  }
+
+  private void assertReplacesThem(Capture table) {
+    start(table);
+    assertThat(shard.lane())
+        .returns(true, LaneProgress::replacing)
+        .returns(false, LaneProgress::retracting);
+    shard.scan();
+    shard.reopen();
+    assertThat(shard.merger.copies().getFirst().abandoned().orElseThrow().earlier())
+        .singleElement()
+        .returns(LEAF.name(), Stretch::table)
+        .returns(1L, Stretch::firstSeq)
+        .returns(2L, Stretch::lastSeq);
+  }
+
+  private void start(Capture table) {
+    long base = table.placement().baseSeq() + 2;
+    shard.mark(
+        new Mark.Revive(Tombstone.of(table.placement(), List.of()).raised(0, base, 0, true)));
+    shard.mark(shard.startOf(table));
+  }
+
+  private void detach() {
+    shard.mark(Mark.Retire.ofMove(LEAF.placement(), true, false));
+  }
+
+  private void drop() {
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    shard.mark(
+        new Mark.Retire(
+            LEAF.placement(), shard.pos, true, false, new Token(shard.pos + 1, List.of())));
+    forget(List.of(7L));
+  }
+
+  private void forget(List<Long> dropped) {
+    shard.mark(
+        new Mark.Forget(shard.lane().raise(Tombstone.of(shard.lane().placement(), dropped))));
+    shard.reopen();
+  }
+
+  private static Capture leaf(String name, int version, long relation) {
+    Placement table =
+        new Placement(
+                new TableName("public", name),
+                "p.public.root",
+                true,
+                List.of(0),
+                List.of(new TableName("public", "root")))
+            .inFamily(List.of(0), null)
+            .withVersion(version, version * 1000L);
+    Capture plain = Samples.capture(table, Format.DEBEZIUM).keepingOnDrop();
+    Shape any = plain.shape();
+    return plain.with(
+        new Shape(table.table(), relation, any.layout(), any.columns(), any.key(), List.of())
+            .withAttachment(new Attachment(5, "1", false, true)),
+        List.of());
+  }
+}

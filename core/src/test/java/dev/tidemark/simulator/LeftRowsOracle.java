@@ -1,0 +1,178 @@
+package dev.tidemark.simulator;
+
+import static dev.tidemark.simulator.Oracle.require;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Says which rows {@code on_drop = "keep"} leaves in the topics of {@link PartitionTrees}: those
+ * that a table had at its drop or detach, unless it has been live in that topic again.
+ */
+final class LeftRowsOracle {
+  /** A row that a sink has, by the record that brought it. */
+  record Held(long relation, Oracle.Sent sent) {
+    Slice row() {
+      return sent.row().after();
+    }
+
+    Place place() {
+      return Place.of(relation, sent.placement(), sent.id().lane());
+    }
+  }
+
+  /** Only in a family do the rows of several names end in one table. */
+  private record Place(long relation, String topic, int partition, TableName name) {
+    static Place of(long relation, Placement table, int lane) {
+      return new Place(
+          relation, table.topic(), table.partition(lane), table.family() ? null : table.table());
+    }
+  }
+
+  private record Departure(long pos, boolean dropped, Set<Slice> rows) {}
+
+  private static final class Life {
+    final List<Departure> departures = new ArrayList<>();
+
+    /** The position of the latest DDL after which its rows may be taken back. */
+    long upsetAt;
+
+    final Map<Slice, Long> removedAt = new HashMap<>();
+
+    /** Whether its root has been renamed, which no lane hears of at that position. */
+    boolean mayMove;
+  }
+
+  private final World world;
+  private final Map<Long, Life> lives = new HashMap<>();
+  private final Map<Place, Long> liveAt = new HashMap<>();
+
+  /** The placements that have said that their rows may be out of date. */
+  private final Set<Placement.Id> doubted = new HashSet<>();
+
+  /** Where each last asked. The operator always has the rows stay, whatever has happened. */
+  private final Map<Placement.Id, Long> askedAt = new HashMap<>();
+
+  private final Map<TableName, Long> namedAt = new HashMap<>();
+
+  /** The rows that were to stay, and have been removed and not put back. */
+  private final Map<List<Object>, Held> taken = new HashMap<>();
+
+  LeftRowsOracle(World world) {
+    this.world = world;
+  }
+
+  void departed(long relation, long pos, boolean dropped, Set<Slice> rows) {
+    life(relation).departures.add(new Departure(pos, dropped, rows));
+  }
+
+  void upset(long relation, long pos) {
+    life(relation).upsetAt = pos;
+  }
+
+  void rootRenamed(long relation) {
+    life(relation).mayMove = true;
+  }
+
+  void named(TableName name, long pos) {
+    namedAt.put(name, pos);
+  }
+
+  void deleted(long relation, long pos, Slice row) {
+    life(relation).removedAt.put(row, pos);
+  }
+
+  void inserted(long relation, Slice row) {
+    life(relation).removedAt.remove(row);
+  }
+
+  void reported(long pos, LaneProgress lane) {
+    if (lane.state() == TableState.LIVE) {
+      liveAt.put(Place.of(lane.relation(), lane.placement(), lane.lane()), pos);
+    } else if (FamilyOracle.asksAboutKeptRows(lane)) {
+      askedAt.put(lane.placement().id(), pos);
+    } else if (lane.error() != null
+        && (lane.state() == TableState.RETIRED
+            || lane.error().contains("went while it was not live"))) {
+      doubted.add(lane.placement().id());
+    }
+  }
+
+  void added(Held held) {
+    taken.remove(List.of(held.place(), held.row()));
+  }
+
+  /** A record with no old row has brought the key of this one. */
+  void overwritten(Held held, long relation) {
+    require(relation != held.relation() || staysOnRequest(held), "a row counts twice: %s", held);
+  }
+
+  /** A record of this relation that no source transaction made has removed the row. */
+  void takenBack(Held held, long relation, OutputRow by) {
+    Life life = life(held.relation());
+    Long live = liveAt.get(held.place());
+    long pos = by.pos();
+    long upsetAt = life.upsetAt;
+    boolean byANamesake =
+        by.op() == Op.TRUNCATE && namedAt.get(held.sent().id().table()) >= held.sent().row().pos();
+    if (live != null
+        && !byANamesake
+        && !life.mayMove
+        && (relation == held.relation() || relation == 0)
+        && upsetAt < held.sent().row().pos()
+        && life.departures.stream()
+            .anyMatch(one -> upsetAt < one.pos() && one.pos() <= pos && leaves(one, held, live))) {
+      taken.put(List.of(held.place(), held.row()), held);
+    }
+  }
+
+  /** In the end a sink has this row, and no table of its topic does. */
+  void left(Held held) {
+    Life life = life(held.relation());
+    long live = liveAt.getOrDefault(held.place(), 0L);
+    world.count("row left in a family");
+    require(
+        life.departures.stream().anyMatch(one -> leaves(one, held, live))
+            || staysOnRequest(held)
+            || (isDoubted(held) && life.removedAt.getOrDefault(held.row(), Long.MAX_VALUE) > live),
+        "a sink keeps a row that no drop or detach has left: %s",
+        held);
+  }
+
+  /** A second lost history can take the stored copy that the first called for. */
+  void settled(boolean hasLostTwice) {
+    for (Held held : taken.values()) {
+      require(
+          hasLostTwice && isDoubted(held), "a row is gone that its table was to leave: %s", held);
+    }
+  }
+
+  private boolean staysOnRequest(Held held) {
+    return askedAt.getOrDefault(held.sent().placement().id(), 0L) >= held.sent().row().pos();
+  }
+
+  private boolean isDoubted(Held held) {
+    return doubted.contains(held.sent().placement().id());
+  }
+
+  /** A lane stays live for a moment after a drop that the log does not show. */
+  private static boolean leaves(Departure departure, Held held, long livePos) {
+    return (departure.dropped() || departure.pos() > livePos)
+        && departure.rows().contains(held.row());
+  }
+
+  private Life life(long relation) {
+    return lives.computeIfAbsent(relation, _ -> new Life());
+  }
+}
