@@ -27,7 +27,7 @@ final class LeftRowsOracle {
       return sent.row().after();
     }
 
-    Place place() {
+    private Place place() {
       return Place.of(relation, sent.placement(), sent.id().lane());
     }
   }

@@ -5,6 +5,9 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
@@ -32,7 +35,7 @@ final class OwnedRows implements AutoCloseable {
     void accept(Slice image, long count, boolean taken);
   }
 
-  private record Earlier(Slice table, Repair.Stretch records) {
+  private record Earlier(Slice table, Repair.Stretch records, Consumer<Slice> decoder) {
     boolean has(TopicReader.Stored record) {
       return records.firstSeq() <= record.lastSeq()
           && record.lastSeq() <= records.lastSeq()
@@ -50,7 +53,7 @@ final class OwnedRows implements AutoCloseable {
   private final Sink sink;
   private final Slice table;
   private final UnaryOperator<Slice> keys;
-  private final Consumer<Slice> decoder;
+  private final Consumer<Slice> ownDecoder;
   private final LatestByKey latest;
 
   /** The hashes of its keys, which keep most of the siblings' records out of the sort. */
@@ -82,12 +85,13 @@ final class OwnedRows implements AutoCloseable {
         abandoned == null
             ? List.of()
             : abandoned.earlier().stream()
-                .map(one -> new Earlier(Slice.utf8(one.table().toString()), one))
+                .map(one ->
+                    new Earlier(Slice.utf8(one.table().toString()), one, decoderOf(one.table())))
                 .toList();
     unreached = new HashSet<>(earlier);
     DebeziumCodec codec = new DebeziumCodec(capture);
     keys = codec.keys();
-    decoder = codec.recordDecoder(row -> decoded = row);
+    ownDecoder = codec.recordDecoder(row -> decoded = row);
 
     latest = new LatestByKey(limits.budgetBytes() / 4, limits.spillDirectory());
     hashBits = Math.clamp(limits.budgetBytes(), 1, 1 << 28);
@@ -101,7 +105,9 @@ final class OwnedRows implements AutoCloseable {
     Slice key = record.key();
     Slice value = record.value();
     unreached.removeIf(one -> one.follows(record));
-    boolean isEarlier = earlier.stream().anyMatch(one -> one.has(record));
+    Optional<Earlier> stretch = earlier.stream().filter(one -> one.has(record)).findFirst();
+    boolean isEarlier = stretch.isPresent();
+    Consumer<Slice> decoder = stretch.map(Earlier::decoder).orElse(ownDecoder);
     boolean hasName = table.equals(record.table());
     if (hasName) {
       oldestSeq = Math.min(oldestSeq, record.lastSeq());
@@ -113,12 +119,13 @@ final class OwnedRows implements AutoCloseable {
             && record.lastSeq() <= wanted.lastSeq())) {
       if (key != null) {
         hashes.set(bit(slot(key)));
-        latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value));
+        latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value, decoder));
       } else if (value != null && abandoned != null) {
         count(
             record.lastSeq(),
             value,
-            isEarlier ? (Long) Repair.Abandoned.UNREPORTED : abandoned.neededSeq());
+            isEarlier ? (Long) Repair.Abandoned.UNREPORTED : abandoned.neededSeq(),
+            decoder);
       }
     } else if (key != null
         && (hasName ? !earlier.isEmpty() : capture.placement().family())
@@ -171,8 +178,8 @@ final class OwnedRows implements AutoCloseable {
         Hashing.xxh3_64().hashBytesToLong(slot.array(), slot.offset(), slot.length()), hashBits);
   }
 
-  private @Nullable Slice rowLeft(Slice key, Slice value) {
-    OutputRow row = decode(value);
+  private @Nullable Slice rowLeft(Slice key, Slice value, Consumer<Slice> decoder) {
+    OutputRow row = decode(value, decoder);
     Slice image = row == null ? null : row.after();
     if (abandoned == null || (image != null && keys.apply(image).equals(key))) {
       return image;
@@ -181,13 +188,13 @@ final class OwnedRows implements AutoCloseable {
   }
 
   /** Rows with no key can only be added up, and only from a seq at which there were none. */
-  private void count(long seq, Slice value, @Nullable Long neededSeq) {
+  private void count(long seq, Slice value, @Nullable Long neededSeq, Consumer<Slice> decoder) {
     if (neededSeq != null
         && neededSeq != Repair.Abandoned.UNREPORTED
         && (neededSeq == 0 || seq < neededSeq)) {
       return;
     }
-    OutputRow row = decode(value);
+    OutputRow row = decode(value, decoder);
     if (row != null && row.op() == Op.TRUNCATE) {
       hasUnknownRows = neededSeq != null;
     } else if (row == null || neededSeq == null || !capture.shape().key().isEmpty()) {
@@ -198,8 +205,17 @@ final class OwnedRows implements AutoCloseable {
     }
   }
 
+  /** An envelope names its table. */
+  private Consumer<Slice> decoderOf(TableName name) {
+    Shape shape =
+        new Shape(name, 0, 0, capture.shape().columns(), capture.shape().key(), List.of());
+    Placement named = new Placement(name, capture.placement().topic(), true, List.of(0));
+    return new DebeziumCodec(new Capture(shape, named, capture.settings(), List.of()))
+        .recordDecoder(row -> decoded = row);
+  }
+
   /** Null if it has other columns, or another format. */
-  private @Nullable OutputRow decode(Slice value) {
+  private @Nullable OutputRow decode(Slice value, Consumer<Slice> decoder) {
     try {
       decoder.accept(value);
       return decoded;

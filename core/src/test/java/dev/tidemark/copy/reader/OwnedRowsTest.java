@@ -92,7 +92,10 @@ class OwnedRowsTest {
               .and(List.of(new Repair.Stretch(former.name(), 2, 2, 0)));
 
       assertThat(scan(table("t", true, key), owed)).isTrue();
-      assertThat(owned).containsExactly(Image.of(List.of("2", "a")));
+      Recorder.Written delete = deletes(table("t", true, key)).getFirst();
+      assertThat(owned).hasSize(1);
+      assertThat(delete.value().text()).contains("\"before\":{\"id\":\"2\"");
+      assertThat(delete.key()).isEqualTo(key.length == 0 ? "" : topic.get(1).key().text());
       topic.subList(0, 2).clear();
       assertThat(scan(table("t", true, key), owed))
           .as("whether expired rows pass for known")
