@@ -117,7 +117,7 @@ final class FamilyBarrier {
         debts.computeIfAbsent(List.of(placement.topic(), positions), _ -> debts(placement));
     Predicate<TableName> isOther = other -> !other.equals(table.name());
     return (ownsItsKeys ? owed.deleting() : owed.departed())
-        || (!admitted && owed.lagging().stream().anyMatch(isOther))
+        || ((!admitted || afresh) && owed.lagging().stream().anyMatch(isOther))
         || (pending.lanes().stream().noneMatch(LaneProgress::owesOldKeys)
             && (!admitted || afresh ? owed.forgetful() : owed.paying()).stream().anyMatch(isOther));
   }

@@ -20,6 +20,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Admission;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Listing;
@@ -62,7 +63,8 @@ class FamilyBarrierTest {
     Placement plain = new Placement(new TableName("public", name), "n.orders", true, List.of(0));
     Capture table = Samples.capture(plain, Format.DEBEZIUM);
 
-    assertThat(starts(table, List.of(), Attachment.NONE, TableState.LIVE, 3, NEW, listed))
+    assertThat(
+            starts(table, List.of(), Attachment.NONE, TableState.LIVE, 3, NEW, listed, List.of()))
         .isEqualTo(starts);
   }
 
@@ -81,6 +83,18 @@ class FamilyBarrierTest {
   @Test
   void itWaitsForACatchAllThatIsBeingRepaired() {
     assertThat(starts(ROOT, REST, TableState.REPAIRING, 3, NEW)).isFalse();
+  }
+
+  @Test
+  void alsoIfItWasAdmittedOnlyToPayADebt(@TempDir Path spills) {
+    Capture newer = leaf("orders_1");
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(new Mark.Revive(Tombstone.of(newer.placement(), List.of()).raised(0, 5, 0, true)));
+    shard.mark(shard.startOf(newer));
+    List<LaneProgress> paid = List.of(shard.lane());
+
+    assertThat(starts(leaf("older"), List.of(ROOT), REST, TableState.REPAIRING, 3, NEW, 7, paid))
+        .isFalse();
   }
 
   /** After the loss of one shard, that one may be waiting for the new leaf's deletes. */
@@ -163,7 +177,8 @@ class FamilyBarrierTest {
       TableState state,
       long rows,
       Attachment attachment) {
-    return starts(leaf("older"), List.of(rootOfOlder), ofOlder, state, rows, attachment, 7);
+    return starts(
+        leaf("older"), List.of(rootOfOlder), ofOlder, state, rows, attachment, 7, List.of());
   }
 
   private static boolean starts(
@@ -173,9 +188,13 @@ class FamilyBarrierTest {
       TableState state,
       long rows,
       Attachment attachment,
-      long listedRelation) {
+      long listedRelation,
+      List<LaneProgress> own) {
     Capture newer = leaf("orders_1");
-    TableRecord record = TableRecord.of(newer.placement(), false).withRelation(8);
+    TableRecord record =
+        TableRecord.of(newer.placement(), false)
+            .withRelation(8)
+            .with(own.isEmpty() ? null : new Admission(8, attachment, List.of()));
     FakeWorld world = new FakeWorld();
     world.reports = true;
     world.write(List.of(admitted(older, ofOlder), record.withVersion(1)));
@@ -196,7 +215,7 @@ class FamilyBarrierTest {
     Families families = new Families(CONFIG, 1, placements.records());
     return new FamilyBarrier(
             placements, families, departures, world, sightings, new CatalogSight(world))
-        .review(new PendingTable(comer, record, List.of(), RequiredAction.START), start)
+        .review(new PendingTable(comer, record, own, RequiredAction.START), start)
         .equals(start);
   }
 
