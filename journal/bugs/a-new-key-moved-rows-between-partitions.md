@@ -18,9 +18,15 @@ A table of 0.6.0 gets its record when a coordinator first audits it.
 | Hash only a key's first column, or leave timestamps out | A key such as `(tenant, id)` or `(sensor, time)` would fill one partition, and a lost catalog could not tell which rule a table had. |
 | Stop at every change of key | Widening a key is the usual step before partitioning a table. |
 
-**Cost.** A table with several partitions whose key is narrowed or replaced now needs an operator.
+Our first version left three holes, which we found by reading it.
 
-**What remains,** by reading. A change to `timestamptz` in a session whose zone is not UTC shifts the values, so they are other keys. A sink that shifts them back can still lose rows.
-The record goes with a lost catalog and with a name that the catalog has let go of, and a table of 0.6.0 has none until its audit. `verify` finds the rows that move then.
+- A change to `timestamptz` in a session whose zone is not UTC shifts the values, and a sink in the same zone shifts them back. PostgreSQL rewrites the table unless the zone is UTC, so the record has the table's file, and such a change with a new file stops the table.
+- The record went with a lost catalog, and with a name that the catalog let go of. `new-epoch` now restores it from the last reports, and the catalog keeps one that a namesake would need.
+- A new leaf was refused for a moment if a column's rename came with it. Its siblings now go first.
 
-**Test.** `DealingsTest`, `JdbcSinkIT`.
+**Cost.** A table with several partitions whose key is narrowed or replaced now needs an operator. So does one that gets `timestamptz` from `date`, or after an unrelated rewrite.
+
+**What remains.** There is no record before a coordinator's first audit of a table of 0.6.0, after the loss of both the catalog and a report of the table at work, and for a namesake with another key once the catalog has let go of the name.
+Rows can move then, which `verify` finds.
+
+**Test.** `DealingsTest`, `NewKeysIT`, `JdbcSinkIT`.

@@ -135,6 +135,7 @@ public final class NewEpoch {
     // A rebuilt catalog takes any table with a last report for buried.
     turn.add(owed.stream().map(debt -> new Catalog.Route(0, debt.capture().placement())).toList());
     recordQuestions(turn, owed, seqBase);
+    LostDealings.restore(turn, lanes, shapes);
     Endings endings = new Endings(shards, present, shapes, owed);
     turn.confirm();
     if (!shown.absent().isEmpty()) {

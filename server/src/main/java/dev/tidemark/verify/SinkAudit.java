@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.TopicReader;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -28,6 +30,8 @@ import java.util.stream.Stream;
 public record SinkAudit(Access access) {
   private static final String ROUNDED =
       "its Kafka keys give a decimal no precision, so a JDBC sink that made its own table rounds them to tens; give that column the source's type in the sink, remove this table's rows there, and run tidemark resnapshot --fresh";
+  private static final String ONCE_ROUNDED =
+      "the keys of its oldest records give a decimal no precision, so make its table by hand in a new JDBC sink";
 
   /**
    * All that it needs from outside.
@@ -56,7 +60,11 @@ public record SinkAudit(Access access) {
             .filter(lane -> lane.settings() != null && !lane.settings().format().hasTruncate())
             .filter(lane -> exact.contains(lane.placement().table()))
             .toList();
-    Set<TableName> rounded = tables(lanes, this::hasRoundedKeys);
+    List<LaneProgress> decimals = lanes.stream().filter(this::needsPrecision).toList();
+    Set<TableName> rounded =
+        tables(decimals, lane -> !requireNonNull(lane.settings()).keyPrecision());
+    Set<TableName> once =
+        tables(decimals, lane -> lane.firstSeq() > 1 && beginsWithoutPrecision(lane));
     Set<TableName> suspects =
         tables(lanes, lane -> lane.placement().family() || lane.firstSeq() > 1);
     Map<String, List<String>> flaws = new HashMap<>();
@@ -70,21 +78,50 @@ public record SinkAudit(Access access) {
         .forEach(found ->
             flaws.computeIfAbsent(found.getKey(), _ -> new ArrayList<>()).addAll(found.getValue()));
     return findings.stream()
-        .map(finding -> {
-          List<String> own = flaws.getOrDefault(finding.table().toString(), List.of());
-          return finding instanceof Finding.Exact && !own.isEmpty()
-              ? new Finding.Differs(finding.table(), 0, 0, List.of(), own)
-              : finding;
-        })
+        .map(finding ->
+            finding instanceof Finding.Exact table
+                ? amended(table, flaws.getOrDefault(table.table().toString(), List.of()), once)
+                : finding)
         .toList();
   }
 
-  private boolean hasRoundedKeys(LaneProgress lane) {
+  private static Finding amended(
+      Finding.Exact table, List<String> flaws, Set<TableName> onceRounded) {
+    if (!flaws.isEmpty()) {
+      return new Finding.Differs(table.table(), 0, 0, List.of(), flaws);
+    }
+    List<String> notes = new ArrayList<>(table.notes());
+    if (onceRounded.contains(table.table())) {
+      notes.add(ONCE_ROUNDED);
+    }
+    return new Finding.Exact(table.table(), table.rows(), table.byDigest(), notes);
+  }
+
+  private boolean needsPrecision(LaneProgress lane) {
     return access
         .history()
         .shapeAt(Track.of(lane), Long.MAX_VALUE)
-        .filter(shape -> DebeziumCodec.lacksKeyPrecision(shape, requireNonNull(lane.settings())))
+        .filter(shape -> DebeziumCodec.needsKeyPrecision(shape, requireNonNull(lane.settings())))
         .isPresent();
+  }
+
+  /** A sink makes its table by the first record that it reads. */
+  private boolean beginsWithoutPrecision(LaneProgress lane) {
+    Slice table = Slice.utf8(Track.of(lane).table());
+    List<Slice> first = new ArrayList<>();
+    access
+        .topics()
+        .read(
+            lane.placement(),
+            lane.lane(),
+            0,
+            record -> {
+              Optional.ofNullable(record.key())
+                  .filter(_ -> table.equals(record.table()))
+                  .ifPresent(first::add);
+              return first.isEmpty();
+            });
+    return !first.stream().allMatch(DebeziumCodec::hasPrecision);
   }
 
   private static Set<TableName> tables(List<LaneProgress> lanes, Predicate<LaneProgress> chosen) {

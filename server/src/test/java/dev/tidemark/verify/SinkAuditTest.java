@@ -126,6 +126,16 @@ class SinkAuditTest {
     assertThat(flaws()).hasSize(has ? 0 : 1).allMatch(flaw -> flaw.contains("no precision"));
   }
 
+  @Test
+  void onceItHasOneTheOlderRecordsAreOnlyNoted() {
+    keyPrecision = false;
+    write(table(OWN, "id numeric(18,0)", 1), 0, 1, "1", null);
+    keyPrecision = true;
+    copy(table(OWN, "id numeric(18,0)", 1), 0, 2, "1");
+
+    assertThat(((Finding.Exact) audit()).notes()).singleElement().asString().contains("by hand");
+  }
+
   private Capture table(Placement placement, String definition, int keyColumns) {
     List<Column> columns =
         Stream.of(definition.split(", ", -1))
@@ -203,17 +213,17 @@ class SinkAuditTest {
   }
 
   private List<String> flaws() {
+    return audit() instanceof Finding.Differs wrong ? wrong.flaws() : List.of();
+  }
+
+  private Finding audit() {
     TopicReader topic =
         (table, lane, _, visitor) ->
-            partitions
-                .get(table.partition(lane))
-                .forEach(record -> assertThat(visitor).accepts(record));
+            partitions.get(table.partition(lane)).stream().takeWhile(visitor).forEach(_ -> {});
     SinkAudit audit =
         new SinkAudit(
             new SinkAudit.Access(lanes::stream, topic, history, (_, _) -> true, 1 << 20, spills));
     Finding exact = new Finding.Exact(OWN.table(), 1, false, List.of());
-    return audit.amend(List.of(exact)).getFirst() instanceof Finding.Differs wrong
-        ? wrong.flaws()
-        : List.of();
+    return audit.amend(List.of(exact)).getFirst();
   }
 }

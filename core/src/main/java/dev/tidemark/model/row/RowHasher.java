@@ -52,7 +52,8 @@ public final class RowHasher {
     }
   }
 
-  private record Key(
+  /** See {@link Cells#ofKey}. */
+  public record Key(
       List<Integer> places,
       List<Boolean> verbatim,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)

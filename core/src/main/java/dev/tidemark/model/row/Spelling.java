@@ -38,6 +38,11 @@ public enum Spelling {
     return this == other || (isCalendar() && other.isCalendar());
   }
 
+  /** Whether a change to the other spelling goes by a time zone. */
+  public boolean shiftsTo(Spelling other) {
+    return (this == ZONED_TIMESTAMP) != (other == ZONED_TIMESTAMP);
+  }
+
   /** A date stands for its midnight, and a time with no zone for UTC, as in the debezium format. */
   Slice write(Slice value) {
     if (!isCalendar()) {

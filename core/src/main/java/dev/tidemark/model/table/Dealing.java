@@ -1,7 +1,8 @@
 package dev.tidemark.model.table;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Spelling;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,48 +12,67 @@ import java.util.Optional;
  * therefore keep their lanes under every later key that has these columns.
  *
  * @param relation the one in which the parts' ids hold
+ * @param file as in that one's {@link Fingerprint}, when its key last fitted; zero if not known
  * @param parts in the order in which they are hashed
- * @param outgrown whether the table's key was last seen not to fit
  */
-public record Dealing(
-    long relation,
-    List<Part> parts,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean outgrown) {
+public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
+  /** What the table's key was when it was last seen. */
+  public enum Fit {
+    /** One that would be dealt out like this with no record. */
+    FIRST,
+    LATER,
+    OUTGROWN
+  }
 
   /**
    * One column, by its latest name and id.
    *
-   * @param spelling the one that it had at first
+   * @param first the spelling in which it is hashed
    * @param verbatim whether a decimal's trailing zeros count
    */
-  public record Part(String name, int id, Spelling spelling, boolean verbatim) {}
+  public record Part(String name, int id, Spelling first, Spelling latest, boolean verbatim) {
+    static Part of(Column column, Spelling first, boolean verbatim) {
+      return new Part(column.name(), column.id(), first, Spelling.of(column.type()), verbatim);
+    }
+  }
 
   /** For a table whose rows have gone by this key alone. */
-  public static Dealing of(Shape shape, Placement placement) {
+  public static Dealing of(Shape shape, long file, Placement placement) {
     RowHashes hashes = RowHashes.choose(shape, placement, List.of());
-    List<Part> parts =
-        hashes.lane().stream()
-            .map(id -> shape.columns().get(shape.placeOf(id)))
-            .map(column ->
-                new Part(
-                    column.name(),
-                    column.id(),
-                    Spelling.of(column.type()),
-                    hashes.verbatim().contains(column.id())))
-            .toList();
-    return new Dealing(shape.relation(), parts, false);
+    return of(shape, file, hashes.hasher(shape).laneCells()).orElseThrow();
+  }
+
+  /** For one whose lanes go by these cells. Empty unless they are of its key. */
+  public static Optional<Dealing> of(Shape shape, long file, RowHasher.Cells cells) {
+    if (!(cells instanceof RowHasher.Key key) || !shape.key().containsAll(key.places())) {
+      return Optional.empty();
+    }
+    List<Part> parts = new ArrayList<>();
+    for (int index = 0; index < key.places().size(); index++) {
+      Column column = shape.columns().get(key.places().get(index));
+      Spelling first =
+          key.spellings().isEmpty() ? Spelling.of(column.type()) : key.spellings().get(index);
+      parts.add(Part.of(column, first, key.verbatim().get(index)));
+    }
+    return Optional.of(fitted(shape, file, List.copyOf(parts)));
   }
 
   /** With the names and ids of this shape. Empty if its key cannot be dealt out like this. */
-  public Optional<Dealing> in(Shape shape) {
-    List<Part> found = parts.stream().flatMap(part -> find(part, shape).stream()).toList();
+  public Optional<Dealing> in(Shape shape, long presentFile) {
+    boolean sameFile = relation == shape.relation() && file == presentFile;
+    List<Part> found =
+        parts.stream().flatMap(part -> find(part, shape, sameFile).stream()).toList();
     return found.stream().map(Part::id).distinct().count() == parts.size()
-        ? Optional.of(new Dealing(shape.relation(), found, false))
+        ? Optional.of(fitted(shape, presentFile, found))
         : Optional.empty();
   }
 
   public Dealing asOutgrown() {
-    return new Dealing(relation, parts, true);
+    return new Dealing(relation, file, parts, Fit.OUTGROWN);
+  }
+
+  public boolean outgrown() {
+    return fit == Fit.OUTGROWN;
   }
 
   public List<String> names() {
@@ -61,20 +81,30 @@ public record Dealing(
 
   /** For the shape that it is {@linkplain #in in}. */
   public RowHashes hashes(Shape shape) {
-    boolean retyped =
-        parts.stream()
-            .anyMatch(part ->
-                part.spelling()
-                    != Spelling.of(shape.columns().get(shape.placeOf(part.id())).type()));
     return new RowHashes(
         parts.stream().map(Part::id).toList(),
         parts.stream().filter(Part::verbatim).map(Part::id).toList(),
         RowHashes.keyAxis(shape),
-        retyped ? parts.stream().map(Part::spelling).toList() : List.of());
+        areRetyped(parts) ? parts.stream().map(Part::first).toList() : List.of());
   }
 
-  /** A sink knows a column by its name, so the id counts only where that is gone from the key. */
-  private Optional<Part> find(Part part, Shape shape) {
+  private static Dealing fitted(Shape shape, long file, List<Part> parts) {
+    boolean usual =
+        parts.stream().map(Part::name).toList().equals(RowHashes.keyNames(shape))
+            && !areRetyped(parts);
+    return new Dealing(shape.relation(), file, parts, usual ? Fit.FIRST : Fit.LATER);
+  }
+
+  private static boolean areRetyped(List<Part> parts) {
+    return parts.stream().anyMatch(part -> part.first() != part.latest());
+  }
+
+  /**
+   * A sink knows a column by its name, so the id counts only where that is gone from the key. A
+   * time that gains or loses its zone shifts by that of the session. Only a table that was not
+   * written anew shows that this was UTC.
+   */
+  private Optional<Part> find(Part part, Shape shape, boolean sameFile) {
     List<Column> key = shape.key().stream().map(shape.columns()::get).toList();
     return key.stream()
         .filter(column -> column.name().equals(part.name()))
@@ -83,7 +113,8 @@ public record Dealing(
             key.stream()
                 .filter(column -> relation == shape.relation() && column.id() == part.id())
                 .findFirst())
-        .filter(column -> part.spelling().canWrite(Spelling.of(column.type())))
-        .map(column -> new Part(column.name(), column.id(), part.spelling(), part.verbatim()));
+        .map(column -> Part.of(column, part.first(), part.verbatim()))
+        .filter(next -> part.first().canWrite(next.latest()))
+        .filter(next -> sameFile || !part.latest().shiftsTo(next.latest()));
   }
 }

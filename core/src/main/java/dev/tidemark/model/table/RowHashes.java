@@ -46,7 +46,11 @@ public record RowHashes(
   }
 
   static List<Integer> keyAxis(Shape shape) {
-    return ids(shape, shape.key().stream().map(shape.names()::get).sorted().toList());
+    return ids(shape, keyNames(shape));
+  }
+
+  static List<String> keyNames(Shape shape) {
+    return shape.key().stream().map(shape.names()::get).sorted().toList();
   }
 
   /** For a table with no key: the recorded ones for as long as it has them all. */

@@ -209,6 +209,11 @@ public record TableRecord(
         questions, dealing);
   }
 
+  /** Whether only this record could tell a namesake how its topic's keys are dealt out. */
+  public boolean hasOwnDealing() {
+    return dealing != null && dealing.fit() != Dealing.Fit.FIRST && !placement.family();
+  }
+
   public TableRecord withDealing(Dealing latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,

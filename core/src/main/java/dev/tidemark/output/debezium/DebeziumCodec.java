@@ -146,16 +146,21 @@ public final class DebeziumCodec implements Codec {
         && new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
   }
 
-  /** Whether its keys have a decimal to which only those of a later release give a precision. */
-  public static boolean lacksKeyPrecision(Shape shape, Settings settings) {
+  /** Whether {@link Settings#keyPrecision} changes the keys of such a table. */
+  public static boolean needsKeyPrecision(Shape shape, Settings settings) {
     boolean strings = settings.decimalStrings();
     return settings.debeziumSchemas()
         && shape.key().stream()
             .map(shape.columns()::get)
             .anyMatch(column ->
-                !Encodings.of(column, strings, settings.keyPrecision())
+                !Encodings.of(column, strings, false)
                     .keyType()
                     .equals(Encodings.of(column, strings, true).keyType()));
+  }
+
+  /** Whether a Kafka key's schema gives some decimal a precision. */
+  public static boolean hasPrecision(Slice key) {
+    return key.text().contains(JsonText.quote(Numbers.PRECISION));
   }
 
   /** The types of the key's columns whose text a Kafka key may have as a further member. */

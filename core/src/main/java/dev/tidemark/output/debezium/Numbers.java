@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 
 /** Debezium's encodings of numbers, bits and bytes. Kafka Connect shows bytes in Base64. */
 final class Numbers {
+  static final String PRECISION = "connect.decimal.precision";
   private static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
   private static final Pattern VARIABLE =
       Pattern.compile("\\{\"scale\":(\\d{1,5}),\"value\":(.*)}");
@@ -52,11 +53,7 @@ final class Numbers {
                 scale));
     IntFunction<Encoding> sized =
         digits ->
-            bare.withParameters(
-                "scale",
-                String.valueOf(scale),
-                "connect.decimal.precision",
-                String.valueOf(digits));
+            bare.withParameters("scale", String.valueOf(scale), PRECISION, String.valueOf(digits));
     // Debezium's JDBC sink rounds to tens if a decimal has neither a fraction nor a precision.
     Encoding inKeys =
         keyPrecision && scale <= 0

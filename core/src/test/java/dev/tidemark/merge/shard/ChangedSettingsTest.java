@@ -82,6 +82,24 @@ class ChangedSettingsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void orAPrecision(boolean compact) {
+    List<Column> columns = List.of(Samples.column("c", "numeric(18,0)"));
+    Settings older =
+        new Settings(Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, false);
+    Settings newer =
+        new Settings(Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, true);
+    table.capture = capture(PLACEMENT, older, columns, List.of(0));
+    table.goLive();
+    shard.insert("1");
+    table.start(capture(PLACEMENT, newer, columns, List.of(0)), true);
+    shard.settle();
+
+    assertThat(shard.lane().retracting()).isTrue();
+    assertThat(shard.lane().settings()).isEqualTo(older);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void alsoInATableWithPlainKeys(boolean hadSchemas) {
     List<Column> columns = table.capture.shape().columns();
     Settings old = Fixtures.settings(Format.DEBEZIUM, false, hadSchemas, false, false);

@@ -142,7 +142,7 @@ final class CatalogState {
         kept.values().stream()
             .filter(table -> table.isBuried() && table.leaving() == null)
             .filter(table -> table.tombstone() != null && forgotten.contains(table.tombstone()))
-            .filter(table -> !holdsSharedTopic(table))
+            .filter(table -> !holdsSharedTopic(table) && !table.hasOwnDealing())
             .map(TableRecord::name)
             .toList();
     if (idle.size() < 2 * RECENT_TOMBSTONES) {

@@ -3,28 +3,50 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Dealing;
+import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Keeps each table's {@link Dealing} on record, ahead of the mark that goes by it. A coordinator
  * audits every table, so one that an earlier release began gets its record while it has that key.
  */
-record Dealings(Config config, Placements placements) {
+final class Dealings {
+  private final Config config;
+  private final Placements placements;
+  private final Session session;
+  private final List<PendingTable> tables;
+  private final Map<Long, Long> files;
+  private final Map<TableName, TableRecord> revised = new LinkedHashMap<>();
+
+  /** For one batch. Call it before the tables are described. */
+  Dealings(Config config, Placements placements, Session session, List<PendingTable> tables) {
+    this.config = config;
+    this.placements = placements;
+    this.session = session;
+    this.tables = tables;
+    files = readFiles();
+  }
 
   /** Whether a sink goes by this table's key, and could find a row in two partitions. */
   static boolean applyTo(Config config, Placement table, Shape shape) {
-    return table.lanes() > 1
-        && !shape.key().isEmpty()
-        && !config.table(table.table()).format().hasTruncate();
+    return mayApplyTo(config, table) && !shape.key().isEmpty();
+  }
+
+  private static boolean mayApplyTo(Config config, Placement table) {
+    return table.lanes() > 1 && !config.table(table.table()).format().hasTruncate();
   }
 
   /** Why a table whose key has outgrown its dealing cannot go on in its topic. */
@@ -36,37 +58,47 @@ record Dealings(Config config, Placements placements) {
                 .formatted(table.placement().topic(), String.join(", ", dealing.names())));
   }
 
-  /** The tables with their records brought up to date, less those that another node has changed. */
-  List<PendingTable> record(List<PendingTable> tables, Map<TableName, Description> descriptions) {
-    List<PendingTable> revised = new ArrayList<>();
-    List<TableRecord> offered = new ArrayList<>();
-    for (PendingTable table : tables) {
-      TableRecord record = table.record();
-      if (descriptions.get(table.name()) instanceof Description.Usable(Shape shape)
-          && applyTo(config, table.placement(), shape)) {
-        record = record.withDealing(choose(table, shape));
-      }
-      if (!record.equals(table.record())) {
-        offered.add(record);
-        record = record.withVersion(record.version() + 1);
-      }
-      revised.add(new PendingTable(table.listing(), record, table.lanes(), table.need()));
-    }
-    placements.offer(offered);
-    revised.removeIf(table -> !table.record().equals(placements.record(table.name())));
-    return revised;
+  /** The tables with their records brought up to date, less those that have changed meanwhile. */
+  List<PendingTable> record(Map<TableName, Description> descriptions) {
+    Map<Long, Long> later = readFiles();
+    List<PendingTable> steady = new ArrayList<>(tables);
+    steady.removeIf(table -> fileOf(table, files) != fileOf(table, later));
+    // Only a leaf that has had a column's former name can follow its rename.
+    steady.stream()
+        .sorted(Comparator.comparing(table -> table.record().dealing() == null))
+        .forEachOrdered(table -> {
+          if (descriptions.get(table.name()) instanceof Description.Usable(Shape shape)
+              && applyTo(config, table.placement(), shape)) {
+            Dealing dealing = choose(table, shape);
+            if (!dealing.equals(table.record().dealing())) {
+              revised.put(table.name(), table.record().withDealing(dealing));
+            }
+          }
+        });
+    placements.offer(List.copyOf(revised.values()));
+    revised.replaceAll((_, record) -> record.withVersion(record.version() + 1));
+    return steady.stream()
+        .map(table ->
+            new PendingTable(
+                table.listing(),
+                revised.getOrDefault(table.name(), table.record()),
+                table.lanes(),
+                table.need()))
+        .filter(table -> table.record().equals(placements.record(table.name())))
+        .toList();
   }
 
   private Dealing choose(PendingTable table, Shape shape) {
+    long file = fileOf(table, files);
     return earlier(table.record(), shape)
-        .flatMap(dealing -> dealing.in(shape).stream())
+        .flatMap(dealing -> dealing.in(shape, file).stream())
         .findFirst()
         .or(() ->
             earlier(table.record(), shape)
                 .findFirst()
                 .filter(_ -> mayHaveRecords(table))
                 .map(Dealing::asOutgrown))
-        .orElseGet(() -> Dealing.of(shape, table.placement()));
+        .orElseGet(() -> Dealing.of(shape, file, table.placement()));
   }
 
   /** Its own, and then those of the leaves from which a key can pass to it. */
@@ -75,12 +107,29 @@ record Dealings(Config config, Placements placements) {
     Attachment attachment = shape.attachment();
     Stream<TableRecord> siblings =
         own.family() && attachment != null && attachment.keyed()
-            ? placements.records().stream()
+            ? Stream.concat(revised.values().stream(), placements.records().stream())
                 .filter(other ->
                     other.placement().family() && other.placement().topic().equals(own.topic()))
             : Stream.empty();
     return Stream.concat(Stream.of(table), siblings)
         .flatMap(record -> Stream.ofNullable(record.dealing()));
+  }
+
+  /** By relation. */
+  private Map<Long, Long> readFiles() {
+    List<Long> relations =
+        tables.stream()
+            .filter(table -> mayApplyTo(config, table.placement()))
+            .map(table -> table.listing().relation())
+            .toList();
+    return relations.isEmpty()
+        ? Map.of()
+        : session.fingerprints(relations).stream()
+            .collect(Collectors.toMap(Fingerprint::relation, Fingerprint::file));
+  }
+
+  private static long fileOf(PendingTable table, Map<Long, Long> files) {
+    return files.getOrDefault(table.listing().relation(), 0L);
   }
 
   private static boolean mayHaveRecords(PendingTable table) {

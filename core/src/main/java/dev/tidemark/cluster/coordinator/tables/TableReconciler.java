@@ -335,25 +335,24 @@ public final class TableReconciler implements AutoCloseable {
 
   private List<Decision> choose(
       List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
+    Dealings dealings = new Dealings(config, placements, session, batch);
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
 
     Families families = families();
     FamilyBarrier barrier =
         new FamilyBarrier(placements, families, departures, progress, sightings, sight);
-    return new Dealings(config, placements)
-        .record(batch, descriptions).stream()
-            .map(table -> {
-              Description description =
-                  gateKeeper.review(
-                      table.listing().relation(),
-                      descriptions.getOrDefault(table.name(), new Description.Dropped()));
-              Decision decision =
-                  markChooser.choose(
-                      table, families.review(table, description), binding, () -> names);
-              return barrier.review(table, decision);
-            })
-            .toList();
+    return dealings.record(descriptions).stream()
+        .map(table -> {
+          Description description =
+              gateKeeper.review(
+                  table.listing().relation(),
+                  descriptions.getOrDefault(table.name(), new Description.Dropped()));
+          Decision decision =
+              markChooser.choose(table, families.review(table, description), binding, () -> names);
+          return barrier.review(table, decision);
+        })
+        .toList();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
@@ -63,11 +64,36 @@ class DealingsTest {
   @Test
   void alsoInATableThatAnEarlierReleaseBegan() {
     List<Integer> before = lanes(define(NARROW), "#");
-    TableRecord record = world.tables().get(TABLE);
-    world.write(List.of(record.withDealing(null).withVersion(record.version() + 1)));
+    forgetTheDealing();
     reconciler = coordinator("");
 
     assertThat(settle()).isEmpty();
+    assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
+  }
+
+  @Test
+  void aNewLeafFollowsARenameThatComesWithIt() {
+    reconciler = coordinator("output.topic = 'n.{root}'");
+    List<Integer> before = lanes(define(leaf("old", 7), NARROW, 1), "#");
+    alter(leaf("old", 7), "1 number integer", 1);
+
+    assertThat(lanes(define(leaf("new", 8), "1 number integer", 1), "#")).isEqualTo(before);
+  }
+
+  @Test
+  void theCatalogHoldsOnToARecordThatANamesakeWouldNeed() {
+    define(NARROW);
+    assertThat(world.tables().get(TABLE).hasOwnDealing()).isFalse();
+    define(WIDE);
+    assertThat(world.tables().get(TABLE).hasOwnDealing()).isTrue();
+  }
+
+  @Test
+  @KnownIssue("nothing is on record of a key that no coordinator has seen")
+  void norDoRowsMoveIfTheKeyChangesWhileThereIsNoRecord() {
+    List<Integer> before = lanes(define(NARROW), "#");
+    forgetTheDealing();
+
     assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
   }
 
@@ -112,6 +138,11 @@ class DealingsTest {
     assertThat(define(NARROW)).isInstanceOf(Mark.Start.class);
   }
 
+  private void forgetTheDealing() {
+    TableRecord record = world.tables().get(TABLE);
+    world.write(List.of(record.withDealing(null).withVersion(record.version() + 1)));
+  }
+
   private static Listing leaf(String name, long relation) {
     Attachment attached = new Attachment(100, name, false, true);
     return new Listing(
@@ -124,6 +155,16 @@ class DealingsTest {
 
   /** Gives the table this definition, and returns the mark that follows. */
   private Mark define(Listing table, String definition, int keyColumns) {
+    alter(table, definition, keyColumns);
+    return IntStream.range(0, LOOKS)
+        .mapToObj(_ -> look())
+        .flatMap(List::stream)
+        .filter(mark -> mark.placement().table().equals(table.name()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void alter(Listing table, String definition, int keyColumns) {
     List<Column> columns = new ArrayList<>();
     for (String column : definition.split(", ", -1)) {
       String[] words = column.split(" ", 3);
@@ -138,11 +179,6 @@ class DealingsTest {
         table.name(),
         (_, lanes) ->
             lanes.stream().map(lane -> FakeWorld.with(lane, TableState.PENDING, 5, 0)).toList());
-    return IntStream.range(0, LOOKS)
-        .mapToObj(_ -> look())
-        .flatMap(List::stream)
-        .findFirst()
-        .orElseThrow();
   }
 
   private static List<Integer> lanes(Mark start, String row) {
