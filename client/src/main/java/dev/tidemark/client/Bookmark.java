@@ -18,11 +18,14 @@ import org.apache.kafka.common.TopicPartition;
  * Where a subscription stands in every lane.
  *
  * <pre>
- * version: 1 byte | pipeline id | events? | tables | epoch, pos | offsets | lanes | CRC-32C: 4 bytes
+ * version: 1 byte | pipeline id | events? | tables | epoch, pos | offsets | lanes | floor | CRC-32C: 4 bytes
  * </pre>
  */
 public final class Bookmark {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** It has no floor, which only a subscription from now has, until its first cut. */
+  private static final int SECOND_VERSION = 2;
 
   /** Its lanes name no placement. It serves until a table has moved. */
   private static final int FIRST_VERSION = 1;
@@ -33,12 +36,17 @@ public final class Bookmark {
   final Map<TopicPartition, Long> offsets;
   final Map<LaneId, Cursor.Saved> lanes;
 
+  /** The events up to here are passed over. */
+  final SourcePosition floor;
+
   Bookmark(
       String pipelineId,
       Selection selection,
       SourcePosition place,
       Map<TopicPartition, Long> offsets,
-      Map<LaneId, Cursor.Saved> lanes) {
+      Map<LaneId, Cursor.Saved> lanes,
+      SourcePosition floor) {
+    this.floor = floor;
     this.pipelineId = pipelineId;
     this.selection = selection;
     this.place = place;
@@ -72,8 +80,13 @@ public final class Bookmark {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out = new DataOutputStream(bytes)) {
       boolean moved = lanes.keySet().stream().anyMatch(lane -> lane.placement() > 0);
-      out.writeByte(moved ? VERSION : FIRST_VERSION);
-      write(out, moved);
+      boolean hasFloor = floor.compareTo(SourcePosition.START) > 0;
+      out.writeByte(hasFloor ? VERSION : moved ? SECOND_VERSION : FIRST_VERSION);
+      write(out, hasFloor || moved);
+      if (hasFloor) {
+        out.writeInt(floor.epoch());
+        out.writeLong(floor.pos());
+      }
       out.writeInt(checksum(bytes.toByteArray(), bytes.size()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -142,7 +155,11 @@ public final class Bookmark {
       int placement = version == FIRST_VERSION ? 0 : in.readInt();
       lanes.put(new LaneId(table, placement, in.readInt()), readLane(in));
     }
-    return new Bookmark(pipelineId, new Selection(tables, mode), place, offsets, lanes);
+    SourcePosition floor =
+        version > SECOND_VERSION
+            ? new SourcePosition(in.readInt(), in.readLong())
+            : SourcePosition.START;
+    return new Bookmark(pipelineId, new Selection(tables, mode), place, offsets, lanes, floor);
   }
 
   private static Cursor.Saved readLane(DataInputStream in) throws IOException {

@@ -82,7 +82,7 @@ final class Braid {
       return;
     }
     LaneRecord first = feed.head();
-    if (first == null) {
+    if (first == null || feed.lateLaneToFind().isPresent()) {
       waits = true;
       return;
     }

@@ -59,7 +59,15 @@ final class Cursor {
   /** The cursors of all the table's lanes. */
   private final Supplier<List<Cursor>> lanes;
 
+  /** Where its {@linkplain Survey tail} ends in its own topic and in early, or zero. */
+  private long tailSeq;
+
+  private long earlyTailSeq;
+
   LaneReport laneReport;
+
+  /** Whether its table has later lanes, in place of which it is read. */
+  boolean standsIn;
 
   Cursor(
       LaneReport laneReport,
@@ -104,6 +112,7 @@ final class Cursor {
   /** Whether no report names the record, and the lane has not begun or has ended. */
   boolean disowns(LaneRecord laneRecord, boolean early) {
     return laneRecord.seq() > reported(early)
+        && !laneReport.parked()
         && (reported(early) <= laneReport.baseSeq() || laneReport.isRetired());
   }
 
@@ -125,6 +134,34 @@ final class Cursor {
     }
     Change first = laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq())).get(0);
     return first.op() == Change.Op.TRUNCATE && first.origin() == Change.Origin.REPAIR;
+  }
+
+  /** These records of a former epoch are due, though no report counts them. */
+  void countTail(boolean early, long lastSeq) {
+    if (early) {
+      earlyTailSeq = Math.max(earlyTailSeq, lastSeq);
+    } else if (rows != Rows.FORGONE) {
+      tailSeq = Math.max(tailSeq, lastSeq);
+    }
+  }
+
+  /**
+   * A table that comes after a loss counts from a new base, and writes the truncate that says so
+   * only at its start. It may go before that, and the seqs below the base were never records.
+   */
+  private void passUnusedSeqs() {
+    long base = laneReport.seq();
+    if (!wantsEvents
+        && !laneReport.started()
+        && laneReport.isIdle()
+        && base - seq >= LOSS_SKIP
+        && seq + 1 >= laneReport.firstSeq()
+        && schemas
+            .lastWritten(laneReport.id(), base)
+            .map(last -> last <= seq)
+            .orElse(doubtOffset == 0)) {
+      seq = base;
+    }
   }
 
   void doubt(long offset) {
@@ -199,6 +236,9 @@ final class Cursor {
     if (!wantsEvents && seq < dueSeq && seq + 1 < laneReport.firstSeq()) {
       startOver(targetPos, changes);
     }
+    if (seq < dueSeq && dueSeq == laneReport.seq()) {
+      passUnusedSeqs();
+    }
     if (seq < dueSeq && mayGoWithout()) {
       goWithout(targetPos, changes);
     } else if (isLeftEmpty()) {
@@ -254,11 +294,15 @@ final class Cursor {
   }
 
   long reported(boolean early) {
-    return early ? laneReport.earlySeq() : laneReport.seq();
+    return Math.max(early ? laneReport.earlySeq() : laneReport.seq(), tail(early));
   }
 
   private long settled(boolean early) {
-    return early ? laneReport.settledEarlySeq() : laneReport.settledSeq();
+    return Math.max(early ? laneReport.settledEarlySeq() : laneReport.settledSeq(), tail(early));
+  }
+
+  private long tail(boolean early) {
+    return early ? earlyTailSeq : tailSeq;
   }
 
   /** The lost records, with all before them, add up to nothing. */
@@ -274,15 +318,15 @@ final class Cursor {
   }
 
   private boolean mayGoWithout() {
-    return rows == Rows.OPTIONAL && wantsAllTables && laneReport.rowsAreRetired();
+    return rows == Rows.OPTIONAL && (wantsAllTables || standsIn) && laneReport.rowsAreRetired();
   }
 
   /** A namesake's start would have given a lane with such records a truncate. */
   private boolean isLeftEmpty() {
     return rows == Rows.FORGONE
-        && wantsAllTables
+        && (wantsAllTables || standsIn)
         && laneReport.rowsAreRetired()
-        && seq == laneReport.seq()
+        && seq == reported(false)
         && seq >= laneReport.firstSeq();
   }
 
@@ -300,9 +344,9 @@ final class Cursor {
   /** Another lane's loss may show only after this one has delivered rows. */
   private void forgo(long pos, List<Change> changes) {
     if (rows == Rows.OWED && seq >= laneReport.firstSeq()) {
-      truncate(laneReport.seq(), pos, changes);
+      truncate(reported(false), pos, changes);
     }
-    seq = laneReport.seq();
+    seq = reported(false);
     jumpPos = pos;
     rows = Rows.FORGONE;
   }

@@ -3,12 +3,16 @@ package dev.tidemark.client;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +36,27 @@ final class Feed {
   /** Lanes that may have had a record among those passed over, below each one's offset. */
   private final Map<Cursor, Long> passedOver = new HashMap<>();
 
+  /**
+   * The first record of each lane that was not to be delivered yet, and made way for those behind
+   * it. The partition is fetched again from there once the lane is owed it.
+   */
+  private final Map<LaneId, Deferred> deferred = new HashMap<>();
+
+  private record Deferred(long offset, long seq) {}
+
+  private Survey survey;
+
+  /** Whether the partition is being read beyond the queue for the survey. */
+  private boolean surveying;
+
+  private boolean surveyed;
+
+  /** The tails of the epochs below this have been counted. */
+  private int tailsEpoch;
+
+  /** That of the last queued record that is not late. */
+  private SourcePosition queuedPlace = SourcePosition.START;
+
   /** Where a bookmark or a trim has moved the reading since the last reports, or zero. */
   private long movedTo;
 
@@ -45,8 +70,12 @@ final class Feed {
   /** The topic was made again, and a fetch has yet to find that out. */
   private boolean beyondEnd;
 
-  SourcePosition target = SourcePosition.START;
-  int unnamedEpoch;
+  private SourcePosition target = SourcePosition.START;
+  private SourcePosition floor = SourcePosition.START;
+  private int unnamedEpoch;
+
+  /** Lanes that have no cursor yet, and may get one. */
+  private Set<LaneId> expected = Set.of();
 
   /** Its head, while a round has that among the records that are due. */
   @Nullable LaneRecord offered;
@@ -58,6 +87,7 @@ final class Feed {
     this.selection = selection;
     fetchedTo = offset;
     movedTo = offset;
+    survey = new Survey(offset);
   }
 
   void join(Cursor cursor) {
@@ -75,10 +105,43 @@ final class Feed {
     passedOver.remove(cursor);
   }
 
-  /** All lanes have joined, with reports that count whatever was passed over. */
-  void settle() {
+  /**
+   * Begins a round. All lanes have joined, with reports that count whatever was passed over.
+   *
+   * @param floor the records up to here are taken, and give no change
+   */
+  void aim(Target next, SourcePosition floor, Set<LaneId> expected) {
+    target = next.place();
+    unnamedEpoch = next.unnamedEpoch();
+    this.floor = floor;
+    this.expected = expected;
+    offered = null;
+    surveyed = false;
     movedTo = 0;
+    countTails();
     passedOver.keySet().removeIf(cursor -> !cursor.owes(early));
+    deferred.keySet().removeIf(lane -> !mayBeOwed(lane));
+  }
+
+  private boolean mayBeOwed(LaneId lane) {
+    Cursor cursor = cursors.get(lane);
+    return cursor == null
+        ? expected.contains(lane)
+        : cursor.owes(early) || !cursor.laneReport.isRetired();
+  }
+
+  /** If deferred records are owed now, it forgets its queue, and returns where to fetch from. */
+  OptionalLong takeUpDeferred() {
+    if (deferred.entrySet().stream()
+        .noneMatch(one -> {
+          Cursor cursor = cursors.get(one.getKey());
+          return cursor != null && cursor.reported(early) >= one.getValue().seq;
+        })) {
+      return OptionalLong.empty();
+    }
+    rewoundFrom = 0;
+    restartAt(resumeOffset());
+    return OptionalLong.of(fetchedTo);
   }
 
   /** Takes records until it holds more than the limit, and returns the offset to fetch next. */
@@ -90,12 +153,13 @@ final class Feed {
         fetchedTo = record.offset();
         break;
       }
-      LaneRecord laneRecord = LaneRecord.of(record, unnamedEpoch).orElse(null);
-      if (laneRecord == null) {
-        continue;
-      }
-      boolean late = record.offset() < rewoundFrom && laneRecord.place().compareTo(rewoundAt) < 0;
-      if (!late && selection.includes(laneRecord.lane().table())) {
+      LaneRecord laneRecord = wanted(record).orElse(null);
+      if (laneRecord != null) {
+        survey.note(laneRecord);
+        if (laneRecord.place().compareTo(queuedPlace) > 0
+            || !survey.hasLateRecordAbove(laneRecord.lane(), laneRecord.seq() - 1)) {
+          queuedPlace = laneRecord.place();
+        }
         queue.add(laneRecord);
         queuedBytes += laneRecord.bytes();
         byLane.computeIfAbsent(laneRecord.lane(), unused -> new ArrayDeque<>()).add(laneRecord);
@@ -103,16 +167,101 @@ final class Feed {
     }
     rewoundFrom = fetchedTo < rewoundFrom ? rewoundFrom : 0;
     scout.queuedTo(fetchedTo);
+    survey.reach(fetchedTo);
+    countTails();
     return fetchedTo;
+  }
+
+  private Optional<LaneRecord> wanted(ConsumerRecord<byte[], byte[]> record) {
+    return LaneRecord.of(record, unnamedEpoch)
+        .filter(one -> one.offset() >= rewoundFrom || one.place().compareTo(rewoundAt) >= 0)
+        .filter(one -> selection.includes(one.lane().table()));
+  }
+
+  /** Whether a lane may have a tail that has not been counted. */
+  boolean awaitsTails() {
+    return target.epoch() > Math.max(tailsEpoch, unnamedEpoch)
+        && cursors.values().stream().anyMatch(lane -> lane.laneReport.mayBeCutOff());
+  }
+
+  private void countTails() {
+    if (!awaitsTails()) {
+      return;
+    }
+    for (Cursor lane : cursors.values()) {
+      if (lane.laneReport.mayBeCutOff()) {
+        long known = Math.max(lane.reported(early), lane.delivered(early));
+        lane.countTail(early, survey.endOfTail(lane.laneReport.id(), known, target.epoch()));
+      }
+    }
+  }
+
+  /** Whether the round's tails are known, and for events, which of its records are late. */
+  boolean isSurveyed() {
+    if (!surveyed) {
+      boolean atEnd = survey.offset() >= end;
+      if (awaitsTails() && !beyondEnd && (atEnd || survey.hasReached(target.epoch()))) {
+        tailsEpoch = target.epoch();
+      }
+      surveyed = atEnd || !(awaitsTails() || mayHideLateEvents());
+    }
+    return surveyed;
+  }
+
+  private boolean mayHideLateEvents() {
+    return selection.wantsEvents()
+        && cursors.size() > 1
+        && cursors.values().stream()
+            .anyMatch(lane ->
+                lane.owes(early) && !survey.hasSeen(lane.laneReport.id(), lane.reported(early)));
+  }
+
+  /** Has the survey go on beyond the queue, and returns the offset to fetch from. */
+  long seekSurvey() {
+    surveying = true;
+    return survey.offset();
+  }
+
+  private List<Cursor> lateLanes() {
+    if (survey.lateLanes().isEmpty() || !selection.wantsEvents()) {
+      return List.of();
+    }
+    List<Cursor> late = new ArrayList<>();
+    for (LaneId id : survey.lateLanes()) {
+      Cursor lane = cursors.get(id);
+      if (lane != null
+          && lane.owes(early)
+          && survey.hasLateRecordAbove(id, lane.delivered(early))) {
+        late.add(lane);
+      }
+    }
+    return late;
+  }
+
+  /** A lane whose next record may be the earliest of all, and is yet to be fetched. */
+  Optional<Cursor> lateLaneToFind() {
+    for (Cursor lane : lateLanes()) {
+      if (nextOf(lane) == null && scout.searchedTo(lane) < end) {
+        return Optional.of(lane);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Begins a search beyond the queue, and returns the offset to fetch from. */
   long seek(Cursor lane, SourcePosition place) {
+    surveying = false;
     scout.queuedTo(fetchedTo);
     return scout.seek(lane, place);
   }
 
   void scout(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long limitBytes) {
+    if (surveying) {
+      records.forEach(record -> wanted(record).ifPresent(survey::note));
+      survey.reach(nextOffset);
+      countTails();
+      return;
+    }
     List<Cursor> owed = cursors.values().stream().filter(cursor -> cursor.owes(early)).toList();
     scout.add(
         records.stream().flatMap(record -> LaneRecord.of(record, unnamedEpoch).stream()).toList(),
@@ -122,7 +271,7 @@ final class Feed {
   }
 
   boolean endsSearch() {
-    return scout.isDone(end) || beyondEnd;
+    return (surveying ? isSurveyed() : scout.isDone(end)) || beyondEnd;
   }
 
   long fetchedTo() {
@@ -133,6 +282,9 @@ final class Feed {
     fetchedTo = startOffset;
     beyondEnd = false;
     scout.clear();
+    surveyFrom(startOffset);
+    deferred.replaceAll(
+        (lane, first) -> new Deferred(Math.min(first.offset, startOffset), first.seq));
     movedTo = startOffset;
     cursors.values().forEach(cursor -> passedOver.put(cursor, startOffset));
     if (!early) {
@@ -148,26 +300,56 @@ final class Feed {
   void rewind(SourcePosition deliveredTo) {
     rewoundFrom = resumeOffset();
     rewoundAt = deliveredTo;
+    restartAt(0);
+  }
+
+  private void restartAt(long offset) {
+    deferred.clear();
     beyondEnd = false;
     queue.clear();
     byLane.clear();
     scout.clear();
     queuedBytes = 0;
-    fetchedTo = 0;
+    queuedPlace = SourcePosition.START;
+    fetchedTo = offset;
+    surveyFrom(offset);
+  }
+
+  private void surveyFrom(long offset) {
+    survey = new Survey(offset);
+    surveying = false;
+    surveyed = false;
+  }
+
+  /** The earliest record at hand that has not been delivered. */
+  @Nullable LaneRecord head() {
+    LaneRecord head = firstInQueue();
+    for (Cursor lane : lateLanes()) {
+      LaneRecord next = nextOf(lane);
+      if (head != null && next != null && next.place().compareTo(head.place()) < 0) {
+        head = next;
+      }
+    }
+    return head;
   }
 
   /**
-   * The first record that is no resend. A lane that no report names began beyond the target, or
-   * else its reports were lost. Its records must then not hold up the reported ones behind them.
+   * The first record that is no resend. One that no report counts lies beyond the target, or else
+   * its lane is parked or its reports were lost. It must then not hold up the counted ones behind
+   * it.
    */
-  @Nullable LaneRecord head() {
+  private @Nullable LaneRecord firstInQueue() {
     while (!queue.isEmpty()) {
       LaneRecord head = queue.element();
       Cursor cursor = cursors.get(head.lane());
-      if ((cursor == null || cursor.disowns(head, early))
-          ? head.place().compareTo(target) > 0 || !owes()
-          : head.lastSeq() > cursor.delivered(early)) {
-        return head;
+      if (cursor == null || head.lastSeq() > cursor.delivered(early)) {
+        boolean counted = cursor != null && head.seq() <= cursor.reported(early);
+        if (counted || head.place().compareTo(target) > 0 || !owes()) {
+          return head;
+        }
+        if (cursor == null ? expected.contains(head.lane()) : !cursor.disowns(head, early)) {
+          deferred.putIfAbsent(head.lane(), new Deferred(head.offset(), head.seq()));
+        }
       }
       drop();
     }
@@ -198,17 +380,21 @@ final class Feed {
   /** Whether all of the lane's records at this place, which is the head's, have been at hand. */
   boolean hasAllAt(SourcePosition place, Cursor lane) {
     return isFetched()
-        || !queue.getLast().place().equals(place)
+        || !queuedPlace.equals(place)
         || (!beyondEnd && scout.hasPassed(lane, place, end));
   }
 
   /** Delivers one of the records at hand, or its part up to {@code toSeq}. */
   void take(LaneRecord laneRecord, long toSeq, List<Change> changes) {
     Cursor cursor = requireNonNull(cursors.get(laneRecord.lane()));
+    List<Change> given =
+        laneRecord.place().compareTo(floor) > 0 || floor.equals(SourcePosition.START)
+            ? changes
+            : new ArrayList<>();
     if (early) {
-      cursor.takeEarly(laneRecord, changes);
+      cursor.takeEarly(laneRecord, given);
     } else {
-      cursor.take(laneRecord, toSeq, changes);
+      cursor.take(laneRecord, toSeq, given);
     }
     if (laneRecord.offset() >= passedOver.getOrDefault(cursor, 0L)) {
       passedOver.remove(cursor);
@@ -281,6 +467,7 @@ final class Feed {
   /** Takes the partition's end, as of a moment after the last fetch; null if its topic is gone. */
   void endsAt(@Nullable Long offset) {
     end = offset == null ? 0 : offset;
+    surveyed = false;
     beyondEnd = offset != null && fetchedTo > offset;
   }
 
@@ -300,7 +487,8 @@ final class Feed {
   }
 
   long resumeOffset() {
-    return queue.isEmpty() ? fetchedTo : queue.element().offset();
+    long first = queue.isEmpty() ? fetchedTo : queue.element().offset();
+    return deferred.values().stream().mapToLong(Deferred::offset).reduce(first, Math::min);
   }
 
   private void drop() {

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,12 @@ final class Feeds {
   private SourcePosition deliveredTo;
   private long spareBytes;
 
+  /** As in the {@link Bookmark}. */
+  private SourcePosition floor;
+
+  /** The latest in which the partitions that may hold only a tail were looked for. */
+  private int tailsEpoch;
+
   /** Whether the consumer has yet to have a round with these tables, or with all of them. */
   private boolean isNew;
 
@@ -58,6 +66,7 @@ final class Feeds {
     this.selection = selection;
     this.schemas = schemas;
     deliveredTo = bookmark == null ? SourcePosition.START : bookmark.place;
+    floor = bookmark == null ? SourcePosition.START : bookmark.floor;
     savedLanes = new HashMap<>(bookmark == null ? Map.of() : bookmark.lanes);
     isNew = deliveredTo.equals(SourcePosition.START) || !hasSameTables(bookmark);
     // A table that was not selected before may have records below the offsets. Seqs sort them out.
@@ -68,10 +77,25 @@ final class Feeds {
     return bookmark != null && bookmark.selection.tables().equals(selection.tables());
   }
 
-  /** Has the lanes begin after what these reports name. */
-  void skip(List<LaneReport> laneReports) {
+  /** Has the lanes begin after what these reports name, and all above one place. */
+  void skip(List<LaneReport> laneReports, SourcePosition place) {
+    floor = place;
     laneReports.forEach(lane ->
         savedLanes.put(lane.id(), Cursor.Saved.at(lane.seq(), lane.earlySeq(), Cursor.Rows.OWED)));
+  }
+
+  SourcePosition floor() {
+    return floor;
+  }
+
+  /** Call at a cut, which no record below the floor can follow. */
+  void dropFloor() {
+    floor = SourcePosition.START;
+  }
+
+  /** Whether the consumer has begun to read the lane, and has not left it. */
+  boolean holds(LaneId lane) {
+    return (cursors.containsKey(lane) || savedLanes.containsKey(lane)) && !left.contains(lane);
   }
 
   /**
@@ -87,48 +111,100 @@ final class Feeds {
       }
     }
     if (!selection.wantsEvents()) {
-      leaveFormerLanes(LaneReport.latestPlacements(target.laneReports()));
+      leaveOtherPlacements(target);
       target.laneReports().forEach(this::leaveLostLanes);
     }
+    Set<String> moving =
+        target.unread().stream().map(lane -> lane.id().table()).collect(Collectors.toSet());
+    Set<TopicPartition> returnedTo = new HashSet<>();
     for (LaneReport laneReport : target.laneReports()) {
-      Cursor cursor = cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport));
+      boolean standsIn = moving.contains(laneReport.id().table());
+      if (standsIn && !holds(laneReport.id())) {
+        returnedTo.add(laneReport.partition());
+      }
+      Cursor cursor =
+          cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport, standsIn));
       cursor.laneReport = laneReport;
-      // A topic may not exist before its first record.
-      if (laneReport.seq() > laneReport.baseSeq() || feeds.containsKey(laneReport.partition())) {
-        open(laneReport.partition(), false, opened).join(cursor);
-      }
-      cursor.settleDoubt();
-      if (selection.wantsEvents() && laneReport.earlySeq() > laneReport.baseSeq()) {
-        int shard = laneReport.shards().get(laneReport.id().lane());
-        open(new TopicPartition(earlyTopic, shard), true, opened).join(cursor);
-      }
+      cursor.standsIn = standsIn;
     }
+    openFeeds(target, opened);
     isNew = false;
-    if (!opened.isEmpty()) {
-      topics.read(opened);
+    for (TopicPartition partition : returnedTo) {
+      if (feeds.containsKey(partition)) {
+        of(partition).rewind(SourcePosition.START);
+        opened.put(partition, 0L);
+      }
     }
-    // Asking for the head drops resends, which would otherwise keep an idle feed full.
+    Set<LaneId> expected =
+        target.unread().stream()
+            .filter(lane -> !lane.isRetired())
+            .map(LaneReport::id)
+            .collect(Collectors.toSet());
     for (Feed feed : feeds.values()) {
-      feed.target = target.place();
-      feed.unnamedEpoch = target.unnamedEpoch();
-      feed.offered = null;
-      feed.settle();
+      feed.aim(target, floor, expected);
+      feed.takeUpDeferred().ifPresent(offset -> opened.put(feed.partition, offset));
+      // Asking for the head drops resends, which would otherwise keep an idle feed full.
       feed.head();
     }
-    return feeds.values().stream().filter(Feed::owes).toList();
+    if (!opened.isEmpty()) {
+      scouting = scouting != null && opened.containsKey(scouting.partition) ? null : scouting;
+      topics.read(opened);
+    }
+    return feeds.values().stream().filter(feed -> feed.owes() || feed.awaitsTails()).toList();
   }
 
-  /** Stops reading the lanes of tables that have moved. They stay in the bookmark until emptied. */
-  private void leaveFormerLanes(Map<String, Integer> latest) {
-    if (latest.isEmpty()) {
-      return;
+  /** One of the partitions in which a lane writes. */
+  private record Track(Cursor lane, TopicPartition partition, boolean early) {
+    boolean hasCountedRecords() {
+      return lane.reported(early) > lane.laneReport.baseSeq();
     }
-    for (LaneId lane : List.copyOf(cursors.keySet())) {
-      if (lane.isBefore(latest)) {
-        leave(lane);
+  }
+
+  /** A topic may not exist before its first record, so a partition is read only once it has one. */
+  private void openFeeds(Target target, Map<TopicPartition, Long> opened) {
+    List<Track> tracks = new ArrayList<>();
+    for (LaneReport report : target.laneReports()) {
+      tracks.add(new Track(of(report.id()), report.partition(), false));
+      if (selection.wantsEvents()) {
+        int shard = report.shards().get(report.id().lane());
+        tracks.add(new Track(of(report.id()), new TopicPartition(earlyTopic, shard), true));
       }
     }
-    savedLanes.keySet().stream().filter(lane -> lane.isBefore(latest)).forEach(left::add);
+    Map<TopicPartition, Long> ends = Map.of();
+    if (target.place().epoch() > Math.max(tailsEpoch, target.unnamedEpoch())) {
+      ends =
+          topics.ends(
+              tracks.stream()
+                  .filter(
+                      track -> !track.hasCountedRecords() && track.lane.laneReport.mayBeCutOff())
+                  .map(Track::partition)
+                  .collect(Collectors.toSet()));
+      tailsEpoch = target.place().epoch();
+    }
+    for (Track track : tracks) {
+      if (track.hasCountedRecords() || ends.getOrDefault(track.partition, 0L) > 0) {
+        open(track.partition, track.early, opened);
+      }
+    }
+    for (Track track : tracks) {
+      if (feeds.containsKey(track.partition)) {
+        of(track.partition).join(track.lane);
+      }
+      track.lane.settleDoubt();
+    }
+  }
+
+  /** Stops reading the other lanes of moved tables. They stay in the bookmark until emptied. */
+  private void leaveOtherPlacements(Target target) {
+    Map<String, Integer> read = new HashMap<>();
+    target.laneReports().forEach(lane -> read.put(lane.id().table(), lane.id().placement()));
+    Set<LaneId> unread = target.unread().stream().map(LaneReport::id).collect(Collectors.toSet());
+    List<LaneId> others =
+        Stream.concat(cursors.keySet().stream(), savedLanes.keySet().stream())
+            .filter(lane -> lane.isBefore(read) || unread.contains(lane))
+            .toList();
+    others.forEach(this::leave);
+    left.addAll(others);
   }
 
   /** A table that a restored Kafka has forgotten may begin again with fewer lanes. */
@@ -158,7 +234,7 @@ final class Feeds {
     }
   }
 
-  /** A table that has moved is copied again, whether or not its former topic keeps its rows. */
+  /** The lanes that take their place bring all of the table's rows. */
   void emptyFormerLanes(List<Change> changes) {
     for (LaneId lane : left) {
       long seq = requireNonNull(savedLanes.remove(lane)).seq();
@@ -186,6 +262,24 @@ final class Feeds {
       scouting = feed;
       topics.read(Map.of(feed.partition, feed.seek(lane, place)));
     }
+  }
+
+  /**
+   * Whether no record that is yet to be fetched can come before the feed's head. If not, it looks.
+   */
+  boolean knowsEarliest(Feed feed) {
+    if (!feed.isSurveyed()) {
+      if (scouting == null && isFull(feed)) {
+        scouting = feed;
+        topics.read(Map.of(feed.partition, feed.seekSurvey()));
+      }
+      return false;
+    }
+    Optional<Cursor> late = feed.lateLaneToFind();
+    if (late.isPresent() && isFull(feed)) {
+      scout(feed, late.get(), SourcePosition.END);
+    }
+    return late.isEmpty();
   }
 
   void delivering(SourcePosition place) {
@@ -266,9 +360,9 @@ final class Feeds {
     return lanes;
   }
 
-  private Cursor newCursor(LaneReport laneReport) {
+  private Cursor newCursor(LaneReport laneReport, boolean standsIn) {
     boolean optional =
-        isNew
+        (isNew || standsIn)
             && !selection.wantsEvents()
             && laneReport.rowsAreRetired()
             && laneReport.seq() >= laneReport.firstSeq();
@@ -296,8 +390,8 @@ final class Feeds {
             .toList();
   }
 
-  private Feed open(TopicPartition partition, boolean early, Map<TopicPartition, Long> opened) {
-    return feeds.computeIfAbsent(
+  private void open(TopicPartition partition, boolean early, Map<TopicPartition, Long> opened) {
+    feeds.computeIfAbsent(
         partition,
         unused -> {
           long offset = savedOffsets.getOrDefault(partition, 0L);

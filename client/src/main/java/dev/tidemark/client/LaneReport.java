@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  *     before a restore, so their positions say nothing.
  * @param gapPos zero if there has been no gap
  * @param rowsAreRetired whether all its records are of tables that are no longer captured
+ * @param hasRows whether its records add up to any row that this client can read
+ * @param started whether its present table has had a start, without which it writes no row
+ * @param parked whether it has records that wait for their topic. It then counts none since.
+ * @param eventsTo changes above this position may have no events, and no gap covers them yet
  */
 record LaneReport(
     LaneId id,
@@ -36,25 +40,32 @@ record LaneReport(
     long gapPos,
     boolean readable,
     boolean rowsAreRetired,
+    boolean hasRows,
+    boolean started,
+    boolean parked,
+    long eventsTo,
     Optional<String> error) {
+  private static final long EVERY_EVENT = Long.MAX_VALUE;
 
   /** {@code earlier} is the lane's last report in this epoch. */
   static LaneReport of(
       LaneId id, Json lane, long pos, boolean opensEpoch, @Nullable LaneReport earlier) {
     TablePosition.State state = lane.label("state", TablePosition.State.class);
     long generation = lane.number("generation");
-    long seq = lane.number("seq");
-    long earlySeq = lane.number("early_seq");
+    // The report of a lane that has written nothing may give numbers below its base.
+    long base = lane.has("base_seq") ? lane.number("base_seq") : 0;
+    long seq = Math.max(base, lane.number("seq"));
+    long earlySeq = Math.max(base, lane.number("early_seq"));
     return new LaneReport(
         id,
         new TopicPartition(lane.text("topic"), (int) lane.number("partition")),
         lane.list("shards", Long.class).stream().map(Long::intValue).toList(),
         state,
         generation,
-        lane.has("base_seq") ? lane.number("base_seq") : 0,
+        base,
         seq,
         earlySeq,
-        lane.number("first_seq"),
+        Math.max(base + 1, lane.number("first_seq")),
         earlier != null && earlier.seq == seq && earlier.earlySeq == earlySeq
             ? earlier.sincePos
             : pos,
@@ -66,7 +77,22 @@ record LaneReport(
         lane.has("gap") ? lane.object("gap").number("to") : 0,
         state == TablePosition.State.RETIRED || isReadable(lane),
         state == TablePosition.State.RETIRED,
+        lane.has("rows") && lane.number("rows") > 0 && isReadable(lane),
+        lane.has("format"),
+        lane.has("parked"),
+        eventsTo(lane, pos, lane.has("format") || Math.max(seq, earlySeq) > base),
         lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty());
+  }
+
+  /**
+   * No event is owed before a capture begins. A position above the report's is a former epoch's.
+   */
+  private static long eventsTo(Json lane, long pos, boolean hasBegun) {
+    if (!lane.has("events_to") || lane.has("parked")) {
+      return EVERY_EVENT;
+    }
+    long to = lane.number("events_to");
+    return to == 0 && !hasBegun ? EVERY_EVENT : to > pos ? 0 : to;
   }
 
   /**
@@ -83,7 +109,7 @@ record LaneReport(
         id,
         later.partition,
         later.shards,
-        later.state,
+        parked ? state : later.state,
         later.generation,
         baseSeq,
         later.seq,
@@ -96,9 +122,14 @@ record LaneReport(
         Math.max(gapPos, ended.gapPos),
         later.readable,
         later.rowsAreRetired || sameRows,
+        sameRows ? hasRows || ended.hasRows : later.hasRows,
+        later.started,
+        parked,
+        eventsTo,
         sameRows ? later.error.or(this::error).or(ended::error) : later.error);
   }
 
+  /** For a last report, after which only its shard's gaps can take events from the name. */
   LaneReport withGap(long pos) {
     return new LaneReport(
         id,
@@ -117,10 +148,29 @@ record LaneReport(
         pos,
         readable,
         rowsAreRetired,
+        hasRows,
+        started,
+        parked,
+        EVERY_EVENT,
         error);
   }
 
-  private boolean isIdle() {
+  /** A lane that a new epoch has cut off is idle, with counts that may lack its last records. */
+  boolean mayBeCutOff() {
+    return isIdle() && (!isRetired() || error.isPresent());
+  }
+
+  /** Whether a gap that has no end yet reaches this position. */
+  boolean lacksEventsAt(long pos) {
+    return eventsTo < pos && !isRetired() && !isUndecidedAt(pos);
+  }
+
+  /** Whether it is yet to be said if it has a gap here, or has only lost its table to a drop. */
+  boolean isUndecidedAt(long pos) {
+    return eventsTo < pos && state == TablePosition.State.PENDING;
+  }
+
+  boolean isIdle() {
     return isRetired()
         || state == TablePosition.State.FAILED
         || state == TablePosition.State.PENDING;

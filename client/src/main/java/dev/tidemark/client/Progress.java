@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -178,21 +179,46 @@ final class Progress {
     return shards.get(index).whole;
   }
 
-  /** The latest of each selected lane. Rows need only those that a table has now. */
+  /** The latest of each selected lane. */
   List<LaneReport> laneReports() {
     shards.forEach(Progress::reportEnded);
-    List<LaneReport> all =
-        shards.stream().flatMap(shard -> shard.laneReports.values().stream()).toList();
-    if (selection.wantsEvents()) {
-      return all;
-    }
-    Map<String, Integer> latest = LaneReport.latestPlacements(all);
-    return all.stream().filter(lane -> !lane.id().isBefore(latest)).toList();
+    return shards.stream().flatMap(shard -> shard.laneReports.values().stream()).toList();
   }
 
-  /** The furthest place that all the selected tables have reached, if there is one. */
-  Optional<Target> target() {
-    List<LaneReport> laneReports = laneReports();
+  /** The furthest place that any of the selected tables has reached. */
+  SourcePosition front() {
+    return neededShards(laneReports()).stream()
+        .map(shards::get)
+        .map(shard -> new SourcePosition(shard.epoch, shard.pos))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  /** The lanes whose parked events must come before any later ones. */
+  List<LaneReport> awaitedLanes() {
+    return selection.wantsEvents()
+        ? shards.stream()
+            .flatMap(shard -> shard.laneReports.values().stream())
+            .filter(LaneReport::parked)
+            .toList()
+        : List.of();
+  }
+
+  /**
+   * The furthest place that all the selected tables have reached, if there is one.
+   *
+   * @param isHeld as for {@link Placements#choose}
+   */
+  Optional<Target> target(Predicate<LaneId> isHeld) {
+    if (!awaitedLanes().isEmpty()) {
+      return Optional.empty();
+    }
+    Placements placements =
+        selection.wantsEvents()
+            ? new Placements(laneReports(), List.of())
+            : Placements.choose(laneReports(), isHeld);
+    List<LaneReport> laneReports =
+        Stream.concat(placements.read().stream(), placements.unread().stream()).toList();
     Set<Integer> needed = neededShards(laneReports);
     List<Shard> counted = needed.stream().map(shards::get).toList();
     Shard last = Collections.min(counted, Comparator.comparingLong(shard -> shard.pos));
@@ -204,36 +230,28 @@ final class Progress {
     }
     OptionalLong gapPos =
         counted.stream().mapToLong(shard -> shard.gapPos).filter(pos -> pos > 0).max();
-    if (!needsRollCall(laneReports)) {
-      SourcePosition place = new SourcePosition(last.epoch, last.pos);
-      return Optional.of(
-          new Target(
-              place, unnamedEpoch, last.commitMicros, needed, laneReports, Set.of(), gapPos));
+    long pos = last.pos;
+    long micros = last.commitMicros;
+    Set<String> unsure = Set.of();
+    if (needsRollCall(laneReports)) {
+      List<RollCall> calls = counted.stream().map(shard -> shard.rollCall).toList();
+      RollCall call = Collections.min(calls, Comparator.comparingLong(RollCall::pos));
+      Shard latest =
+          Collections.max(counted, Comparator.comparingLong(shard -> shard.epochSeenPos));
+      boolean isOld = call.pos() < latest.epochSeenPos;
+      pos = isOld ? latest.epochSeenPos : call.pos();
+      micros = isOld ? latest.epochSeenMicros : call.commitMicros();
+      unsure = isOld ? names(laneReports.stream()) : unsure(calls, laneReports);
     }
-    List<RollCall> calls = counted.stream().map(shard -> shard.rollCall).toList();
-    RollCall call = Collections.min(calls, Comparator.comparingLong(RollCall::pos));
-    Shard latest = Collections.max(counted, Comparator.comparingLong(shard -> shard.epochSeenPos));
-    if (call.pos() < latest.epochSeenPos) {
-      SourcePosition place = new SourcePosition(last.epoch, latest.epochSeenPos);
-      return Optional.of(
-          new Target(
-              place,
-              unnamedEpoch,
-              latest.epochSeenMicros,
-              needed,
-              laneReports,
-              names(laneReports.stream()),
-              gapPos));
-    }
-    SourcePosition place = new SourcePosition(last.epoch, call.pos());
     return Optional.of(
         new Target(
-            place,
+            new SourcePosition(last.epoch, pos),
             unnamedEpoch,
-            call.commitMicros(),
+            micros,
             needed,
-            laneReports,
-            unsure(calls, laneReports),
+            placements.read(),
+            placements.unread(),
+            unsure,
             gapPos));
   }
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -185,7 +186,17 @@ final class Round {
     boolean whole =
         ahead.entrySet().stream()
             .allMatch(one -> one.getKey().isWholeAt(cut.pos(), one.getValue()));
-    return whole ? Optional.of(cut) : Optional.empty();
+    return whole && !mayLieInAGap(cut.pos()) ? Optional.of(cut) : Optional.empty();
+  }
+
+  /** A cut would vouch for events that a gap may yet be found to have taken. */
+  private boolean mayLieInAGap(long pos) {
+    if (!selection.wantsEvents()) {
+      return false;
+    }
+    Map<String, Integer> latest = LaneReport.latestPlacements(target.laneReports());
+    return target.laneReports().stream()
+        .anyMatch(lane -> lane.isUndecidedAt(pos) && !lane.id().isBefore(latest));
   }
 
   /** The head of the partition that has a record which must come before this early one. */
@@ -280,6 +291,9 @@ final class Round {
   /** Returns false if it takes a fetch to know whether the feed has more for this round. */
   private boolean place(Feed feed) {
     LaneRecord head = feed.head();
+    if (!feeds.knowsEarliest(feed)) {
+      return false;
+    }
     if (head == null) {
       return !feed.owes() || (feed.isFetched() && endsConfirmed && !beginsSearch(feed));
     }
@@ -328,8 +342,7 @@ final class Round {
       lanes.computeIfAbsent(laneReport.id().table(), unused -> new ArrayList<>()).add(cursor);
     }
     Map<String, TablePosition> tables = new TreeMap<>();
-    lanes.forEach((table, cursors) ->
-        tables.put(table, position(pos, cursors, next, target.unsure().contains(table))));
+    lanes.forEach((table, cursors) -> tables.put(table, position(table, cursors, next)));
     return new Cut(
         target.place().epoch(),
         pos,
@@ -338,29 +351,49 @@ final class Round {
         target.gapPos());
   }
 
-  private static TablePosition position(
-      long pos, List<Cursor> ever, Map<Cursor, LaneRecord> next, boolean unsure) {
+  private TablePosition position(String table, List<Cursor> ever, Map<Cursor, LaneRecord> next) {
+    long pos = target.place().pos();
+    boolean unsure = target.unsure().contains(table);
+    List<LaneReport> unread =
+        target.unread().stream().filter(lane -> lane.id().table().equals(table)).toList();
     Map<String, Integer> latest =
         LaneReport.latestPlacements(ever.stream().map(lane -> lane.laneReport).toList());
     List<Cursor> lanes =
         ever.stream().filter(lane -> !lane.laneReport.id().isBefore(latest)).toList();
     boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).laneReport.shards().size();
     TablePosition.State state =
-        lanes.stream()
-            .map(lane -> lane.laneReport.stateAt(pos))
+        Stream.concat(
+                lanes.stream().map(lane -> lane.laneReport.stateAt(pos)),
+                unread.stream().map(lane -> unreadState(lane, pos)))
             .min(Comparator.naturalOrder())
             .orElse(TablePosition.State.ABSENT);
     boolean unstarted = state == TablePosition.State.ABSENT || state == TablePosition.State.RETIRED;
+    long openGapPos = lanes.stream().anyMatch(lane -> lane.laneReport.lacksEventsAt(pos)) ? pos : 0;
     return new TablePosition(
         pos,
-        !unsure && allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
+        !unsure
+            && unread.isEmpty()
+            && allLanes
+            && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
         unsure && unstarted ? TablePosition.State.PENDING : state,
         // A failed lane hears of no change of schema.
         lanes.stream()
             .sorted(Comparator.comparing((Cursor lane) -> lane.laneReport.state()).reversed())
             .flatMap(lane -> lane.schemaAt(pos).stream())
             .findFirst(),
-        ever.stream().mapToLong(Cursor::gapPos).filter(gapPos -> gapPos > 0).max(),
-        lanes.stream().flatMap(lane -> lane.error().stream()).findFirst());
+        ever.stream()
+            .mapToLong(lane -> Math.max(lane.gapPos(), openGapPos))
+            .filter(gapPos -> gapPos > 0)
+            .max(),
+        Stream.concat(unread.stream().map(LaneReport::error), lanes.stream().map(Cursor::error))
+            .flatMap(Optional::stream)
+            .findFirst());
+  }
+
+  /** A live lane is unread only while another has yet to be reported. */
+  private static TablePosition.State unreadState(LaneReport lane, long pos) {
+    return lane.state() == TablePosition.State.LIVE
+        ? TablePosition.State.COPYING
+        : lane.stateAt(pos);
   }
 }

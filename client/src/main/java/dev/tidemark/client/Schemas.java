@@ -1,13 +1,16 @@
 package dev.tidemark.client;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Each lane's columns over time, from the schemas topic. */
@@ -43,6 +46,29 @@ final class Schemas {
 
   /** By lane, where both its seqs have begun at once, as they do at a jump. */
   private final Map<LaneId, Set<Long>> bases = new HashMap<>();
+
+  /** By lane, the last seq of each table that was started in it and has ended. */
+  private final Map<LaneId, NavigableSet<Long>> writtenEnds = new HashMap<>();
+
+  /** Takes the lane of a last report. */
+  void ended(Json lane) {
+    if (lane.has("format")) {
+      writtenEnds
+          .computeIfAbsent(LaneId.of(lane), unused -> new TreeSet<>())
+          .add(lane.number("seq"));
+    }
+  }
+
+  /**
+   * The last record of the tables that had the lane before one that came at this seq: zero if there
+   * were none, and empty if none has left a last report.
+   */
+  Optional<Long> lastWritten(LaneId lane, long seq) {
+    return newest(lane, version -> version.seq <= seq).isEmpty()
+        ? Optional.of(0L)
+        : Optional.ofNullable(
+            writtenEnds.getOrDefault(lane, Collections.emptyNavigableSet()).floor(seq));
+  }
 
   void add(Json json) {
     Schema schema = schema(json, json);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -33,9 +34,6 @@ public final class Subscription implements AutoCloseable {
 
   private static final Duration ROUND_WAIT = Duration.ofMillis(100);
   private static final Duration OPEN_WAIT = Duration.ofMinutes(2);
-
-  /** Below every position, but shows in a bookmark that the past has been passed over. */
-  private static final SourcePosition PAST_SKIPPED = new SourcePosition(-1, 0);
 
   private final String pipeline;
   private final Topics topics;
@@ -140,7 +138,20 @@ public final class Subscription implements AutoCloseable {
 
   /** The place after all that {@link #poll} has returned. Save it together with those effects. */
   public Bookmark bookmark() {
-    return new Bookmark(identity.id(), selection, reached, feeds.offsets(), feeds.lanes());
+    return new Bookmark(
+        identity.id(), selection, reached, feeds.offsets(), feeds.lanes(), feeds.floor());
+  }
+
+  /**
+   * The tables whose parked records hold up this subscription's events and cuts, with the reasons,
+   * as of the last poll. Rows do not wait for them.
+   */
+  public Map<String, String> heldUpBy() {
+    Map<String, String> reasons = new TreeMap<>();
+    progress
+        .awaitedLanes()
+        .forEach(lane -> reasons.put(lane.id().table(), lane.error().orElse("")));
+    return reasons;
   }
 
   @Override
@@ -157,8 +168,9 @@ public final class Subscription implements AutoCloseable {
       }
       feeds.poll(ROUND_WAIT, receiver);
     }
-    feeds.skip(progress.laneReports());
-    reached = PAST_SKIPPED;
+    // With no report, this lies below every position, and still shows that the past was skipped.
+    reached = progress.front();
+    feeds.skip(progress.laneReports(), reached);
   }
 
   private boolean isWholeOrEmpty(TopicPartition reports) {
@@ -226,7 +238,7 @@ public final class Subscription implements AutoCloseable {
 
   private Optional<Cut> advance(List<Change> changes) {
     if (round == null && hasReports()) {
-      progress.target().ifPresent(this::offer);
+      progress.target(feeds::holds).ifPresent(this::offer);
     }
     if (!claims.isEmpty() && hasAwaited()) {
       confirmSchemas();
@@ -235,6 +247,7 @@ public final class Subscription implements AutoCloseable {
       return Optional.empty();
     }
     Optional<Cut> cut = round.advance(changes);
+    cut.ifPresent(unused -> feeds.dropFloor());
     if (round.isOver()) {
       round = null;
       announced = true;
@@ -353,6 +366,7 @@ public final class Subscription implements AutoCloseable {
       Json record = Json.versioned(value, "a schema");
       if (record.has("last_report")) {
         progress.ended(record.object("last_report"));
+        schemas.ended(record.object("last_report").objects("lanes").get(0));
       } else if (selection.includes(record.text("table"))) {
         schemas.add(record);
       }

@@ -34,7 +34,8 @@ public final class SubscriptionBuilder {
   }
 
   /**
-   * As {@link #events}, but with no bookmark it passes over what was emitted before {@link #open}.
+   * As {@link #events}, but with no bookmark all tables begin above one position: the furthest that
+   * any of them had reached at {@link #open}.
    */
   public SubscriptionBuilder eventsFromNow() {
     mode = Selection.Mode.EVENTS_FROM_NOW;

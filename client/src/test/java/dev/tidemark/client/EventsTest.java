@@ -34,6 +34,59 @@ class EventsTest {
   }
 
   @Test
+  void nowIsOnePositionForAllShards() {
+    FakePipeline pipeline = new FakePipeline(new Random(1));
+    pipeline.insert("s.wide", 0);
+    pipeline.insert("s.busy", 1);
+    pipeline.merge(0, 2, true);
+    Bookmark opened = wanted().eventsFromNow().open(pipeline.topics.connect()).bookmark();
+    pipeline.insert("s.wide", 3);
+    pipeline.mergeAll();
+
+    script.subscription =
+        wanted()
+            .eventsFromNow()
+            .resumeFrom(Bookmark.fromBytes(opened.toBytes()))
+            .open(pipeline.topics.connect());
+    script.drain();
+
+    assertThat(script.values()).containsExactly(3L);
+  }
+
+  @Test
+  void noCutPassesLostEventsBeforeAGapCoversThem() {
+    Table table = script.table("s.t");
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    table.members = "'events_to':10,";
+    table.state = "pending";
+    script.report();
+    script.drain();
+    assertThat(script.cuts).extracting(Cut::pos).containsExactly(10L);
+
+    table.state = "failed";
+    script.report();
+    script.drain();
+    assertThat(script.position("s.t").gapPos()).hasValue(12);
+  }
+
+  @Test
+  void neitherADropNorATableThatAwaitsItsFirstStartIsAGap() {
+    Table dropped = script.table("s.dropped");
+    Table awaited = script.table("s.awaited");
+    dropped.members = "'events_to':5,";
+    dropped.state = "retired";
+    awaited.members = "'events_to':0,";
+    awaited.state = "pending";
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    assertThat(script.position("s.dropped").gapPos()).isEmpty();
+    assertThat(script.position("s.awaited").gapPos()).isEmpty();
+  }
+
+  @Test
   void earlyEventsKeepTheirPlaceInATransaction() {
     Table table = script.table("s.t");
     table.early(1);

@@ -8,6 +8,8 @@ import dev.tidemark.client.Script.Table;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard starts blank in a new epoch, whose positions lie below those of the last. */
 class NewEpochTest {
@@ -49,6 +51,43 @@ class NewEpochTest {
     script.drain();
 
     assertThat(script.values()).containsExactly(1L, 2L, 7L, 3L, 4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thoseComeBeforeTheFirstCutOfTheNewEpoch(boolean events) {
+    script.shared = false;
+    Table empty = script.table("s.empty");
+    script.open(events ? wanted().events() : wanted());
+    script.drain();
+    script.changes.clear();
+    table.insert(7);
+    table.early(8);
+    script.pos++;
+    empty.insert(9);
+    table.seq--;
+    table.earlySeq--;
+    empty.seq--;
+    empty.end("pending");
+    startBlank();
+    script.drain();
+
+    assertThat(script.cuts.getLast().epoch()).isEqualTo(script.epoch);
+    assertThat(script.values()).isEqualTo(events ? List.of(7L, 8L, 9L) : List.of(7L, 9L));
+  }
+
+  @Test
+  void andHideNoRecordOfANeighbourThatStartsFirst() {
+    table.insert(7);
+    table.seq--;
+    startBlank();
+    script.table("s.other").insert(8);
+    script.report();
+
+    script.open(wanted());
+    script.drain();
+
+    assertThat(script.values()).containsExactly(2L, 7L, 8L);
   }
 
   @Test

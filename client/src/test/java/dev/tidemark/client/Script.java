@@ -44,6 +44,11 @@ final class Script {
     private Runnable held = () -> {};
     String padding = "";
 
+    /** Further members of its reports, each with a comma after it. */
+    String members = "";
+
+    private String parkedReport;
+
     private final int lane;
     private final int lanes;
     private final int placement;
@@ -140,6 +145,21 @@ final class Script {
       return headers;
     }
 
+    /** Its reports count no further record, until it is unparked. */
+    void park() {
+      parkedReport =
+          report()
+              .replace(
+                  json("'state':'%s'", state),
+                  json(
+                      "'state':'failed','error':'too large','parked':{'bytes':1},'events_to':%d",
+                      pos - 1));
+    }
+
+    void unpark() {
+      parkedReport = null;
+    }
+
     /** As the pipeline forgets a dropped table. */
     void forget() {
       end("retired");
@@ -195,8 +215,12 @@ final class Script {
     }
 
     private String report() {
+      if (parkedReport != null) {
+        return parkedReport;
+      }
       return json(
-          "{'table':'%s','placement':%d,'base_seq':%d,'lane':%d,'topic':'%s','partition':%d,'shards':%s,'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
+          "{%s'table':'%s','placement':%d,'base_seq':%d,'lane':%d,'topic':'%s','partition':%d,'shards':%s,'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
+          members,
           name,
           placement,
           baseSeq(),
@@ -220,6 +244,14 @@ final class Script {
   /** One lane of a table that has several. */
   Table lane(String name, int lane, int lanes) {
     return tables.computeIfAbsent(name + "/" + lane, _ -> new Table(name, lane, lanes, 0));
+  }
+
+  /** Writes records of an earlier transaction. */
+  void at(long earlierPos, Runnable writes) {
+    long present = pos;
+    pos = earlierPos;
+    writes.run();
+    pos = present;
   }
 
   /** Ends the present transaction. */

@@ -1,6 +1,7 @@
 package dev.tidemark.examples;
 
 import dev.tidemark.client.Batch;
+import dev.tidemark.client.Blobs;
 import dev.tidemark.client.Bookmark;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.Cut;
@@ -29,11 +30,13 @@ import java.util.Set;
  */
 public final class BillingMirror {
   private final Connection database;
+  private final Blobs blobs;
   private final Map<String, MirrorTable> tables = new HashMap<>();
   private final Map<String, Boolean> recordedExact = new HashMap<>();
   private final Set<String> leftOut = new HashSet<>();
 
-  private BillingMirror(Connection database) {
+  private BillingMirror(Connection database, Blobs blobs) {
+    this.blobs = blobs;
     this.database = database;
   }
 
@@ -42,11 +45,13 @@ public final class BillingMirror {
       System.err.println("usage: BillingMirror BOOTSTRAP PIPELINE JDBC_URL [TABLE...]");
       System.exit(2);
     }
+    Map<String, String> kafka = Map.of("bootstrap.servers", arguments[0]);
     SubscriptionBuilder wanted =
-        Subscription.to(arguments[1], Map.of("bootstrap.servers", arguments[0]))
+        Subscription.to(arguments[1], kafka)
             .tables(List.of(arguments).subList(3, arguments.length));
-    try (Connection database = DriverManager.getConnection(arguments[2])) {
-      new BillingMirror(database).run(wanted);
+    try (Connection database = DriverManager.getConnection(arguments[2]);
+        Blobs blobs = Blobs.of(arguments[1], kafka)) {
+      new BillingMirror(database, blobs).run(wanted);
     }
   }
 
@@ -74,6 +79,12 @@ public final class BillingMirror {
   private void prepare() throws SQLException {
     try (Statement statement = database.createStatement()) {
       statement.execute("SELECT pg_advisory_lock(hashtext('tidemark_mirror'))");
+      // Values are text that was made under fixed settings, whatever this server's are.
+      statement.execute(
+          """
+          SET lc_monetary = 'C'; SET IntervalStyle = postgres; SET TimeZone = 'UTC';
+          SET bytea_output = hex; SET array_nulls = on; SET xmloption = content
+          """);
       statement.execute(
           """
           CREATE SCHEMA IF NOT EXISTS tidemark_mirror;
@@ -146,7 +157,7 @@ public final class BillingMirror {
   private MirrorTable table(Schema schema) throws SQLException {
     MirrorTable table = tables.get(schema.table());
     if (table == null) {
-      table = new MirrorTable(database, schema);
+      table = new MirrorTable(database, schema, blobs::copy);
       tables.put(schema.table(), table);
     }
     return table;

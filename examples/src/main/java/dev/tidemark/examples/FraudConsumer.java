@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +65,11 @@ public final class FraudConsumer {
         log.append(
             batch.changes().stream().map(FraudConsumer::verdict).toList(), subscription.bookmark());
       }
-      batch.cut().stream()
-          .flatMap(cut -> warnings(cut).stream())
+      Stream.concat(
+              batch.cut().stream().flatMap(cut -> warnings(cut).stream()),
+              subscription.heldUpBy().entrySet().stream()
+                  .map(
+                      table -> "all verdicts wait for " + table.getKey() + ": " + table.getValue()))
           .filter(warned::add)
           .forEach(System.err::println);
     }
@@ -100,11 +104,15 @@ public final class FraudConsumer {
           if (position.state() == State.FAILED) {
             warnings.add(table + " has failed: " + position.error().orElse("see tidemark status"));
           }
-          position
-              .gapPos()
-              .ifPresent(
-                  pos -> warnings.add("changes to " + table + " before " + pos + " may be unseen"));
+          position.gapPos().ifPresent(pos -> warnings.add(unseen(table, pos, cut)));
         });
+    cut.gapPos().ifPresent(pos -> warnings.add(unseen("tables that came and went", pos, cut)));
     return warnings;
+  }
+
+  /** A gap that lasts reaches each new cut, and is worth one warning. */
+  private static String unseen(String tables, long gapPos, Cut cut) {
+    return "changes to %s before %s may be unseen"
+        .formatted(tables, gapPos == cut.pos() ? "now" : gapPos);
   }
 }

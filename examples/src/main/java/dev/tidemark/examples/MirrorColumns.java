@@ -146,9 +146,12 @@ final class MirrorColumns {
     return types;
   }
 
-  /** The source's own types, such as enums, are not in this database. */
+  /**
+   * The source's own types, such as enums, are not in this database, nor what a {@code regclass} or
+   * its like names.
+   */
   private static boolean isKnown(Connection database, String type) throws SQLException {
-    if (!PLAIN_TYPE.matcher(type).matches()) {
+    if (!PLAIN_TYPE.matcher(type).matches() || type.startsWith("reg")) {
       return false;
     }
     try (PreparedStatement query = database.prepareStatement("SELECT to_regtype(?) IS NOT NULL")) {

@@ -3,6 +3,7 @@ package dev.tidemark.examples;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.client.Blobs;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.Schema;
 import java.security.MessageDigest;
@@ -12,6 +13,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class MirrorTable {
   private final Connection database;
   private final String name;
+  private final LargeRows.BlobSource blobs;
 
   /** Net counts since the last flush, so that deletes and inserts can each go in one batch. */
   private final Map<Row, Long> pending = new LinkedHashMap<>();
@@ -36,9 +39,14 @@ final class MirrorTable {
   /** Whether the table has just those columns, with just those types. */
   private boolean conforms;
 
-  private record Row(int lane, Map<String, Object> cells) {}
+  private record Row(int lane, Map<String, Object> cells) {
+    boolean hasBlobs() {
+      return cells.values().stream().anyMatch(Blobs::isReference);
+    }
+  }
 
-  MirrorTable(Connection database, Schema first) throws SQLException {
+  MirrorTable(Connection database, Schema first, LargeRows.BlobSource blobs) throws SQLException {
+    this.blobs = blobs;
     this.database = database;
     name = MirrorColumns.nameOf(first);
     MirrorColumns.create(database, first);
@@ -123,6 +131,10 @@ final class MirrorTable {
                 "?, ".repeat(columns.size()));
     try (PreparedStatement statement = database.prepareStatement(sql)) {
       for (Map.Entry<Row, Long> row : rows) {
+        if (row.getKey().hasBlobs()) {
+          insertLarge(row.getKey(), row.getValue());
+          continue;
+        }
         int index = 1;
         for (String column : columns) {
           // Untyped text, which the server reads as the column's type.
@@ -135,6 +147,15 @@ final class MirrorTable {
         statement.addBatch();
       }
       statement.executeBatch();
+    }
+  }
+
+  private void insertLarge(Row row, long count) throws SQLException {
+    Map<String, Object> cells = new LinkedHashMap<>(row.cells);
+    cells.put(MirrorColumns.LANE, row.lane);
+    cells.put(MirrorColumns.FINGERPRINT, "\\x" + HexFormat.of().formatHex(fingerprint(row)));
+    for (long copy = 0; copy < count; copy++) {
+      LargeRows.insert(database, name, cells, blobs);
     }
   }
 

@@ -88,12 +88,15 @@ class BillingMirrorIT {
   private void createTables() {
     server.execute(
         "CREATE DATABASE mirror",
+        "ALTER DATABASE mirror SET array_nulls = off",
+        "ALTER DATABASE mirror SET xmloption = document",
         "CREATE TYPE mood AS ENUM ('calm', 'rough')",
         "CREATE TABLE debits (account integer, amount numeric)",
         "CREATE TABLE credits (account integer, amount numeric)",
         "CREATE TABLE "
             + ODD
-            + " (\"a \"\"?\" numeric, sea mood, note json, gone integer, size integer)",
+            + " (\"a \"\"?\" numeric, sea mood, note json, gone integer, size integer,"
+            + " tags text[] DEFAULT '{NULL}', part xml DEFAULT 'no document')",
         "ALTER TABLE debits REPLICA IDENTITY FULL",
         "ALTER TABLE credits REPLICA IDENTITY FULL",
         "ALTER TABLE " + ODD + " REPLICA IDENTITY FULL",

@@ -1,5 +1,6 @@
 package dev.tidemark.examples;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The schemas of a table's lanes come in any order, and none may cost another lane's values. */
 class MirrorTableIT {
   private static final long POS = 10;
+  private static final String BLOB = "a \"quoted\", naïve\n\\.\nline";
+  private static final LargeRows.BlobSource BLOBS = (_, out) -> out.write(BLOB.getBytes(UTF_8));
   private static PostgresServer server;
   private Connection database;
   private MirrorTable table;
@@ -46,12 +49,34 @@ class MirrorTableIT {
   void connect() throws SQLException {
     server.execute("DROP TABLE IF EXISTS t");
     database = server.connect();
-    table = new MirrorTable(database, schema(1));
+    table = new MirrorTable(database, schema(1), BLOBS);
   }
 
   @AfterEach
   void disconnect() throws SQLException {
     database.close();
+  }
+
+  @Test
+  void aRowWithABlobGetsItsValueAndCanBeDeleted() throws SQLException {
+    Schema schema = schema(POS, "integer", "text", "text");
+    Map<String, Object> row = Map.of("c0", 7L, "c2", "\0blob:" + "0".repeat(64) + ":9");
+    table.apply(
+        new Change(schema, 0, 1, POS, Change.Op.READ, 3, null, row, 0, 0, Change.Origin.SOURCE));
+    table.flush();
+    table.apply(
+        new Change(schema, 0, 2, POS, Change.Op.DELETE, 1, row, null, 7, 1, Change.Origin.SOURCE));
+    table.flush();
+
+    assertThat(server.query("SELECT string_agg(c2, '') FROM t WHERE c0 = 7 AND c1 IS NULL"))
+        .isEqualTo(BLOB + BLOB);
+  }
+
+  @Test
+  void theNameOfAnObjectInTheSourceIsText() throws SQLException {
+    insert(0, schema(POS, "regclass"), "public.elsewhere");
+
+    assertThat(server.query("SELECT c0 FROM t")).isEqualTo("public.elsewhere");
   }
 
   @Test
