@@ -36,14 +36,7 @@ final class Feed {
   /** Lanes that may have had a record among those passed over, below each one's offset. */
   private final Map<Cursor, Long> passedOver = new HashMap<>();
 
-  /**
-   * The first record of each lane that was not to be delivered yet, and made way for those behind
-   * it. The partition is fetched again from there once the lane is owed it.
-   */
-  private final Map<LaneId, Deferred> deferred = new HashMap<>();
-
-  private record Deferred(long offset, long seq) {}
-
+  private final Deferrals deferrals;
   private Survey survey;
 
   /** Whether the partition is being read beyond the queue for the survey. */
@@ -74,9 +67,6 @@ final class Feed {
   private SourcePosition floor = SourcePosition.START;
   private int unnamedEpoch;
 
-  /** Lanes that have no cursor yet, and may get one. */
-  private Set<LaneId> expected = Set.of();
-
   /** Its head, while a round has that among the records that are due. */
   @Nullable LaneRecord offered;
 
@@ -84,6 +74,7 @@ final class Feed {
     this.partition = partition;
     this.early = early;
     scout = new Scout(early);
+    deferrals = new Deferrals(cursors, early);
     this.selection = selection;
     fetchedTo = offset;
     movedTo = offset;
@@ -114,29 +105,17 @@ final class Feed {
     target = next.place();
     unnamedEpoch = next.unnamedEpoch();
     this.floor = floor;
-    this.expected = expected;
     offered = null;
     surveyed = false;
     movedTo = 0;
     countTails();
     passedOver.keySet().removeIf(cursor -> !cursor.owes(early));
-    deferred.keySet().removeIf(lane -> !mayBeOwed(lane));
-  }
-
-  private boolean mayBeOwed(LaneId lane) {
-    Cursor cursor = cursors.get(lane);
-    return cursor == null
-        ? expected.contains(lane)
-        : cursor.owes(early) || !cursor.laneReport.isRetired();
+    deferrals.expect(expected);
   }
 
   /** If deferred records are owed now, it forgets its queue, and returns where to fetch from. */
   OptionalLong takeUpDeferred() {
-    if (deferred.entrySet().stream()
-        .noneMatch(one -> {
-          Cursor cursor = cursors.get(one.getKey());
-          return cursor != null && cursor.reported(early) >= one.getValue().seq;
-        })) {
+    if (!deferrals.areOwed()) {
       return OptionalLong.empty();
     }
     rewoundFrom = 0;
@@ -283,8 +262,7 @@ final class Feed {
     beyondEnd = false;
     scout.clear();
     surveyFrom(startOffset);
-    deferred.replaceAll(
-        (lane, first) -> new Deferred(Math.min(first.offset, startOffset), first.seq));
+    deferrals.startAt(startOffset);
     movedTo = startOffset;
     cursors.values().forEach(cursor -> passedOver.put(cursor, startOffset));
     if (!early) {
@@ -304,7 +282,7 @@ final class Feed {
   }
 
   private void restartAt(long offset) {
-    deferred.clear();
+    deferrals.clear();
     beyondEnd = false;
     queue.clear();
     byLane.clear();
@@ -347,9 +325,7 @@ final class Feed {
         if (counted || head.place().compareTo(target) > 0 || !owes()) {
           return head;
         }
-        if (cursor == null ? expected.contains(head.lane()) : !cursor.disowns(head, early)) {
-          deferred.putIfAbsent(head.lane(), new Deferred(head.offset(), head.seq()));
-        }
+        deferrals.add(head);
       }
       drop();
     }
@@ -487,8 +463,7 @@ final class Feed {
   }
 
   long resumeOffset() {
-    long first = queue.isEmpty() ? fetchedTo : queue.element().offset();
-    return deferred.values().stream().mapToLong(Deferred::offset).reduce(first, Math::min);
+    return deferrals.earliest(queue.isEmpty() ? fetchedTo : queue.element().offset());
   }
 
   private void drop() {
