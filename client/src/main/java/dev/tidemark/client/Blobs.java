@@ -72,7 +72,20 @@ public final class Blobs implements AutoCloseable {
     long left = Long.parseLong(parts.group(2));
     Scan scan = new Scan(starts.getOrDefault(hash, readTo));
     for (int index = 0; left > 0; index++) {
-      byte[] piece = scan.find(hash + ":" + index);
+      String key = hash + ":" + index;
+      byte[] piece = scan.find(key);
+      if (piece == null && index == 0) {
+        // The offsets that it knows may be of a topic that has since been made again.
+        starts.clear();
+        readTo = 0;
+        scan = new Scan(0);
+        piece = scan.find(key);
+      }
+      if (piece == null) {
+        throw new SubscriptionException(
+            "%s lacks the piece %s; tidemark resnapshot stores a table's blobs again"
+                .formatted(partition.topic(), key));
+      }
       sha256.update(piece);
       out.write(piece);
       left -= piece.length;
@@ -98,7 +111,7 @@ public final class Blobs implements AutoCloseable {
       topics.read(Map.of(partition, offset));
     }
 
-    byte[] find(String wanted) {
+    byte @Nullable [] find(String wanted) {
       while (!fetched.isEmpty() || next < end) {
         ConsumerRecord<byte[], byte[]> record = fetched.poll();
         if (record == null) {
@@ -107,9 +120,7 @@ public final class Blobs implements AutoCloseable {
           return record.value();
         }
       }
-      throw new SubscriptionException(
-          "%s lacks the piece %s; tidemark resnapshot stores a table's blobs again"
-              .formatted(partition.topic(), wanted));
+      return null;
     }
 
     @Override

@@ -167,7 +167,10 @@ record LaneReport(
 
   /** Whether it is yet to be said if it has a gap here, or has only lost its table to a drop. */
   boolean isUndecidedAt(long pos) {
-    return eventsTo < pos && state == TablePosition.State.PENDING;
+    return eventsTo < pos
+        && !isRetired()
+        && state != TablePosition.State.FAILED
+        && gapPos <= eventsTo;
   }
 
   boolean isIdle() {

@@ -43,6 +43,17 @@ class BlobsTest {
     assertThatThrownBy(this::text).hasMessageContaining("damaged");
   }
 
+  @Test
+  void aBlobIsFoundInATopicThatWasMadeAgain() throws IOException {
+    topics.append(BLOBS, "other:0", "x");
+    topics.append(BLOBS, ABC + ":0", "abc");
+    text();
+    topics.recreate(BLOBS);
+    topics.append(BLOBS, ABC + ":0", "abc");
+
+    assertThat(text()).isEqualTo("abc");
+  }
+
   private String text() throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     blobs.copy(REFERENCE, out);

@@ -76,12 +76,16 @@ class EventsTest {
     Table dropped = script.table("s.dropped");
     Table awaited = script.table("s.awaited");
     dropped.members = "'events_to':5,";
-    dropped.state = "retired";
+    dropped.state = "repairing";
     awaited.members = "'events_to':0,";
     awaited.state = "pending";
     script.report();
     script.open(wanted().events());
     script.drain();
+    dropped.state = "retired";
+    script.report();
+    script.drain();
+    assertThat(script.cuts).hasSize(1);
     assertThat(script.position("s.dropped").gapPos()).isEmpty();
     assertThat(script.position("s.awaited").gapPos()).isEmpty();
   }
