@@ -59,7 +59,8 @@ final class LargeRows {
       if (next == '"') {
         out.write(next);
       }
-      out.write(next);
+      // The driver refuses a negative byte.
+      out.write(next & 0xff);
     }
   }
 }
