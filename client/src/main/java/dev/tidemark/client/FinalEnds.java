@@ -18,6 +18,7 @@ import org.apache.kafka.common.TopicPartition;
 final class FinalEnds {
   private final Topics topics;
   private final Set<Integer> reportedSince = new HashSet<>();
+  private final Map<Integer, Long> lastReportOffsets = new HashMap<>();
 
   FinalEnds(Topics topics) {
     this.topics = topics;
@@ -27,8 +28,12 @@ final class FinalEnds {
     reportedSince.clear();
   }
 
-  void reported(int shard) {
-    reportedSince.add(shard);
+  /** One commit can hold several reports. Between two commits, a marker takes an offset. */
+  void reported(int shard, long offset) {
+    Long last = lastReportOffsets.put(shard, offset);
+    if (last == null || offset != last + 1) {
+      reportedSince.add(shard);
+    }
   }
 
   /**

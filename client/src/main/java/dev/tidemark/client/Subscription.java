@@ -345,7 +345,7 @@ public final class Subscription implements AutoCloseable {
         int epoch = progress.epoch(partition.partition());
         for (ConsumerRecord<byte[], byte[]> record : own(records)) {
           progress.add(partition.partition(), record.value());
-          finalEnds.reported(partition.partition());
+          finalEnds.reported(partition.partition(), record.offset());
         }
         missedReports |= progress.epoch(partition.partition()) != epoch;
       } else {

@@ -67,6 +67,11 @@ class SeemingLossTest {
     script.drain();
 
     script.report();
+    script.drain();
+    assertThat(script.cuts).as("after a second report of the torn commit").isEmpty();
+
+    script.topics.append(new TopicPartition("p.progress", 0), "the commit's", "marker");
+    script.report();
     assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
   }
 
