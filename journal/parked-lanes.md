@@ -64,4 +64,4 @@ On one broker and a node of 512 MB, on a loaded machine, a denied table parked 1
 
 A lane that was emptied and retired can lose those very deletes. Under `"keep"` it was left alone, as its rows might be the only copy. But its last report says which it is: a digest of nothing means that the rows were taken back, so they are owed again. It is then retired with the error of an incomplete table, which is needless.
 
-`new-epoch` does not deliver parked records, as they may be of a history that no longer exists. The last report has `events_to` below them, and an error. `ParkedTablesIT` shows that, and that `resnapshot --fresh` reaches a placement that its table is leaving.
+`new-epoch` does not deliver parked records, but for [those of kept tables](bugs/new-epoch-discards-parked-rows.md), as they may be of a history that no longer exists. The last report has `events_to` below them, and an error. `ParkedTablesIT` shows that, and that `resnapshot --fresh` reaches a placement that its table is leaving.

@@ -6,6 +6,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Tombstone;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -79,7 +80,13 @@ public final class Bases {
             .filter(lane -> lane.parked() != null)
             .map(lane -> Math.min(reportedPos, requireNonNull(lane.eventsTo())))
             .min(Long::compare);
-    return new Mark.FreshCopy(table, seqBase, emptied, failedAt, parkedPos.orElse(null));
+    List<Tombstone.Kept> delivered =
+        lanes.stream()
+            .filter(lane -> lane.parked() != null)
+            .map(
+                lane -> new Tombstone.Kept(lane.lane(), lane.firstSeq(), lane.seq(), lane.digest()))
+            .toList();
+    return new Mark.FreshCopy(table, seqBase, emptied, failedAt, parkedPos.orElse(null), delivered);
   }
 
   static int epoch(int highestFound, long wallMillis) {

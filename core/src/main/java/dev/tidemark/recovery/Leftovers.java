@@ -1,6 +1,8 @@
 package dev.tidemark.recovery;
 
 import dev.tidemark.copy.task.Repair.Stretch;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.LeftRows;
 import dev.tidemark.merge.merger.Verdict;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds the {@link LeftRows} of a shard that starts blank, in the last reports of its lanes. Only
@@ -41,6 +44,30 @@ record Leftovers(Doubts doubts, int epoch, Map<TableName, TableRecord> records) 
       }
     }
     return List.copyOf(found.values());
+  }
+
+  /**
+   * The tracks whose parked records may be the only copy of some rows. Each has the seq up to which
+   * all was delivered, or given up by an operator.
+   */
+  static Map<Track, Long> keptTracks(List<ShardProgress> endings, ShardProgress last) {
+    Map<Track, Long> settled = new HashMap<>();
+    Map<Track, Long> parked = new HashMap<>();
+    Stream.concat(endings.stream(), Stream.of(last))
+        .flatMap(report -> report.lanes().stream())
+        .filter(LaneProgress::keepsOnDrop)
+        .forEach(lane -> {
+          Placement table = lane.placement();
+          Destination to = new Destination(table.topic(), table.partition(lane.lane()));
+          Track track = new Track(to, table.table().toString());
+          if (lane.parked() == null) {
+            settled.merge(track, lane.seq(), Math::max);
+          } else {
+            parked.merge(track, lane.seq(), Math::min);
+          }
+        });
+    settled.putAll(parked);
+    return settled;
   }
 
   /** After a restore an id or a name may be another table's, so it takes both to be sure. */

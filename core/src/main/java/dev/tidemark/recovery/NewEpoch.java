@@ -160,6 +160,7 @@ public final class NewEpoch {
               .toList();
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
         turn.confirm();
+        log.keepParked(Leftovers.keptTracks(past, report));
         BlankShard.commit(
             report,
             log,

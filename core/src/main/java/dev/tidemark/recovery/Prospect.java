@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param undecided those that are gone and kept, and stop until an operator says if their rows stay
  * @param absent those that are kept or no longer included, whose topics stay as they are
  * @param reshaped those of the {@code copied} that are to stop at a change of schema, and have one
+ * @param parked the kept tables whose topics have yet to take some records
  * @param wentBack whether Kafka may have, so that sinks can hold keys which no topic shows
  * @param asksAboutKafka whether only an operator can tell that, and a table's sinks depend on it
  */
@@ -28,7 +29,8 @@ public record Prospect(
     List<TableName> replaced,
     List<TableName> undecided,
     List<TableName> absent,
-    List<TableName> reshaped) {
+    List<TableName> reshaped,
+    List<TableName> parked) {
   public static final String KAFKA_QUESTION =
       "both Kafka and the source may have restarted, so nothing shows whether Kafka has lost records that debezium sinks have read; add --kafka-restored if it may have, or else --kafka-intact";
 

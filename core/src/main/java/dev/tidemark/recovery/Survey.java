@@ -109,7 +109,13 @@ public record Survey(Config config, Remains remains, Session session) {
         replaced,
         undecided,
         absent,
-        reshaped(copied.stream().map(included::get).toList()));
+        reshaped(copied.stream().map(included::get).toList()),
+        lanes.values().stream()
+            .flatMap(List::stream)
+            .filter(lane -> lane.keepsOnDrop() && lane.parked() != null)
+            .map(lane -> lane.placement().table())
+            .distinct()
+            .toList());
   }
 
   Optional<Halt> halt() {

@@ -151,6 +151,7 @@ final class NewEpochCommand implements Runnable {
         "Set to keep their rows, and stopped until resnapshot --keep-rows or --delete-rows:",
         prospect.undecided());
     list("Kept or no longer included, and left as they are:", prospect.absent());
+    list("Kept, with parked records that follow once their topics take them:", prospect.parked());
     list("Set to stop at a change of schema, and copied with other columns:", prospect.reshaped());
   }
 

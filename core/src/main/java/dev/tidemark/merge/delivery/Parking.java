@@ -60,6 +60,10 @@ final class Parking<R> {
     end = parkedEnd;
   }
 
+  void adopt(Map<Track, Backlog> found) {
+    backlogs.putAll(found);
+  }
+
   Map<Track, Backlog> backlogs() {
     return Collections.unmodifiableMap(backlogs);
   }

@@ -281,6 +281,9 @@ final class LaneLifecycle {
     } else if (output.count() instanceof Count.Lost
         || (output.isStarted() && !(lane.work() instanceof Work.Retired))) {
       output.giveUp(fresh.seqBase(), fresh.emptied());
+      fresh.delivered().stream()
+          .filter(own -> own.lane() == lane.index && !fresh.emptied())
+          .forEach(output::goByDelivered);
     }
     approve(lane);
   }

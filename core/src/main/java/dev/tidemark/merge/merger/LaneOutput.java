@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.copy.task.Repair.Stretch;
+import dev.tidemark.merge.merger.LaneOutput.Cause;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Lane;
 import dev.tidemark.source.TableException;
 import java.util.ArrayList;
@@ -260,6 +262,20 @@ final class LaneOutput {
     Abandoned records = new Abandoned(fromSeq, isStarted() ? neededSeq : null, false, 0);
     note(new Count.Fresh(seqBase > emitted.seq() ? seqBase : 0, records, emptied));
     jumpEarly();
+  }
+
+  /**
+   * For a lane that is given up. What it has counted since this may never have reached its topic.
+   */
+  void goByDelivered(Tombstone.Kept delivered) {
+    if (isStarted()
+        && !isInherited()
+        && count instanceof Count.GivenUp(long base, Abandoned counted)) {
+      long neededSeq =
+          delivered.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : delivered.firstSeq();
+      long fromSeq = keepsOnDrop() || capture().shape().key().isEmpty() ? delivered.firstSeq() : 1;
+      count = new Count.GivenUp(base, new Abandoned(fromSeq, neededSeq, counted.partial(), 0));
+    }
   }
 
   void jumpEarly() {

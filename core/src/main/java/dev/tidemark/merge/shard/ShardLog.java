@@ -3,6 +3,7 @@ package dev.tidemark.merge.shard;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.merge.delivery.Findings;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
@@ -35,6 +36,12 @@ public interface ShardLog extends AutoCloseable {
   default Findings takeOver(List<Placement> started) {
     return Findings.NONE;
   }
+
+  /**
+   * For an owner that starts blank. Whatever is parked of these tracks above these seqs, and is not
+   * in its topic, will be delivered.
+   */
+  default void keepParked(Map<Track, Long> reportedSeqs) {}
 
   /** What the shard's reports add up to. Empty only if there is no sign of an earlier commit. */
   Optional<ShardProgress> lastReport();

@@ -312,6 +312,7 @@ public sealed interface Mark {
    * @param failedAt by lane, the generation at which the writer saw it failed, or else zero; empty
    *     if it does not say. A base from before a lane's damage may have been used since.
    * @param parkedPos if not null, its parked records are given up, and so its events above this
+   * @param delivered how the lanes with parked records counted before those
    */
   record FreshCopy(
       Placement placement,
@@ -319,8 +320,19 @@ public sealed interface Mark {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean emptied,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           List<Long> failedAt,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long parkedPos)
-      implements ForTable {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long parkedPos,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Tombstone.Kept> delivered)
+      implements ForTable {
+    public FreshCopy(
+        Placement placement,
+        long seqBase,
+        boolean emptied,
+        List<Long> failedAt,
+        @Nullable Long parkedPos) {
+      this(placement, seqBase, emptied, failedAt, parkedPos, List.of());
+    }
+  }
 
   /** Pauses or resumes the copying of one table. Every shard gets it, as the table may move. */
   record Pause(Placement placement, boolean paused) implements Mark {}

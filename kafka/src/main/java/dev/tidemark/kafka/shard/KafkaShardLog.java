@@ -33,6 +33,7 @@ import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
@@ -178,6 +179,12 @@ public final class KafkaShardLog implements ShardLog {
     } catch (DamagedDataException e) {
       // A blank start is the remedy for that, so it must not be held up.
     }
+  }
+
+  @Override
+  public void keepParked(Map<Track, Long> reportedSeqs) {
+    delivery.adopt(
+        new ParkedSalvage(topics, reads, reportedSeqs).backlogsIn(partition(Topic.PARKED)));
   }
 
   @Override
