@@ -146,7 +146,7 @@ record SimulatedPipeline(Broker broker, Host host)
                 last.changes(),
                 true,
                 lanes,
-                last.paused(),
+                last.paused(), last.pausedTables(),
                 null,
                 last.gap(),
                 topics(shard).reportedShards));

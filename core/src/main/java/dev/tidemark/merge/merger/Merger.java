@@ -36,6 +36,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final RollCalls rollCalls = new RollCalls();
   private @Nullable Entry merging;
   private long changes;
+  private boolean pausesUnreported;
   private boolean eventful;
 
   public Merger(
@@ -196,6 +197,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         reported.add(LaneReporter.report(lane));
       }
     }
+    List<TableName> pauses = full || pausesUnreported ? List.copyOf(shard.pausedTables) : null;
+    pausesUnreported = false;
     return new ShardProgress(
         shard.index,
         shard.epoch,
@@ -205,6 +208,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         full,
         reported,
         shard.paused,
+        pauses,
         rollCalls.latest(),
         gap.report(pos),
         0);
@@ -341,6 +345,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         shard.paused = pause.paused();
         if (!pause.paused()) {
           shard.pausedTables.clear();
+ pausesUnreported = true;
         }
         lanes.all().forEach(lane -> lane.unreported = true);
         eventful = true;
@@ -356,6 +361,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void pause(TableName table, boolean paused) {
     eventful |= paused ? shard.pausedTables.add(table) : shard.pausedTables.remove(table);
+ pausesUnreported = true;
     lanes.all().forEach(lane -> lane.unreported |= lane.placement.table().equals(table));
   }
 

@@ -65,6 +65,10 @@ public record MergerState(
         rows);
   }
 
+  public MergerState pausing(List<TableName> tables) {
+    return new MergerState(epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove);
+  }
+
   /** Whether a mark has made or moved any of its lanes. */
   public boolean hasMarkedLanes() {
     return lanes.stream()

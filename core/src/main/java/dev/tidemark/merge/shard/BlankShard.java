@@ -1,5 +1,6 @@
 package dev.tidemark.merge.shard;
 
+import dev.tidemark.model.table.TableName;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.follow.journal.Catalog;
@@ -59,7 +60,7 @@ public final class BlankShard {
     JournalPosition at = new JournalPosition(offset, binding.epoch(), boot, Cursor.after(pos));
     MergerState state =
         MergerState.blank(binding.epoch(), last.paused(), debts, binding.history().seqBase())
-            .with(left);
+            .with(left).pausing(pausedTables(last));
     List<LaneProgress> lanes = new ArrayList<>();
     for (Lane lane : ended) {
       ShardProgress own = requireNonNull(lane.lastReport());
@@ -77,8 +78,7 @@ public final class BlankShard {
         at,
         state,
         binding,
-        ShardProgress.blank(
-            last.shard(), binding.epoch(), pos == 0 ? 0 : last.pos(), last.paused(), lanes));
+        last.blank(binding.epoch(), pos == 0 ? 0 : last.pos(), lanes));
   }
 
   /**
@@ -98,13 +98,17 @@ public final class BlankShard {
             0,
             0,
             other.paused(),
-            List.of(),
+            pausedTables(other),
             other.gap(),
             List.of(),
             0,
             List.of()),
         binding,
         null);
+  }
+
+  private static List<TableName> pausedTables(ShardProgress whole) {
+    return requireNonNull(whole.pausedTables());
   }
 
   private static void store(

@@ -1,5 +1,7 @@
 package dev.tidemark.model.progress;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,12 +17,12 @@ public final class LatestProgress implements ProgressView {
   private final Map<Integer, Shard> shards = new HashMap<>();
   private final Set<Integer> skipped = new HashSet<>();
 
-  private record Shard(ShardProgress latest, Map<Placement.Slot, LaneProgress> lanes) {}
+  private record Shard(ShardProgress latest, Map<Placement.Slot, LaneProgress> lanes, List<TableName> pausedTables) {}
 
   public synchronized void add(ShardProgress report) {
     Shard known = shards.get(report.shard());
     if (report.full()) {
-      known = new Shard(report, new LinkedHashMap<>());
+      known = new Shard(report, new LinkedHashMap<>(), List.of());
       skipped.remove(report.shard());
     } else if (known == null || skipped.contains(report.shard())) {
       return;
@@ -28,7 +30,7 @@ public final class LatestProgress implements ProgressView {
     for (LaneProgress lane : report.lanes()) {
       known.lanes().put(lane.slot(), lane);
     }
-    shards.put(report.shard(), new Shard(report, known.lanes()));
+    shards.put(report.shard(), new Shard(report, known.lanes(), requireNonNullElse(report.pausedTables(), known.pausedTables())));
   }
 
   /** Reports were missed. What is known stays true of its own position, until a full report. */
@@ -52,7 +54,7 @@ public final class LatestProgress implements ProgressView {
             latest.changes(),
             true,
             List.copyOf(known.lanes().values()),
-            latest.paused(),
+            latest.paused(), known.pausedTables(),
             null,
             latest.gap(),
             latest.shardCount()));

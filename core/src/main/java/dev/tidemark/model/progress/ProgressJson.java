@@ -60,7 +60,7 @@ public final class ProgressJson {
             progress.commitMicros(),
             progress.changes(),
             progress.full(),
-            progress.paused(),
+            progress.paused(), pausedTables(progress),
             schemas,
             rollCall == null
                 ? null
@@ -83,13 +83,29 @@ public final class ProgressJson {
           report.changes(),
           report.full(),
           report.lanes().stream().map(LaneReport::toModel).toList(),
-          report.paused(),
+          report.paused(), pausedTables(report),
           null,
           report.gap(),
           report.shardCount());
     } catch (RuntimeException e) {
       throw new DamagedDataException("a progress record is not of version " + VERSION, e);
     }
+  }
+
+  /** A full report leaves an empty list out. */
+  private static @Nullable List<NameReport> pausedTables(ShardProgress progress) {
+    List<TableName> names = progress.pausedTables();
+    return names == null || (progress.full() && names.isEmpty())
+        ? null
+        : names.stream().map(name -> new NameReport(name.schema(), name.table())).toList();
+  }
+
+  private static @Nullable List<TableName> pausedTables(Report report) {
+    List<NameReport> names = report.pausedTables();
+    if (names == null) {
+      return report.full() ? List.of() : null;
+    }
+    return names.stream().map(name -> new TableName(name.schema(), name.name())).toList();
   }
 
   private static Digest parseDigest(long rows, String hex) {
@@ -109,6 +125,7 @@ public final class ProgressJson {
       long changes,
       boolean full,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
+ @Nullable List<NameReport> pausedTables,
       @Nullable Schemas schemas,
       @Nullable RollCallReport rollCall,
       LaneProgress.@Nullable Gap gap,
@@ -118,7 +135,7 @@ public final class ProgressJson {
 
   private record FrozenReport(long seq, long rows, String digest) {}
 
-  private record ParentReport(String schema, String name) {}
+  private record NameReport(String schema, String name) {}
 
   private record ParkedReport(long bytes, TableState state) {}
 
@@ -169,7 +186,7 @@ public final class ProgressJson {
       @Nullable String pipeline,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ParentReport> parents,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<NameReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
@@ -234,7 +251,7 @@ public final class ProgressJson {
           settings != null && settings.plainKeys(),
           settings != null && settings.keyPrecision(),
           placement.parents().stream()
-              .map(one -> new ParentReport(one.schema(), one.table()))
+              .map(one -> new NameReport(one.schema(), one.table()))
               .toList(),
           placement.version(),
           placement.baseSeq(),
