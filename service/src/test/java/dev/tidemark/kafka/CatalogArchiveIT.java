@@ -105,6 +105,26 @@ class CatalogArchiveIT extends OnOneBroker {
         .containsExactly(Samples.capture(first, Format.JSON).shape().relation(), 902L);
   }
 
+  @Test
+  void aNameThatComesBackStillKnowsTheTopicsThatItHadLeft() throws Exception {
+    Placement own = archived();
+    Placement attached =
+        new Placement(own.table(), name + ".days", true, List.of(1)).withVersion(1, 100);
+    end(attached, 105);
+
+    pipeline.catalog().add(List.of(new Route(901, own)));
+
+    var record = pipeline.catalog().tables().get(own.table());
+    assertThat(record.placement().topic()).isEqualTo(attached.topic());
+    assertThat(record.earlier()).containsExactly(own);
+  }
+
+  private void end(Placement table, long seq) throws Exception {
+    LaneProgress lane = Samples.live(Samples.capture(table, Format.JSON), seq);
+    byte[] report = ProgressJson.encode(Fixtures.report(0, 3, 9, 1, 0, false, List.of(lane)));
+    send("schemas", ("{\"last_report\":" + new String(report, UTF_8) + "}").getBytes(UTF_8));
+  }
+
   private Placement archived() throws Exception {
     Catalog catalog = pipeline.catalog();
     List<Route> days = IntStream.rangeClosed(1, 200).mapToObj(day -> route("day", day)).toList();
@@ -112,9 +132,7 @@ class CatalogArchiveIT extends OnOneBroker {
     catalog.add(days);
     catalog.bury(
         days.stream().map(day -> Tombstone.of(day.placement(), List.of(day.relation()))).toList());
-    LaneProgress lane = Samples.live(Samples.capture(first, Format.JSON), 5);
-    byte[] report = ProgressJson.encode(Fixtures.report(0, 3, 9, 1, 0, false, List.of(lane)));
-    send("schemas", ("{\"last_report\":" + new String(report, UTF_8) + "}").getBytes(UTF_8));
+    end(first, 5);
     catalog.archive(Set.copyOf(catalog.tombstones().values()));
     assertThat(catalog.tombstones()).doesNotContainKey(first.table());
     return first;

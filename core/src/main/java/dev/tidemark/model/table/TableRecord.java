@@ -95,6 +95,30 @@ public record TableRecord(
         null);
   }
 
+  /**
+   * For a name of which only the tombstones are left. A topic keeps its shards for good, so it
+   * needs those of all its placements, the latest last.
+   */
+  public static TableRecord ofBuried(List<Tombstone> placements) {
+    TableRecord record = of(placements.getFirst().placement(), false);
+    for (Tombstone dead : placements.subList(1, placements.size())) {
+      Placement next = dead.placement();
+      record =
+          new TableRecord(
+              0,
+              next,
+              List.of(),
+              next.parents(),
+              false,
+              null,
+              record.earlierAnd(record.placement),
+              null,
+              null,
+              List.of());
+    }
+    return record.buried(placements.getLast());
+  }
+
   public TableName name() {
     return placement.table();
   }

@@ -7,6 +7,8 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.SchemaJson;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,7 +27,14 @@ final class DroppedTables {
 
   /** Reads the whole topic. */
   static Map<TableName, Tombstone> read(Topics topics, Predicate<Placement> wanted) {
-    Map<TableName, Tombstone> found = new TreeMap<>();
+    Map<TableName, Tombstone> latest = new TreeMap<>();
+    placements(topics, wanted).forEach(dead -> latest.put(dead.placement().table(), dead));
+    return latest;
+  }
+
+  /** One for each placement, by name and then by version. */
+  private static Collection<Tombstone> placements(Topics topics, Predicate<Placement> wanted) {
+    Map<Placement.Id, Tombstone> found = new TreeMap<>();
     for (int shard = 0; shard < topics.shards(); shard++) {
       topics.readAll(
           Topic.SCHEMAS,
@@ -33,9 +42,9 @@ final class DroppedTables {
           value ->
               SchemaJson.tombstones(value)
                   .filter(dead -> wanted.test(dead.placement()))
-                  .forEach(dead -> found.merge(dead.placement().table(), dead, Tombstone::and)));
+                  .forEach(dead -> found.merge(dead.placement().id(), dead, Tombstone::and)));
     }
-    return found;
+    return found.values();
   }
 
   /**
@@ -48,7 +57,7 @@ final class DroppedTables {
         fresh.stream()
             .map(TableRecord::name)
             .filter(state::mayBeArchived)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
     Set<String> topicNames =
         fresh.stream()
             .map(TableRecord::placement)
@@ -58,16 +67,13 @@ final class DroppedTables {
     if (names.isEmpty() && topicNames.isEmpty()) {
       return Optional.empty();
     }
-    List<Tombstone> found =
-        read(
-                topics,
-                table ->
-                    names.contains(table.table())
-                        || topicNames.contains(TopicTemplate.asKafkaSees(table.topic())))
-            .values()
-            .stream()
-            .filter(dead -> !state.isPlaced(dead.placement().table()))
-            .toList();
+    if (!topicNames.isEmpty()) {
+      names.addAll(
+          read(topics, table -> topicNames.contains(TopicTemplate.asKafkaSees(table.topic())))
+              .keySet());
+    }
+    names.removeIf(state::isPlaced);
+    Collection<Tombstone> found = placements(topics, table -> names.contains(table.table()));
     Map<String, String> written = new TreeMap<>();
     found.stream()
         .filter(dead -> dead.hasOutput() && !dead.placement().shared())
@@ -75,16 +81,17 @@ final class DroppedTables {
     written.keySet().removeAll(state.ownedTopics().keySet());
     return found.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            new CatalogRecord(
-                null,
-                found.stream().map(DroppedTables::unarchived).toList(),
-                written,
-                basis,
-                null));
+        : Optional.of(new CatalogRecord(null, unarchived(found), written, basis, null));
   }
 
-  private static TableRecord unarchived(Tombstone dead) {
-    return TableRecord.of(dead.placement(), false).buried(dead).withVersion(1);
+  private static List<TableRecord> unarchived(Collection<Tombstone> placements) {
+    return placements.stream()
+        .collect(
+            Collectors.groupingBy(
+                dead -> dead.placement().table(), TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(own -> TableRecord.ofBuried(own).withVersion(1))
+        .toList();
   }
 }
