@@ -201,7 +201,18 @@ public final class Fixtures {
       boolean full,
       List<LaneProgress> lanes) {
     return new ShardProgress(
-        shard, epoch, pos, commitMicros, changes, full, lanes, false, full ? List.of() : null, null, null, 0);
+        shard,
+        epoch,
+        pos,
+        commitMicros,
+        changes,
+        full,
+        lanes,
+        false,
+        full ? List.of() : null,
+        null,
+        null,
+        0);
   }
 
   /** As in batches of versions 2 and 3. */

@@ -111,6 +111,9 @@ public interface Session extends AutoCloseable {
   /** What a read that began now would see. */
   Token token();
 
+  /** The most that one mark may have. */
+  int MAX_MARK_BYTES = 16 << 20;
+
   /**
    * Logs the marks, in order, as one new transaction, and returns once it has committed. The result
    * lies above the position of every commit that returned before this call, and no higher than the

@@ -146,7 +146,8 @@ record SimulatedPipeline(Broker broker, Host host)
                 last.changes(),
                 true,
                 lanes,
-                last.paused(), last.pausedTables(),
+                last.paused(),
+                last.pausedTables(),
                 null,
                 last.gap(),
                 topics(shard).reportedShards));

@@ -345,7 +345,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         shard.paused = pause.paused();
         if (!pause.paused()) {
           shard.pausedTables.clear();
- pausesUnreported = true;
+          pausesUnreported = true;
         }
         lanes.all().forEach(lane -> lane.unreported = true);
         eventful = true;
@@ -361,7 +361,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void pause(TableName table, boolean paused) {
     eventful |= paused ? shard.pausedTables.add(table) : shard.pausedTables.remove(table);
- pausesUnreported = true;
+    pausesUnreported = true;
     lanes.all().forEach(lane -> lane.unreported |= lane.placement.table().equals(table));
   }
 

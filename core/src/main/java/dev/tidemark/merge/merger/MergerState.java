@@ -66,7 +66,8 @@ public record MergerState(
   }
 
   public MergerState pausing(List<TableName> tables) {
-    return new MergerState(epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove);
+    return new MergerState(
+        epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove);
   }
 
   /** Whether a mark has made or moved any of its lanes. */

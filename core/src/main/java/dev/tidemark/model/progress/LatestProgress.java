@@ -1,8 +1,9 @@
 package dev.tidemark.model.progress;
 
 import static java.util.Objects.requireNonNullElse;
-import dev.tidemark.model.table.TableName;
+
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +18,10 @@ public final class LatestProgress implements ProgressView {
   private final Map<Integer, Shard> shards = new HashMap<>();
   private final Set<Integer> skipped = new HashSet<>();
 
-  private record Shard(ShardProgress latest, Map<Placement.Slot, LaneProgress> lanes, List<TableName> pausedTables) {}
+  private record Shard(
+      ShardProgress latest,
+      Map<Placement.Slot, LaneProgress> lanes,
+      List<TableName> pausedTables) {}
 
   public synchronized void add(ShardProgress report) {
     Shard known = shards.get(report.shard());
@@ -30,7 +34,12 @@ public final class LatestProgress implements ProgressView {
     for (LaneProgress lane : report.lanes()) {
       known.lanes().put(lane.slot(), lane);
     }
-    shards.put(report.shard(), new Shard(report, known.lanes(), requireNonNullElse(report.pausedTables(), known.pausedTables())));
+    shards.put(
+        report.shard(),
+        new Shard(
+            report,
+            known.lanes(),
+            requireNonNullElse(report.pausedTables(), known.pausedTables())));
   }
 
   /** Reports were missed. What is known stays true of its own position, until a full report. */
@@ -54,7 +63,8 @@ public final class LatestProgress implements ProgressView {
             latest.changes(),
             true,
             List.copyOf(known.lanes().values()),
-            latest.paused(), known.pausedTables(),
+            latest.paused(),
+            known.pausedTables(),
             null,
             latest.gap(),
             latest.shardCount()));

@@ -60,7 +60,8 @@ public final class ProgressJson {
             progress.commitMicros(),
             progress.changes(),
             progress.full(),
-            progress.paused(), pausedTables(progress),
+            progress.paused(),
+            pausedTables(progress),
             schemas,
             rollCall == null
                 ? null
@@ -83,7 +84,8 @@ public final class ProgressJson {
           report.changes(),
           report.full(),
           report.lanes().stream().map(LaneReport::toModel).toList(),
-          report.paused(), pausedTables(report),
+          report.paused(),
+          pausedTables(report),
           null,
           report.gap(),
           report.shardCount());
@@ -125,7 +127,7 @@ public final class ProgressJson {
       long changes,
       boolean full,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
- @Nullable List<NameReport> pausedTables,
+      @Nullable List<NameReport> pausedTables,
       @Nullable Schemas schemas,
       @Nullable RollCallReport rollCall,
       LaneProgress.@Nullable Gap gap,

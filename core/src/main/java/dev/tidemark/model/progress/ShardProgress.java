@@ -1,5 +1,6 @@
 package dev.tidemark.model.progress;
 
+import dev.tidemark.model.table.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,18 @@ public record ShardProgress(
 
   public ShardProgress withLanes(List<LaneProgress> others) {
     return new ShardProgress(
-        shard, epoch, pos, commitMicros, changes, full, others, paused, pausedTables, rollCall, gap, shardCount);
+        shard,
+        epoch,
+        pos,
+        commitMicros,
+        changes,
+        full,
+        others,
+        paused,
+        pausedTables,
+        rollCall,
+        gap,
+        shardCount);
   }
 
   /** Says nothing of any lane. */
@@ -42,7 +54,8 @@ public record ShardProgress(
 
   /** The first once its shard starts blank, and the last with the lanes that it had. */
   public ShardProgress blank(int nextEpoch, long nextPos, List<LaneProgress> ended) {
-    return new ShardProgress(shard, nextEpoch, nextPos, 0, 0, true, ended, paused, pausedTables, null, null, 0);
+    return new ShardProgress(
+        shard, nextEpoch, nextPos, 0, 0, true, ended, paused, pausedTables, null, null, 0);
   }
 
   /** The last report of a lane that ends here. */

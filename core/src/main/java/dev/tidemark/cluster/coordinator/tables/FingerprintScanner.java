@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Goes round the tables and logs each fingerprint that has changed. Mergers compare it with the one
@@ -60,7 +61,18 @@ final class FingerprintScanner {
     Token token = session.token();
     return fingerprints.stream()
         .gather(Gatherers.windowFixed(MARK_TABLES))
-        .map(some -> new Mark.Heartbeat(token, 0, some, null).encode())
+        .flatMap(some -> encode(token, some))
         .toList();
+  }
+
+  /** Large enums get a mark for each table. One that fits none is left to the source's triggers. */
+  private static Stream<byte[]> encode(Token token, List<Fingerprint> some) {
+    byte[] mark = new Mark.Heartbeat(token, 0, some, null).encode();
+    if (mark.length <= Session.MAX_MARK_BYTES) {
+      return Stream.of(mark);
+    }
+    return some.size() == 1
+        ? Stream.empty()
+        : some.stream().flatMap(one -> encode(token, List.of(one)));
   }
 }

@@ -12,6 +12,7 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.TableException;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ final class MarkChooser {
   private static final long FIRST_RETRY_MILLIS = 1000;
   private static final long POLL_MILLIS = 2000;
   private static final long LONGEST_RETRY_MILLIS = 30_000;
+
+  /** A start grows a little before it is logged. */
+  private static final int MAX_START_BYTES = Session.MAX_MARK_BYTES - (1 << 20);
 
   private final Config config;
   private final LongPredicate routed;
@@ -147,6 +151,11 @@ final class MarkChooser {
             false,
             table.lanes().stream().anyMatch(lane -> isDropped(lane.relation())),
             binding.history().seqBase());
+    if (start.encode().length > MAX_START_BYTES) {
+      return refuse(
+          table,
+          "its definition is over 15 MiB, as it has each enum's labels for each column; exclude such columns");
+    }
     audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
     return new Decision(table.placement(), start, restMillis(table));
   }

@@ -18,6 +18,7 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -60,6 +61,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final List<Long> openTransactions = new ArrayList<>();
   Gates lists = Fixtures.noGates();
   final GateHistories gates = new GateHistories();
+  final Map<TableName, List<String>> labels = new HashMap<>();
   int layout = 1;
   boolean locked;
   long boot;
@@ -198,10 +200,16 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public List<Description> capture(List<TableName> names) {
     List<Description> descriptions = new ArrayList<>();
-    Column id =
-        new Column("id", "int", Column.Kind.INTEGER, Column.Order.NUMBER, false, List.of())
-            .withId(1);
     for (TableName name : names) {
+      Column id =
+          new Column(
+                  "id",
+                  "int",
+                  Column.Kind.INTEGER,
+                  Column.Order.NUMBER,
+                  false,
+                  labels.getOrDefault(name, List.of()))
+              .withId(1);
       long relation = requireNonNull(tables.get(name)).relation();
       String refusal = refusals.get(name);
       List<String> omitted =
@@ -238,7 +246,26 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   }
 
   @Override
+  public List<Fingerprint> fingerprints(List<Long> relations) {
+    return labels.keySet().stream()
+        .map(tables::get)
+        .filter(table -> relations.contains(table.relation()))
+        .map(table ->
+            new Fingerprint(
+                table.relation(),
+                1,
+                1,
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                List.of(new Fingerprint.Enumeration(List.of("id"), labels.get(table.name())))))
+        .toList();
+  }
+
+  @Override
   public long mark(List<byte[]> marks) {
+    marks.forEach(mark -> assertThat(mark.length).isLessThanOrEqualTo(16 << 20));
     transactions.add(marks.stream().map(bytes -> Mark.decode(Slice.of(bytes))).toList());
     for (Mark logged : transactions.getLast()) {
       if (logged instanceof Mark.ForTable mark && !(mark instanceof Mark.Watch)) {

@@ -19,6 +19,7 @@ import dev.tidemark.source.gate.LogStretch;
 import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,22 @@ class TableReconcilerTest {
     List<Mark.ForTable> marks = settle();
     assertThat(marks).singleElement().isInstanceOf(type);
     return type.cast(marks.getFirst());
+  }
+
+  @Test
+  void tablesWithLargeEnumsStartAndOneThatFitsNoMarkFailsAlone() {
+    String label = "x".repeat(1 << 20);
+    for (int table = 0; table < 17; table++) {
+      world.labels.put(world.create("large" + table, 100), List.of(label));
+    }
+    world.labels.put(world.create("huge", 100), Collections.nCopies(16, label));
+
+    List<Mark.ForTable> marks = settle();
+
+    assertThat(marks.stream().filter(Mark.Start.class::isInstance).count()).isEqualTo(17);
+    assertThat(marks.stream().filter(Mark.Refuse.class::isInstance))
+        .map(mark -> mark.placement().table().table())
+        .containsExactly("huge");
   }
 
   /** A Kafka that went back to before that would pass for new, and use the seqs again. */

@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.Session;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.Wire;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ import tools.jackson.core.JacksonException;
  * says that the event triggers no longer match the guard in its payload.
  */
 public final class Messages {
-  public static final int MAX_PAYLOAD_BYTES = 16 << 20;
+  public static final int MAX_PAYLOAD_BYTES = Session.MAX_MARK_BYTES;
 
   private static final int VERSION = 1;
   private static final int SIGNATURE_BYTES = 32;
