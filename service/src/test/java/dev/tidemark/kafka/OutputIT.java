@@ -11,12 +11,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
@@ -169,6 +171,22 @@ class OutputIT extends OnOneBroker {
     }
     assertThat(emitted(pipeline, lane, 1, 2)).as("stops at the hole").isEmpty();
     assertThat(emitted(pipeline, lane, 2, 2)).hasSize(1);
+  }
+
+  @Test
+  void norDoesTheMissingTopicOfAPlacementThatItsTableIsLeaving() {
+    Placement left = Samples.placement(name, "orders", 0);
+    pipeline.catalog().add(List.of(new Catalog.Route(7, left)));
+    Lane old = new Lane(Samples.capture(left, Format.JSON), 0);
+    Lane next =
+        new Lane(
+            Samples.capture(left.withTopic(name + ".root").withVersion(1, 100), Format.JSON), 0);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().change(old, insert(1, 10, image("1")), RecordFlags.LAST);
+      log.output().early(next, insert(101, 20, image("2")));
+      commit(pipeline, log, 20);
+    }
+    assertThat(emitted(pipeline, old, 1, 1)).hasSize(1);
   }
 
   @Test

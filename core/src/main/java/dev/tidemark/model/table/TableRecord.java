@@ -114,7 +114,8 @@ public record TableRecord(
               record.earlierAnd(record.placement),
               null,
               null,
-              List.of());
+              List.of(),
+              null);
     }
     return record.buried(placements.getLast());
   }

@@ -21,6 +21,7 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.output.encoding.OutputSplitter;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +43,10 @@ final class KafkaOutput implements Output {
   private final Consumer<Track> discard;
   private final Set<OutputSplitter> holding = new HashSet<>();
 
+  private final Map<Place, Writer> writers = new HashMap<>();
+
   /** Also read by the sender's thread, when a topic has gone missing. */
-  private final Map<Place, Writer> writers = new ConcurrentHashMap<>();
+  private final Map<Placement.Slot, Capture> captures = new ConcurrentHashMap<>();
 
   private final UnstoredChunks unstored = new UnstoredChunks();
 
@@ -123,6 +126,7 @@ final class KafkaOutput implements Output {
     if (lane.lastReport() != null) {
       // The table may have moved, and the writer of its new lane may be holding rows.
       Placement.Id ended = lane.capture().placement().id();
+      captures.remove(lane.capture().placement().slot(lane.index()));
       writers.computeIfPresent(
           new Place(lane),
           (_, writer) -> writer.lane().capture().placement().id().equals(ended) ? null : writer);
@@ -196,9 +200,9 @@ final class KafkaOutput implements Output {
     }
   }
 
-  /** The tables that have been written to. */
+  /** Of the lanes that have been written to, also those that their tables are leaving. */
   List<Capture> captures() {
-    return writers.values().stream().map(writer -> writer.lane().capture()).toList();
+    return List.copyOf(captures.values());
   }
 
   private static TopicPartition partition(Lane lane) {
@@ -239,6 +243,7 @@ final class KafkaOutput implements Output {
                     batch -> piece.accept(batch.about(headers))));
     Writer writer = new Writer(lane, headers, splitter, Codecs.early(capture.shape()));
     writers.put(new Place(lane), writer);
+    captures.put(capture.placement().slot(lane.index()), capture);
     return writer;
   }
 }
