@@ -49,6 +49,7 @@ final class Backups {
 
   static Runnable of(Broker.Topics shard) {
     ShardProgress report = shard.report;
+    var pausedTables = shard.pausedTables;
     byte[] state = shard.state;
     byte[] place = shard.place;
     byte[] offsets = shard.offsets;
@@ -61,6 +62,7 @@ final class Backups {
 
     return () -> {
       shard.report = report;
+      shard.pausedTables = pausedTables;
       shard.state = state;
       shard.place = place;
       shard.offsets = offsets;

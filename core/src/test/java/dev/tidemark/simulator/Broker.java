@@ -47,6 +47,7 @@ final class Broker {
     final Map<Destination, OutputPartition> output = new TreeMap<>();
     final Tears tears = new Tears();
     ShardProgress report;
+    List<TableName> pausedTables = List.of();
     int reportedShards;
     byte[] state;
     byte[] place;

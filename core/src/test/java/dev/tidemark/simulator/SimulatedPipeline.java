@@ -147,7 +147,7 @@ record SimulatedPipeline(Broker broker, Host host)
                 true,
                 lanes,
                 last.paused(),
-                last.pausedTables(),
+                topics(shard).pausedTables,
                 null,
                 last.gap(),
                 topics(shard).reportedShards));

@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import java.util.Objects;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
@@ -154,6 +155,7 @@ final class SimulatedSender {
     }
 
     private void show(ShardProgress progress) {
+      topics.pausedTables = Objects.requireNonNullElse(progress.pausedTables(), topics.pausedTables);
       if (host.name.startsWith(Operator.NAME)) {
         topics.report = progress;
         topics.lanes.clear();

@@ -67,7 +67,7 @@ public record MergerState(
 
   public MergerState pausing(List<TableName> tables) {
     return new MergerState(
-        epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove);
+        epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove, left);
   }
 
   /** Whether a mark has made or moved any of its lanes. */
