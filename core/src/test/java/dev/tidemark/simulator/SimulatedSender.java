@@ -1,6 +1,5 @@
 package dev.tidemark.simulator;
 
-import java.util.Objects;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -155,7 +155,8 @@ final class SimulatedSender {
     }
 
     private void show(ShardProgress progress) {
-      topics.pausedTables = Objects.requireNonNullElse(progress.pausedTables(), topics.pausedTables);
+      topics.pausedTables =
+          Objects.requireNonNullElse(progress.pausedTables(), topics.pausedTables);
       if (host.name.startsWith(Operator.NAME)) {
         topics.report = progress;
         topics.lanes.clear();

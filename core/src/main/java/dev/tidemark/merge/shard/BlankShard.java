@@ -1,6 +1,5 @@
 package dev.tidemark.merge.shard;
 
-import dev.tidemark.model.table.TableName;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.follow.journal.Catalog;
@@ -12,6 +11,7 @@ import dev.tidemark.merge.merger.LeftRows;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,8 @@ public final class BlankShard {
     JournalPosition at = new JournalPosition(offset, binding.epoch(), boot, Cursor.after(pos));
     MergerState state =
         MergerState.blank(binding.epoch(), last.paused(), debts, binding.history().seqBase())
-            .with(left).pausing(pausedTables(last));
+            .with(left)
+            .pausing(pausedTables(last));
     List<LaneProgress> lanes = new ArrayList<>();
     for (Lane lane : ended) {
       ShardProgress own = requireNonNull(lane.lastReport());
@@ -73,12 +74,7 @@ public final class BlankShard {
         lanes.add(LaneProgress.ofDoubt(debt.capture().placement(), debt.index()));
       }
     }
-    store(
-        log,
-        at,
-        state,
-        binding,
-        last.blank(binding.epoch(), pos == 0 ? 0 : last.pos(), lanes));
+    store(log, at, state, binding, last.blank(binding.epoch(), pos == 0 ? 0 : last.pos(), lanes));
   }
 
   /**

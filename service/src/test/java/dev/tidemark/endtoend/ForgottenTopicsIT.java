@@ -1,0 +1,65 @@
+package dev.tidemark.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.testing.BrokerBackup;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sinks may have read a debezium topic that a table began only after Kafka's backup. */
+class ForgottenTopicsIT {
+  @AutoClose private final Secrets secrets = new Secrets(1);
+  private final Rig rig = secrets.rig;
+  private final BrokerBackup backup = new BrokerBackup(rig);
+
+  @BeforeEach
+  void backUp() {
+    rig.set("output.format", "debezium");
+    rig.set("output.topic", "rig.{root}");
+    secrets.createCards("cards");
+    secrets.sql("CREATE TABLE root (LIKE cards) PARTITION BY LIST (holder)");
+    rig.startNodes();
+    secrets.awaitLive();
+    backup.take();
+    rig.startNodes();
+  }
+
+  @Test
+  void aTableThatHadMovedAsksAboutTheSinksOfItsNewTopic() {
+    secrets.sql("ALTER TABLE root ATTACH PARTITION cards FOR VALUES IN ('visible')");
+    secrets.awaitLive();
+
+    restore();
+
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.cards", "--emptied");
+  }
+
+  @Test
+  @KnownIssue(
+      "a table that is left out during new-epoch takes its topic for one that no sink has read")
+  void soDoesOneThatIsIncludedOnlyAfterTheNewEpoch() {
+    secrets.sql(
+        "CREATE TABLE late PARTITION OF root FOR VALUES IN ('visible')",
+        "INSERT INTO late VALUES ('visible')");
+    secrets.awaitLive();
+    rig.set("source.exclude", List.of("public.late"));
+
+    restore();
+    secrets.awaitLive();
+    rig.set("source.exclude", List.of());
+    rig.restartNodesInTurn();
+
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.late", "--emptied");
+  }
+
+  private void restore() {
+    backup.putBack();
+    Programs.await("it has halted", () -> rig.nodes().getLast().log().contains("new-epoch"));
+    rig.run("new-epoch", "--yes", "--kafka-restored").succeeded();
+  }
+}
