@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +36,9 @@ import java.util.stream.Stream;
  * values.
  */
 final class MovedRows implements AutoCloseable {
+  /** In a key's schema. Equal bytes under two scales are two values. */
+  private static final Pattern SCALE = Pattern.compile("\"scale\":\"-?\\d+\"");
+
   private final TopicHistory history;
   private final LatestByKey sightings;
   private final Map<Track, List<EarlierKey>> earlierKeys = new HashMap<>();
@@ -72,8 +77,9 @@ final class MovedRows implements AutoCloseable {
     }
     boolean isPresent = live.filter(lane -> record.lastSeq() >= lane.firstSeq()).isPresent();
     Slice seen = new Sighting(track.partition(), isPresent ? track.table() : "").text();
+    List<String> scales = SCALE.matcher(key.text()).results().map(MatchResult::group).toList();
     String owner = isLeaf ? "" : track.table();
-    sightings.expect(Slice.utf8(owner + DebeziumCodec.bareKey(key).text()), seen);
+    sightings.expect(Slice.utf8(owner + scales + DebeziumCodec.bareKey(key).text()), seen);
     List<EarlierKey> earlier = earlierKeys.computeIfAbsent(track, this::earlierKeys);
     if (live.isEmpty() || earlier.isEmpty()) {
       return;

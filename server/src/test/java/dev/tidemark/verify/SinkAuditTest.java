@@ -136,6 +136,14 @@ class SinkAuditTest {
     assertThat(((Finding.Exact) audit()).notes()).singleElement().asString().contains("by hand");
   }
 
+  @Test
+  void equalBytesUnderTwoScalesAreTwoKeys() {
+    write(table(OWN, "id numeric(10,0)", 1), 0, 1, "10", null);
+    copy(table(OWN, "id numeric(12,1)", 1), 1, 2, "1.0");
+
+    assertThat(flaws()).isEmpty();
+  }
+
   private Capture table(Placement placement, String definition, int keyColumns) {
     List<Column> columns =
         Stream.of(definition.split(", ", -1))

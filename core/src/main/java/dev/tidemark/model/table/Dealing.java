@@ -5,6 +5,7 @@ import dev.tidemark.model.row.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * How the keys of a debezium table were first dealt out to the partitions of its topic. Kafka has
@@ -25,14 +26,23 @@ public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
   }
 
   /**
-   * One column, by its latest name and id.
+   * One column, by its latest name, id and type.
    *
    * @param first the spelling in which it is hashed
    * @param verbatim whether a decimal's trailing zeros count
    */
-  public record Part(String name, int id, Spelling first, Spelling latest, boolean verbatim) {
+  public record Part(String name, int id, String type, Spelling first, boolean verbatim) {
     static Part of(Column column, Spelling first, boolean verbatim) {
-      return new Part(column.name(), column.id(), first, Spelling.of(column.type()), verbatim);
+      return new Part(column.name(), column.id(), column.type(), first, verbatim);
+    }
+
+    Spelling latest() {
+      return Spelling.of(type);
+    }
+
+    /** Empty for all but a decimal with a fixed one. */
+    String scale() {
+      return type.startsWith("numeric(") ? type.substring(type.indexOf(',') + 1) : "";
     }
   }
 
@@ -65,6 +75,22 @@ public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
     return found.stream().map(Part::id).distinct().count() == parts.size()
         ? Optional.of(fitted(shape, presentFile, found))
         : Optional.empty();
+  }
+
+  /** Whether one of its decimals has another scale in the dealing that has come of it. */
+  public boolean isRescaledIn(Dealing next) {
+    return IntStream.range(0, parts.size())
+        .mapToObj(index -> List.of(parts.get(index).scale(), next.parts.get(index).scale()))
+        .anyMatch(scales -> !scales.contains("") && !scales.getFirst().equals(scales.getLast()));
+  }
+
+  /** As another table can take it over, which has ids of its own. */
+  public Dealing byNames() {
+    List<Part> named =
+        parts.stream()
+            .map(part -> new Part(part.name(), 0, part.type(), part.first(), part.verbatim()))
+            .toList();
+    return new Dealing(0, 0, named, Fit.LATER);
   }
 
   public Dealing asOutgrown() {

@@ -12,10 +12,13 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,6 +33,7 @@ final class Dealings {
   private final List<PendingTable> tables;
   private final Map<Long, Long> files;
   private final Map<TableName, TableRecord> revised = new LinkedHashMap<>();
+  private final Map<String, Set<Dealing>> families = new HashMap<>();
 
   /** For one batch. Call it before the tables are described. */
   Dealings(Config config, Placements placements, Session session, List<PendingTable> tables) {
@@ -54,7 +58,7 @@ final class Dealings {
     return Optional.ofNullable(table.dealing())
         .filter(Dealing::outgrown)
         .map(dealing ->
-            "the Kafka partitions of %s go by (%s), which the key no longer has in that form, so a sink that goes by key could lose the rows that change partition; restore the key, or set another topic, and have its consumers read that from empty state"
+            "the Kafka partitions of %s went by (%s), which does not suit its present key, so a sink that goes by key could lose the rows that change partition; restore the key, or set another topic that it has not had, and have its consumers read that from empty state"
                 .formatted(table.placement().topic(), String.join(", ", dealing.names())));
   }
 
@@ -88,31 +92,53 @@ final class Dealings {
         .toList();
   }
 
+  /** Leaves that had keys of their own may have dealt them out in several ways, which is none. */
   private Dealing choose(PendingTable table, Shape shape) {
     long file = fileOf(table, files);
-    return earlier(table.record(), shape)
-        .flatMap(dealing -> dealing.in(shape, file).stream())
-        .findFirst()
-        .or(() ->
-            earlier(table.record(), shape)
-                .findFirst()
-                .filter(_ -> mayHaveRecords(table))
-                .map(Dealing::asOutgrown))
-        .orElseGet(() -> Dealing.of(shape, file, table.placement()));
+    Dealing own = table.record().dealing();
+    Set<Dealing> siblings = siblings(table.placement(), shape);
+    List<Dealing> earlier = Stream.concat(Stream.ofNullable(own), siblings.stream()).toList();
+    List<Dealing> fitting =
+        earlier.stream()
+            .flatMap(
+                last -> last.in(shape, file).filter(next -> !confusesKeys(last, next)).stream())
+            .distinct()
+            .toList();
+    boolean movesOwnRows =
+        own != null
+            && own.relation() == shape.relation()
+            && own.in(shape, file).isEmpty()
+            && fitting.stream().noneMatch(next -> next.names().equals(own.names()));
+    if (fitting.size() == 1 && !movesOwnRows) {
+      siblings.add(fitting.getFirst().byNames());
+      return fitting.getFirst();
+    }
+    return earlier.isEmpty() || !mayHaveRecords(table)
+        ? Dealing.of(shape, file, table.placement())
+        : earlier.getFirst().asOutgrown();
   }
 
-  /** Its own, and then those of the leaves from which a key can pass to it. */
-  private Stream<Dealing> earlier(TableRecord table, Shape shape) {
-    Placement own = table.placement();
+  /** With no schema a key lacks its decimal's scale, so 10 and 1.0 are one Kafka key. */
+  private boolean confusesKeys(Dealing last, Dealing next) {
+    return !config.output().debeziumSchemas()
+        && !config.output().decimalStrings()
+        && last.isRescaledIn(next);
+  }
+
+  /** Those of the leaves from which a key can pass to this table. */
+  private Set<Dealing> siblings(Placement table, Shape shape) {
     Attachment attachment = shape.attachment();
-    Stream<TableRecord> siblings =
-        own.family() && attachment != null && attachment.keyed()
-            ? Stream.concat(revised.values().stream(), placements.records().stream())
-                .filter(other ->
-                    other.placement().family() && other.placement().topic().equals(own.topic()))
-            : Stream.empty();
-    return Stream.concat(Stream.of(table), siblings)
-        .flatMap(record -> Stream.ofNullable(record.dealing()));
+    if (!table.family() || attachment == null || !attachment.keyed()) {
+      return new LinkedHashSet<>();
+    }
+    return families.computeIfAbsent(
+        table.topic(),
+        topic ->
+            placements.records().stream()
+                .filter(leaf -> leaf.placement().family() && leaf.placement().topic().equals(topic))
+                .flatMap(leaf -> Stream.ofNullable(leaf.dealing()))
+                .map(Dealing::byNames)
+                .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
   /** By relation. */

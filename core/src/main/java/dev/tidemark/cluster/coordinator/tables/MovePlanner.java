@@ -58,6 +58,21 @@ record MovePlanner(
         : Optional.empty();
   }
 
+  /**
+   * Whether the config alone sends it to a topic that it has left. Such moves delete no rows, so
+   * its old ones may still be there.
+   */
+  boolean isSentBack(TableRecord record, Listing table, Placement next) {
+    return isSentByConfig(record, table)
+        && !next.topic().equals(record.placement().topic())
+        && record.earlier().stream().anyMatch(old -> old.topic().equals(next.topic()));
+  }
+
+  private boolean isSentByConfig(TableRecord record, Listing table) {
+    return table.parents().equals(record.parents())
+        && config.topics().conflict(record.placement(), table.parents()).isPresent();
+  }
+
   /** The reports must have caught up with the list. */
   TableRecord moved(TableRecord record, Listing table, Placement destination, long leastSeq) {
     List<LaneProgress> lanes = progress.lanes(record.placement());
@@ -105,8 +120,7 @@ record MovePlanner(
   private Leaving leaving(
       TableRecord record, Listing table, Placement destination, List<LaneProgress> lanes) {
     Placement placed = record.placement();
-    if (table.parents().equals(record.parents())
-        && config.topics().conflict(placed, table.parents()).isPresent()) {
+    if (isSentByConfig(record, table)) {
       return Leaving.ABANDON;
     }
     Admission admission = record.admission();

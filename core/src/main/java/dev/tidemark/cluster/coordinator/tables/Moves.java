@@ -79,7 +79,8 @@ final class Moves {
       Optional<Placement> to =
           planner
               .destination(record, table, departures.isExposed(table.name()))
-              .or(() -> widening.destination(record, table));
+              .or(() -> widening.destination(record, table))
+              .filter(next -> !planner.isSentBack(record, table, next));
       if (to.isEmpty()) {
         revised.add(MovePlanner.updated(record, table));
         continue;

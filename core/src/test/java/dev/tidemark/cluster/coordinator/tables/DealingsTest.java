@@ -30,6 +30,7 @@ class DealingsTest {
 
   private final FakeWorld world = new FakeWorld();
   private TableReconciler reconciler = coordinator("");
+  private boolean keyedRoot = true;
   private long nowMillis;
 
   /** In a row, # stands for each of many numbers. */
@@ -108,7 +109,12 @@ class DealingsTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {WIDE + "|" + NARROW, NARROW + "| 2 code text", "1 sum money | 1 sum numeric"})
+      value = {
+        WIDE + "|" + NARROW,
+        NARROW + "| 2 code text",
+        "1 sum money | 1 sum numeric",
+        "1 id numeric(10,0) | 1 id numeric(12,1)"
+      })
   void aKeyThatWouldMoveThemStopsTheTableUntilItIsRestored(String key, String nextKey) {
     define(key);
 
@@ -116,6 +122,25 @@ class DealingsTest {
         .isInstanceOfSatisfying(
             Mark.Refuse.class, mark -> assertThat(mark.reason()).contains("another topic"));
     assertThat(define(key)).isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void aTopicThatItHasLeftWillNotDo() {
+    define(WIDE);
+    TableRecord first = world.tables().get(TABLE);
+    TableRecord moved =
+        first
+            .movedTo(first.placement().withTopic("next.t"), TableRecord.Leaving.ABANDON, 0)
+            .arrived();
+    world.write(List.of(moved.withVersion(first.version() + 1)));
+    world.lanes.clear();
+    reconciler = coordinator("tables.'public.*'.topic = 'next.{table}'");
+    define(WIDE);
+    define(NARROW);
+    reconciler = coordinator("");
+    settle();
+
+    assertThat(world.tables().get(TABLE).placement().topic()).isEqualTo("next.t");
   }
 
   @Test
@@ -128,6 +153,23 @@ class DealingsTest {
     TableRecord moved = world.tables().get(TABLE);
     assertThat(moved.placement().topic()).isEqualTo("next.t");
     assertThat(Dealings.objection(moved)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'1 id integer, 2 depot integer', 2", "3 code text, 1"})
+  void leavesThatHaveDealtOtherwiseStopOnceTheirRootHasAKey(String ownKey, int columns) {
+    reconciler = coordinator("output.topic = 'n.{root}'");
+    keyedRoot = false;
+    define(leaf("one", 7), NARROW, 1);
+    define(leaf("two", 8), ownKey, columns);
+    keyedRoot = true;
+    // As after the move with which each leaves and joins again.
+    world.write(
+        world.tables().values().stream()
+            .map(leaf -> leaf.with((TableRecord.Admission) null).withVersion(leaf.version() + 1))
+            .toList());
+
+    assertThat(define(leaf("two", 8), WIDE, 2)).isInstanceOf(Mark.Refuse.class);
   }
 
   @Test
@@ -143,14 +185,14 @@ class DealingsTest {
     world.write(List.of(record.withDealing(null).withVersion(record.version() + 1)));
   }
 
-  private static Listing leaf(String name, long relation) {
-    Attachment attached = new Attachment(100, name, false, true);
+  private Listing leaf(String name, long relation) {
+    Attachment attached = new Attachment(100, name, false, keyedRoot);
     return new Listing(
         new TableName("public", name), relation, 1, 1, 0, false, List.of(TABLE), attached);
   }
 
   private Mark define(String key) {
-    return define(new Listing(TABLE, 7, 1, 1, 0), key, key.split(",", -1).length);
+    return define(new Listing(TABLE, 7, 1, 1, 0), key, key.split(", ", -1).length);
   }
 
   /** Gives the table this definition, and returns the mark that follows. */
