@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -163,6 +164,78 @@ class ArrivalsIT {
     assertThat(arrivals(0)).isEqualTo("t UNLOGGED");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE hidden.whole ATTACH PARTITION shown.mid DEFAULT",
+        "ALTER TABLE shown.mid RENAME TO tmp_mid",
+        "DROP SCHEMA hidden CASCADE; ALTER SCHEMA shown RENAME TO hidden"
+      })
+  void andIsNoLongerLoggedOnceOneIs(String ddl) {
+    run(BY_DEFAULT, "CREATE SCHEMA hidden CREATE TABLE whole (n int) PARTITION BY LIST (n)");
+    run("CREATE SCHEMA shown CREATE TABLE mid (n int) PARTITION BY LIST (n)");
+    run("CREATE TABLE t PARTITION OF shown.mid DEFAULT", "INSERT INTO t VALUES (1)");
+
+    run("BEGIN", ddl, "INSERT INTO t VALUES (2)", "COMMIT");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "{1}, committed first: {2}")
+  @CsvSource({
+    "hidden, ALTER SCHEMA hidden RENAME TO s,  true,  1",
+    "hidden, ALTER SCHEMA hidden RENAME TO s,  false, 1",
+    "former, ALTER SCHEMA former RENAME TO s,  true,  1",
+    "former, ALTER SCHEMA former RENAME TO s,  false, 1",
+    "s,      REVOKE USAGE ON SCHEMA s FROM @,  true,  0",
+    "s,      REVOKE USAGE ON SCHEMA s FROM @,  false, 0"
+  })
+  void aNewTablesSchemaCountsAsItStandsAfterBothCommits(
+      String schema, String ddl, boolean first, int changes) {
+    run(BY_DEFAULT, "CREATE SCHEMA " + schema, "GRANT USAGE ON SCHEMA " + schema + " TO @");
+    TestDatabase.Client maker = another().execute("BEGIN", "CREATE TABLE " + schema + ".t (n int)");
+
+    run("BEGIN", ddl, first ? "COMMIT AND CHAIN" : "SELECT 1");
+    maker.execute("COMMIT");
+    run("COMMIT", "INSERT INTO s.t VALUES (1)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(changes);
+    assertThat(log.arrivals().getLast().shape().name()).hasToString("s.t");
+  }
+
+  @Test
+  @KnownIssue(
+      "a transaction whose deferred triggers have fired misses a later change of its schema")
+  void alsoIfItsTransactionHasMadeItsConstraintsImmediate() {
+    run(BY_DEFAULT, "CREATE SCHEMA s", "GRANT USAGE ON SCHEMA s TO @");
+    TestDatabase.Client maker =
+        another().execute("BEGIN", "CREATE TABLE s.t (n int)", "SET CONSTRAINTS ALL IMMEDIATE");
+
+    run("REVOKE USAGE ON SCHEMA s FROM @");
+    maker.execute("COMMIT", "INSERT INTO s.t VALUES (1)");
+
+    assertThat(log.events(session)).noneMatch(Changed.class::isInstance);
+  }
+
+  @Test
+  void aTableThatMovesToASchemaWhichIsOpenedBeforeTheCommitLosesNoChange() {
+    run(BY_DEFAULT, "CREATE TABLE t (n int)", "CREATE SCHEMA s");
+
+    run("BEGIN", "ALTER TABLE t SET SCHEMA s", "INSERT INTO s.t VALUES (1)");
+    run("GRANT USAGE ON SCHEMA s TO @", "COMMIT", "INSERT INTO s.t VALUES (2)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(2);
+  }
+
+  @Test
+  @KnownIssue("EXPLAIN ANALYZE makes a table without firing an event trigger")
+  void aTableThatExplainMakesIsAnnounced() {
+    run(BY_DEFAULT, "EXPLAIN ANALYZE CREATE TABLE t AS SELECT 1 AS n");
+    run("INSERT INTO t VALUES (2)", "DROP TABLE t");
+
+    assertThat(log.events(session)).isNotEmpty();
+  }
+
   @Test
   void aTableArrivesWithItsExtension() {
     run(BY_DEFAULT, "CREATE SCHEMA hidden CREATE TABLE t (n int)");
@@ -292,6 +365,7 @@ class ArrivalsIT {
   @ValueSource(
       strings = {
         "REVOKE SELECT ON t FROM @",
+        "COMMIT AND CHAIN; CREATE SCHEMA shut; ALTER TABLE t SET SCHEMA shut; SET search_path = shut",
         "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
         "ALTER TABLE t REPLICA IDENTITY DEFAULT",
         "ALTER TABLE t SET UNLOGGED"

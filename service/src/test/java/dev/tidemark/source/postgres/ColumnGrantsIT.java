@@ -426,11 +426,19 @@ class ColumnGrantsIT {
   }
 
   @Test
-  @KnownIssue("Tidemark's own table cannot be altered while its trigger waits for the commit")
   void soDoesOneFromTidemarksRole() {
     assertThatCode(() ->
             database.execute(
                 "REVOKE ALL ON t FROM %s; %s".formatted(administrator.role(), ALTER_EVERY_TABLE)))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue("Tidemark's own table cannot be truncated while its trigger waits for the commit")
+  void aNewTableLetsALoopTruncateEveryTable() {
+    String loop = "CREATE TABLE other (); TRUNCATE @name@.tidemark_scratch_types";
+
+    assertThatCode(() -> database.execute(Names.of(database.name).sql(loop)))
         .doesNotThrowAnyException();
   }
 

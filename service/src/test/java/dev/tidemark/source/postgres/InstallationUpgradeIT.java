@@ -25,6 +25,7 @@ import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The objects of earlier releases are brought up to date, and the log stays readable. */
@@ -67,6 +68,31 @@ class InstallationUpgradeIT {
     try (LogTail tail = administrator.source().tail("relay")) {
       assertThat(tail.confirmedAtLeast()).isEqualTo(confirmed);
       assertThat(tail.confirmedBefore()).as("it does not vouch for the source").isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.4.0, false", "0.6.0, false", "0.6.0, true"})
+  void triggersThatAreLeftToASuperuserCostNoGap(String release, boolean tampered)
+      throws IOException {
+    run(
+        "CREATE ROLE @name@_admin SUPERUSER",
+        "ALTER DATABASE " + database.name + " OWNER TO @name@_admin");
+    run("SET ROLE @name@_admin");
+    long start = install(release, administrator.role());
+    run("RESET ROLE", "ALTER ROLE @name@_admin NOSUPERUSER");
+    String script =
+        names.sql("SET ROLE @name@_admin;") + administrator.source().admin().setUpScript();
+
+    administrator.run(script);
+    String warnings = administrator.run(script);
+    if (tampered) {
+      run("ALTER EVENT TRIGGER @name@_end DISABLE", "ALTER EVENT TRIGGER @name@_end ENABLE ALWAYS");
+    }
+    administrator.run(warnings.replaceAll(".* have a superuser run it:", ""));
+
+    try (LogTail tail = administrator.source().tail("relay")) {
+      assertThat(tail.start() > start).isEqualTo(tampered);
     }
   }
 

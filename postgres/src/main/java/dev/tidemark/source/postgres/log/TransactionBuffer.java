@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,9 @@ final class TransactionBuffer implements AutoCloseable {
 
   /** The tables whose changes in this transaction may hold a column that has no grant. */
   private Map<Long, LogGates.Refusal> ungranted = Map.of();
+
+  /** The tables that this transaction leaves in a schema which Tidemark's role may not use. */
+  private final Set<Long> shutOut = new HashSet<>();
 
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
@@ -101,6 +105,10 @@ final class TransactionBuffer implements AutoCloseable {
       if (change.isDrop()) {
         dropped.add(change.relation());
       }
+      Definition now = change.definition();
+      if (now != null) {
+        var _ = now.closed() ? shutOut.add(change.relation()) : shutOut.remove(change.relation());
+      }
     }
     if (delivered) {
       add(ALTERATION, 0, 0, json, null);
@@ -132,7 +140,7 @@ final class TransactionBuffer implements AutoCloseable {
 
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
   boolean deliver(LogListener listener, long pos, long txid, long commitMicros) {
-    ungranted = gates.commit();
+    ungranted = shutOut.isEmpty() ? gates.commit() : new TreeMap<>(gates.commit());
     ungranted.forEach((relation, why) -> {
       if (why.lasts() && !dropped.contains(relation)) {
         addRefusal(relation.intValue(), why.name(), why.reason());
@@ -145,6 +153,7 @@ final class TransactionBuffer implements AutoCloseable {
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);
     events.setLength(0);
+    shutOut.clear();
 
     if (begun) {
       listener.commit();
@@ -214,6 +223,15 @@ final class TransactionBuffer implements AutoCloseable {
           for (DdlChange alteration : TriggerMessage.parse(requireNonNull(first)).alterations()) {
 
             alteration.deliver(listener, passages.remove(), options);
+            Definition now = alteration.definition();
+            if (now != null && now.closed() && shutOut.contains(alteration.relation())) {
+              // Its changes up to here are owed, and those that follow are not the role's to read.
+              String reason =
+                  now.name()
+                      + " is in a schema that Tidemark's role may not use; grant it USAGE on that";
+              ungranted.putIfAbsent(
+                  alteration.relation(), new LogGates.Refusal(now.name(), reason, true));
+            }
           }
         }
         default -> {

@@ -53,6 +53,7 @@ final class InstallationScript {
           "partitions.sql",
           "changes.sql",
           "moves.sql",
+          "schemas.sql",
           "arrivals.sql",
           "unlogged.sql",
           "gates.sql",
@@ -75,7 +76,7 @@ final class InstallationScript {
 
       @parts@
       SELECT @name@.prepare_receipts();
-      SELECT @name@.accept_guard(@name@.guard()) WHERE current_setting('@name@.guarded') = 'yes';
+      SELECT @name@.accept_guard(hash) FROM @name@.guarded_parts() WHERE current_setting('@name@.guarded') = 'yes';
       COMMIT;
 
       -- If that has failed and the client goes on, the calls below could reach another user's functions.

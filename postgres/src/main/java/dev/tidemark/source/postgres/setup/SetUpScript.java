@@ -139,6 +139,7 @@ public final class SetUpScript {
         """);
     add("SET lock_timeout = '500ms';", "SET lock_timeout = '500ms';");
     steps.add(names.sql("SET @name@.busy = '';"));
+    steps.add(names.sql("SET @name@.reader = ") + Names.literal(inventory.role()) + ";");
     for (InventoriedTable table : inventory.unprepared()) {
       String name = Names.quote(table.name());
       List<String> arguments =

@@ -125,14 +125,21 @@ CREATE OR REPLACE FUNCTION @name@.note(cause text, ids oid[]) RETURNS text LANGU
   FROM concat('@name@.', cause) setting
 $$;
 
--- Empties the notes. Any user can write a setting, so this passes over what is no id.
+-- Any user can write a setting, so this passes over what is no id.
+CREATE OR REPLACE FUNCTION @name@.notes(cause text) RETURNS oid[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT least(note::bigint, 4294967295)::oid FROM string_to_table(current_setting('@name@.' || cause, true), ' ') note
+    WHERE length(note) BETWEEN 1 AND 10 AND ltrim(note, '0123456789') = '');
+END $$;
+
+-- Empties them too.
 CREATE OR REPLACE FUNCTION @name@.take_notes(cause text) RETURNS oid[] LANGUAGE plpgsql AS $$
 DECLARE
-  notes CONSTANT text := current_setting('@name@.' || cause, true);
+  notes CONSTANT oid[] := @name@.notes(cause);
 BEGIN
   PERFORM set_config('@name@.' || cause, '', true);
-  RETURN ARRAY(SELECT least(note::bigint, 4294967295)::oid FROM string_to_table(notes, ' ') note
-               WHERE length(note) BETWEEN 1 AND 10 AND ltrim(note, '0123456789') = '');
+  RETURN notes;
 END $$;
 
 -- Each table that was noted or moved, or that one of these objects is part of, and why it is announced.

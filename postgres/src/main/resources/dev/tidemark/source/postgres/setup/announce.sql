@@ -116,7 +116,8 @@ BEGIN
     PERFORM pg_logical_emit_message(true, '@name@', ''::text);
   END IF;
   IF cause <> 'GRANTS' AND (cause NOT IN ('CREATED', 'ATTACHED', 'RENAMED') OR message::json #>> '{definition, published}' = 'true')
-     AND message::jsonb #> '{definition, attributes}' @> '[{"ungranted": true}]' THEN
+     AND message::jsonb -> 'definition' @> ANY (
+       ARRAY['{"attributes": [{"ungranted": true}]}', '{"closed": true, "published": true}']::jsonb[]) THEN
     PERFORM @name@.note_grants(relations);
   END IF;
 END $$;

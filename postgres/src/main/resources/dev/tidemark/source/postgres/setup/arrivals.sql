@@ -199,12 +199,16 @@ BEGIN
   END IF;
   IF namespaces IS NOT NULL THEN
     renamed := renamed || @name@.latest('@name@.tables_in(%L, %L)', 'pg_namespace', namespaces::text)::oid[];
+    PERFORM @name@.note('named', renamed), @name@.watch_schema(id, NULL) FROM unnest(namespaces) id;
+  ELSIF created || renamed <> '{}' THEN
+    PERFORM @name@.latest('@name@.watch_schemas_of(%L)', (created || renamed)::text);
   END IF;
   IF moved <> '{}' THEN
     attached := @name@.latest('@name@.unpublished(%L, %L)', moved::text, altered::text);
   END IF;
   -- A partition is selected only while no table above it is excluded.
   IF moved || renamed <> '{}' THEN
+    PERFORM @name@.latest('@name@.withdraw_partitions(%L)', (moved || renamed)::text);
     freed := ARRAY(
       SELECT unnest(@name@.latest('@name@.unpublished(@name@.family(%L) || %L::oid[], NULL)',
                                   renamed::text, moved::text)::oid[])
@@ -248,7 +252,9 @@ BEGIN
     BEGIN
       PERFORM @name@.follow_arrivals(created, altered, namespaces, extensions);
       PERFORM @name@.adopt_granted() WHERE granted;
-    EXCEPTION WHEN OTHERS THEN
+    EXCEPTION WHEN object_in_use THEN
+      RAISE;
+    WHEN OTHERS THEN
       PERFORM @name@.announce_group('{0}', 'UNKNOWN')
       WHERE coalesce(created, altered, namespaces, extensions) IS NOT NULL;
       -- A warning quotes the command, so with a bad character it could not be sent either.

@@ -4,6 +4,14 @@
 CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_types (catalog oid, id oid)
 WITH (vacuum_truncate = false);
 
+-- Those that this transaction may have closed to the role.
+CREATE OR REPLACE FUNCTION @name@.closed_schemas(reader oid) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT oid FROM pg_namespace
+               WHERE oid > 0 AND @name@.mine(xmin) AND NOT has_schema_privilege(reader, oid, 'USAGE'));
+END $$;
+
 -- The published tables whose grants this transaction may have narrowed. REVOKE does not say.
 CREATE OR REPLACE FUNCTION @name@.narrowed() RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
@@ -14,9 +22,7 @@ DECLARE
     SELECT prrelid FROM pg_publication_rel
     WHERE prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])
       AND NOT has_table_privilege(reader, prrelid, 'SELECT'));
-  closed CONSTANT oid[] := ARRAY(
-    SELECT oid FROM pg_namespace
-    WHERE oid > 0 AND @name@.mine(xmin) AND NOT has_schema_privilege(reader, oid, 'USAGE'));
+  closed CONSTANT oid[] := @name@.closed_schemas(reader);
 BEGIN
   RETURN @name@.touched(partial)
     || ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (partial) AND @name@.mine(xmin))
@@ -26,11 +32,14 @@ BEGIN
 END $$;
 
 -- For the tables of a type, a schema or an extension. With no catalog, for the grants.
+-- With pg_class, for the new tables of a schema.
 -- RESET ALL empties the notes, so they may spare a second look, but never the first.
 CREATE OR REPLACE FUNCTION @name@.announce_deferred(catalog oid, id oid) RETURNS void
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF catalog <> 0 THEN
+  IF catalog = 'pg_class'::regclass THEN
+    PERFORM @name@.follow_schema(id);
+  ELSIF catalog <> 0 THEN
     PERFORM @name@.announce(@name@.followed(@name@.dependants(catalog, ARRAY[id], NULL)), 'DEFINITION');
   ELSE
     IF @name@.take_notes('judged') = '{}' THEN
@@ -63,6 +72,15 @@ EXCEPTION WHEN insufficient_privilege THEN
   PERFORM @name@.latest('@name@.announce_deferred(%s, %s)', catalog::text, id::text);
 END $$;
 
+-- A table cannot be altered while its trigger waits, so a loop over all tables has it fire now.
+CREATE OR REPLACE FUNCTION @name@.fire_before(command text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF strpos(command, 'tidemark_scratch_types') > 0
+     AND EXISTS (SELECT FROM pg_trigger WHERE tgfoid = '@name@.on_commit'::regproc) THEN
+    SET CONSTRAINTS @name@.on_commit IMMEDIATE;
+  END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION @name@.note_grants(ungranted oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.note('ungranted', ungranted);
@@ -70,7 +88,7 @@ BEGIN
   PERFORM @name@.announce_at_commit(0, 0);
 END $$;
 
--- While a trigger waits for the commit, its table cannot be altered, so none waits in vain. Once one
+-- While a trigger waits for the commit, its table cannot be truncated, so none waits in vain. Once one
 -- does, there is no need to look at every table again.
 CREATE OR REPLACE FUNCTION @name@.follow_revoke() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -16,7 +16,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.odd_money() RETURNS boolean
 LANGUAGE sql STABLE SET lc_monetary = 'C' AS $$ SELECT @odd_money@ $$;
 
--- Whether the role may not use the table's schema. A table that this transaction has put there does
+-- Whether the role may not use the table's schema. A table that this transaction has moved there does
 -- not count, as the changes that it had under its former name are owed.
 CREATE OR REPLACE FUNCTION @name@.shut_out(reader oid, relation oid, namespace oid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
@@ -24,7 +24,7 @@ BEGIN
   IF has_schema_privilege(reader, namespace, 'USAGE') IS NOT FALSE THEN
     RETURN false;
   END IF;
-  RETURN NOT EXISTS (
+  RETURN @name@.created_here(relation) OR NOT EXISTS (
     SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = relation
       AND refclassid = 'pg_namespace'::regclass AND @name@.mine(xmin));
 END $$;

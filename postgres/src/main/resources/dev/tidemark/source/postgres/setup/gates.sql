@@ -1,24 +1,42 @@
--- Logs edits of gates, each followed by its table's definition. The lock keeps out all DDL on
--- columns, and waits for nobody. A table that is locked is left out, and its edit is sent again.
-CREATE OR REPLACE FUNCTION @name@.edit_gates(edits jsonb) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' AS $$
+-- Those of these tables that the caller has now locked, which keeps out all DDL on their columns.
+-- It waits for nobody. LOCK needs a grant on the whole table, and a subquery that is not run needs none.
+CREATE OR REPLACE FUNCTION @name@.lock_tables(relations oid[]) RETURNS SETOF oid
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' SET row_security = on AS $$
 DECLARE
   relation oid;
   qualified text;
-  locked oid[] := '{}';
 BEGIN
-  FOR relation IN SELECT (edit ->> 'relation')::oid FROM jsonb_array_elements(edits) edit LOOP
+  FOREACH relation IN ARRAY relations LOOP
     BEGIN
       qualified := relation::regclass::text;
-      EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', qualified);
+      EXECUTE format(CASE WHEN has_table_privilege(relation, 'SELECT')
+                          THEN 'LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT'
+                          ELSE 'WITH unread AS (SELECT FROM ONLY %s) SELECT' END, qualified);
       IF to_regclass(qualified) = relation THEN
-        locked := locked || relation;
+        RETURN NEXT relation;
       END IF;
     EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name OR syntax_error
                 OR insufficient_privilege THEN
       NULL;
     END;
   END LOOP;
+END $$;
+
+-- Logs edits of gates, each followed by its table's definition. A table that cannot be locked is left
+-- out, and its edit is sent again. Either Tidemark's role or the administrator may be shut out of a
+-- schema, so each locks what it can.
+CREATE OR REPLACE FUNCTION @name@.edit_gates(edits jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  relations CONSTANT oid[] := ARRAY(SELECT (edit ->> 'relation')::oid FROM jsonb_array_elements(edits) edit);
+BEGIN
+  PERFORM @name@.log_edits(edits, relations, ARRAY(SELECT @name@.lock_tables(relations)));
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.log_edits(edits jsonb, relations oid[], locked oid[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' AS $$
+BEGIN
+  locked := locked || ARRAY(SELECT @name@.lock_tables(ARRAY(SELECT unnest(relations) EXCEPT SELECT unnest(locked))));
   IF locked <> '{}' THEN
     PERFORM @name@.emit('E', convert_to(edits::text, 'UTF8'));
     PERFORM @name@.announce(locked, 'GATE');

@@ -75,7 +75,9 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
 SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   qualified CONSTANT text := format('%I.%I', schema_name, table_name);
-  reader CONSTANT regrole := @name@.capture_role();
+  -- The script names its role, as a running node of a former one may write that down again.
+  reader CONSTANT regrole :=
+    coalesce(to_regrole(quote_ident(nullif(current_setting('@name@.reader', true), '')))::oid, @name@.capture_role());
   target pg_class;
   oversized boolean;
 BEGIN

@@ -1,4 +1,4 @@
--- A new partition is given the grant that its table or its siblings have.
+-- A new partition is given the grant that its table or its siblings have, and is left out with its table.
 
 CREATE OR REPLACE FUNCTION @name@.may_read(reader oid, relation oid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
@@ -86,4 +86,24 @@ BEGIN
       WHERE oid = '@name@.tidemark_state'::regclass AND grantee NOT IN (relowner, reader, 0)
       INTERSECT
       SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = '@name@.note_capture_role'::regproc) others);
+END $$;
+
+-- Unpublishes the leaves below these tables that now have an excluded table above them. If that fails,
+-- the command must not commit.
+CREATE OR REPLACE FUNCTION @name@.withdraw_partitions(relations oid[]) RETURNS void
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  leaves CONSTANT oid[] :=
+    ARRAY(SELECT id FROM unnest(@name@.followed(@name@.family(relations))) id WHERE @name@.held_back(id));
+BEGIN
+  IF leaves <> '{}' THEN
+    BEGIN
+      PERFORM @name@.oust_autovacuum(id::regclass::text) FROM unnest(leaves) id;
+      PERFORM @name@.unpublish_all(leaves);
+    EXCEPTION WHEN OTHERS THEN
+      RAISE object_in_use USING HINT = 'Try again.', MESSAGE = format(
+        'Tidemark must take %s out of its publication, as it is now part of an excluded table, but that gave an error: %s',
+        leaves[1]::regclass, SQLERRM);
+    END;
+  END IF;
 END $$;

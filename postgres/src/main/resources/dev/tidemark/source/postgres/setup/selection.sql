@@ -59,14 +59,19 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.listed(relation oid, list text) RETURNS boolean
 LANGUAGE sql STABLE AS $$ SELECT @name@.closest(relation, list) IS NOT NULL $$;
 
--- Whether the patterns select a table. Nodes trust what is published, so this must hold back
--- what they would: a part of an excluded table, unless it is included more closely than that table.
+-- Whether it is included, yet is a part of an excluded table, and is included no more closely than that.
+CREATE OR REPLACE FUNCTION @name@.held_back(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_partition_ancestors(relation) WHERE relid <> relation AND @name@.listed(relid, 'exclude')
+      AND @name@.closest(relid, 'include') = @name@.closest(relation, 'include'));
+END $$;
+
+-- Whether the patterns select a table. Nodes trust what is published, so this must hold back what they would.
 CREATE OR REPLACE FUNCTION @name@.selected(relation oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  inclusion CONSTANT text := @name@.closest(relation, 'include');
 BEGIN
-  RETURN inclusion IS NOT NULL AND NOT @name@.listed(relation, 'exclude') AND NOT EXISTS (
-    SELECT FROM pg_partition_ancestors(relation)
-    WHERE @name@.listed(relid, 'exclude') AND @name@.closest(relid, 'include') = inclusion);
+  RETURN @name@.listed(relation, 'include') AND NOT @name@.listed(relation, 'exclude')
+    AND NOT @name@.held_back(relation);
 END $$;

@@ -42,7 +42,10 @@ BEGIN
     accepted := @name@.accepted_guard();
   END IF;
   PERFORM set_config('@name@.guarded', '', true);
-  IF accepted IS NOT NULL AND to_regprocedure('@name@.guard()') IS NOT NULL THEN
+  IF accepted IS NOT NULL AND to_regproc('@name@.guarded_parts') IS NOT NULL THEN
+    -- An earlier run may have left some triggers to a superuser.
+    PERFORM set_config('@name@.guarded', 'yes', true) FROM @name@.guarded_parts() WHERE hash = accepted;
+  ELSIF accepted IS NOT NULL AND to_regprocedure('@name@.guard()') IS NOT NULL THEN
     PERFORM set_config('@name@.guarded', 'yes', true) WHERE accepted = @name@.guard()
       -- The guards of earlier releases leave some out.
       AND NOT EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
@@ -132,13 +135,15 @@ RETURNS TABLE (name text, event text, tags text, handler text) LANGUAGE sql IMMU
   ('@name@_path', 'ddl_command_start', 'ALTER TABLE', 'note_path'),
   ('@name@_unlogged', 'ddl_command_start', 'ALTER TABLE', 'make_way') $$;
 
--- A positive number that changes whenever an event trigger or a publication is touched; null while
--- one is out of order.
-CREATE OR REPLACE FUNCTION @name@.guard() RETURNS text
+-- A positive number that changes whenever an event trigger or a publication is touched, and whether
+-- all of them are in order.
+CREATE OR REPLACE FUNCTION @name@.guarded_parts(OUT hash text, OUT whole boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN (SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid), 0)
-                 & x'7fffffffffffffff'::bigint | 1 FROM (
+  SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid), 0)
+      & x'7fffffffffffffff'::bigint | 1,
+    count(*) = (SELECT count(*) FROM @name@.event_triggers()) + 1 + @spares@
+  INTO hash, whole FROM (
     SELECT oid, xmin FROM pg_event_trigger
     WHERE evtname IN (SELECT name FROM @name@.event_triggers()) AND evtenabled = 'A'
     UNION ALL
@@ -147,7 +152,14 @@ BEGIN
       SELECT oid, xmin FROM pg_publication
       WHERE pubname = ANY ('{@publications@}')
         AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubgencols = 's') ours) parts
-    HAVING count(*) = (SELECT count(*) FROM @name@.event_triggers()) + 1 + @spares@ AND @name@.has_secret());
+  HAVING @name@.has_secret();
+END $$;
+
+-- Null while one is out of order.
+CREATE OR REPLACE FUNCTION @name@.guard() RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT hash FROM @name@.guarded_parts() WHERE whole);
 END $$;
 
 -- What guard() gave when the slot was made. It is no secret, so a comment can hold it.

@@ -179,12 +179,12 @@ BEGIN
     -- These revoke without saying so. A schema that keeps its name has another owner.
     IF tag = 'DROP OWNED' OR tag = 'ALTER SCHEMA'
        AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE @name@.keeps_name(objid)) THEN
-      PERFORM @name@.follow_revoke();
+      PERFORM @name@.watch_closed_schemas(), @name@.follow_revoke();
       RETURN;
     END IF;
     IF tag = 'REVOKE' THEN
       IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA')) THEN
-        PERFORM @name@.follow_revoke();
+        PERFORM @name@.watch_closed_schemas(), @name@.follow_revoke();
       END IF;
       RETURN;
     END IF;
@@ -224,9 +224,6 @@ BEGIN
     PERFORM @name@.follow(TG_EVENT, TG_TAG);
   END IF;
 END $$;
-
--- It takes an event trigger of earlier releases with it.
-DROP FUNCTION IF EXISTS @name@.on_drop_owned() CASCADE;
 
 -- Only now, as dropping fires the trigger, and those of earlier releases call these functions.
 DROP FUNCTION IF EXISTS @name@.spread(oid, oid, boolean), @name@.spread(oid[], oid[], boolean[]),

@@ -64,6 +64,7 @@ BEGIN
     RETURN;
   END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
+  PERFORM @name@.fire_before(concat(stack, current_query()));
   IF strpos(lower(concat(stack, current_query()) COLLATE "C"), 'unlogged') = 0 THEN
     RETURN;
   END IF;
