@@ -2,6 +2,7 @@ package dev.tidemark.recovery;
 
 import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
@@ -12,6 +13,8 @@ import dev.tidemark.source.Session.Relayed;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +24,33 @@ import org.jspecify.annotations.Nullable;
  * @param hasItsSource whether the source is known not to have been restored
  * @param names of all the source's tables, by relation
  * @param relayed what no restore has undone
+ * @param disputed as {@link #disputedAmong} finds them in the reports of all shards
  */
-record Doubts(boolean hasItsSource, Map<Long, TableName> names, Relayed relayed) {
+record Doubts(
+    boolean hasItsSource, Map<Long, TableName> names, Relayed relayed, Set<Placement.Id> disputed) {
+  /**
+   * The placements with a lane whose rows no drop alone would leave. Their other lanes must ask
+   * too, as one that takes its table for dropped has no debt by which an answer could delete its
+   * rows.
+   */
+  static Set<Placement.Id> disputedAmong(List<ShardProgress> reports) {
+    return reports.stream()
+        .flatMap(report -> report.lanes().stream())
+        .filter(lane -> lane.placement().lanes() > 1)
+        .filter(lane -> lane.state() == TableState.RETIRED ? wasEmptied(lane) : isUnsettled(lane))
+        .map(lane -> lane.placement().id())
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean wasEmptied(LaneProgress lane) {
+    return lane.settings() != null && lane.seq() > 0 && lane.firstSeq() > lane.seq();
+  }
+
+  /** The last report before a loss has the ids of the history before. */
+  private static boolean isUnsettled(LaneProgress lane) {
+    return lane.disowned() || Endings.ERROR.equals(lane.error());
+  }
+
   /** Whether this lane has retired with its rows, and the source may be from before that. */
   boolean mayBeUndone(int epoch, LaneProgress last) {
     return !hasItsSource
@@ -50,9 +78,8 @@ record Doubts(boolean hasItsSource, Map<Long, TableName> names, Relayed relayed)
         hasItsSource
             && last != null
             && last.relation() != 0
-            && !last.disowned()
-            // Such a report has the ids of the history before.
-            && !Endings.ERROR.equals(last.error())
+            && !isUnsettled(last)
+            && !disputed.contains(last.placement().id())
             && !names.containsKey(last.relation());
     return dropped || !mayHaveRows(record, last) ? Verdict.OPEN : Verdict.VANISHED;
   }

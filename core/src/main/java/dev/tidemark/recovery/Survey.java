@@ -137,7 +137,8 @@ public record Survey(Config config, Remains remains, Session session) {
     return new Doubts(
         hasItsSource(),
         session.list().stream().collect(toMap(Listing::relation, Listing::name)),
-        isCutShort ? Session.Relayed.NOTHING : session.relayed());
+        isCutShort ? Session.Relayed.NOTHING : session.relayed(),
+        Doubts.disputedAmong(reports()));
   }
 
   Undone undone(Doubts doubts) {

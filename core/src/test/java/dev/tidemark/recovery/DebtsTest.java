@@ -10,9 +10,11 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Session.Relayed;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -35,7 +37,7 @@ class DebtsTest {
             Set.of(),
             Map.of(),
             false,
-            new Doubts(true, Map.of(), Relayed.NOTHING));
+            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of()));
 
     assertThat(debts.of(REPORT))
         .hasSize(count)
@@ -58,7 +60,8 @@ class DebtsTest {
             new Doubts(
                 hasItsSource,
                 listed ? Map.of(KEPT.shape().relation(), former.name()) : Map.of(),
-                Relayed.NOTHING));
+                Relayed.NOTHING,
+                Set.of()));
 
     assertThat(debts.of(REPORT))
         .filteredOn(debt -> debt.capture().name().equals(KEPT.name()))
@@ -77,7 +80,11 @@ class DebtsTest {
             Set.of(),
             Map.of(),
             false,
-            new Doubts(false, Map.of(), new Relayed(epoch, dropped.generation() + beyondTheDrop)));
+            new Doubts(
+                false,
+                Map.of(),
+                new Relayed(epoch, dropped.generation() + beyondTheDrop),
+                Set.of()));
 
     assertThat(debts.of(ShardProgress.ending(0, 1, 100, 0, dropped)))
         .hasSize(count)
@@ -97,7 +104,7 @@ class DebtsTest {
             Set.of(back.name()),
             Map.of(),
             false,
-            new Doubts(true, Map.of(), Relayed.NOTHING));
+            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of()));
 
     assertThat(debts.of(REPORT)).extracting(Debt::verdict).containsExactly(verdict);
   }
@@ -114,9 +121,25 @@ class DebtsTest {
             Set.of(),
             Map.of(),
             false,
-            new Doubts(true, Map.of(), Relayed.NOTHING));
+            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of()));
 
     assertThat(debts.of(REPORT)).extracting(Debt::verdict).containsExactly(Verdict.VANISHED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void aLaneAsksIfOneOfAnotherShardDoes(boolean otherAsks, int count) {
+    Placement wide = Samples.placement("p", "t", 0, 1);
+    LaneProgress live = Samples.live(Samples.capture(wide, Format.JSON).keepingOnDrop(), 5);
+    ShardProgress own = ShardProgress.ending(0, 1, 100, 0, live);
+    ShardProgress other = ShardProgress.ending(1, 1, 100, 0, LaneProgress.ofDoubt(wide, 1));
+    Set<Placement.Id> disputed =
+        Doubts.disputedAmong(otherAsks ? List.of(own, other) : List.of(own));
+    Doubts doubts = new Doubts(true, Map.of(), Relayed.NOTHING, disputed);
+    Debts debts =
+        new Debts(config("public.*", "keep"), Map.of(), Set.of(), Map.of(), false, doubts);
+
+    assertThat(debts.of(own)).hasSize(count).allMatch(debt -> debt.verdict() == Verdict.VANISHED);
   }
 
   private static Config config(String section, String onDrop) {

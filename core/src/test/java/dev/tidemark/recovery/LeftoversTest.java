@@ -13,6 +13,7 @@ import dev.tidemark.output.Samples;
 import dev.tidemark.source.Session.Relayed;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +58,7 @@ class LeftoversTest {
                 ShardProgress.ending(
                     0, 1, 100, 0, Samples.live(KEPT, 5).cutOff(100, state, "", false)))
             .toList();
-    return new Leftovers(new Doubts(hasItsSource, listed, Relayed.NOTHING), 1, Map.of())
+    return new Leftovers(new Doubts(hasItsSource, listed, Relayed.NOTHING, Set.of()), 1, Map.of())
         .among(endings, List.of());
   }
 }

@@ -28,6 +28,9 @@ final class KeptRowsOracle {
   /** The relations that each lane has reported, by the generation that brought them. */
   private final Map<Oracle.LaneId, NavigableMap<Long, Long>> relations = new HashMap<>();
 
+  /** The relations whose rows an operator has had deleted. */
+  final Set<Long> deletedOnRequest = new HashSet<>();
+
   KeptRowsOracle(World world, Database database, Excuses excuses) {
     this.world = world;
     this.database = database;
@@ -142,6 +145,7 @@ final class KeptRowsOracle {
     if (lane.state() != TableState.RETIRED
         || !lane.keepsOnDrop()
         || lane.error() != null
+        || (deletedOnRequest.contains(lane.relation()) && lane.digest().rows() == 0)
         || !lane.placement().table().equals(database.droppedAs.get(lane.relation()))
         || database.histories.size() > 1
         || excuses.hasEverLost(lane.placement().shards().get(lane.lane()))) {
@@ -188,6 +192,7 @@ final class KeptRowsOracle {
     return lane != null
         && lane.keepsOnDrop()
         && lane.digest().rows() != 0
+        && !deletedOnRequest.contains(lane.relation())
         && database.histories.size() == 1
         && database.droppedAt.getOrDefault(lane.relation(), Long.MAX_VALUE) <= pos
         && database.wipes.stream()

@@ -111,10 +111,11 @@ final class Operator {
     for (LaneProgress lane : lanes) {
       if (KeptRowsOracle.asksWhetherRowsStay(lane)) {
         world.count("asked whether rows stay");
-        return new Mark.Resnapshot(
-            table,
-            table.table().equals(database.droppedAs.get(lane.relation())),
-            lane.generation());
+        boolean keepsRows = table.table().equals(database.droppedAs.get(lane.relation()));
+        if (!keepsRows) {
+          lanes.forEach(each -> broker.oracle.kept.deletedOnRequest.add(each.relation()));
+        }
+        return new Mark.Resnapshot(table, keepsRows, lane.generation());
       }
     }
     long base;

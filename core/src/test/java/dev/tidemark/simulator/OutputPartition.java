@@ -88,12 +88,19 @@ final class OutputPartition {
     Runnable records = log.backUp();
     int savedId = topicId;
     Set<Oracle.LaneId> savedHoles = Set.copyOf(holes);
+    List<Oracle.Sent> open = List.copyOf(uncommitted);
+    int savedProducer = producer;
+    int savedSequence = sequence;
     return () -> {
       records.run();
       topicId = savedId;
       elections++;
       holes.clear();
       holes.addAll(savedHoles);
+      uncommitted.clear();
+      uncommitted.addAll(open);
+      producer = savedProducer;
+      sequence = savedSequence;
     };
   }
 

@@ -43,9 +43,11 @@ public enum Remedy {
               + " has rows downstream that cannot be deleted; empty it in every sink, and then add --fresh --emptied");
     }
     if (isFresh()) {
-      // A table that has failed may have used any seq.
-      boolean failed = lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED);
-      return Bases.freshCopy(table, reportedPos, lanes, failed ? seqBase : 0, this == EMPTIED);
+      // A table that has failed may have used any seq. And only by its jump does a lane know a
+      // repeat of the word that the sinks are empty.
+      boolean jumps =
+          this == EMPTIED || lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED);
+      return Bases.freshCopy(table, reportedPos, lanes, jumps ? seqBase : 0, this == EMPTIED);
     }
     if (lanes.stream().anyMatch(lane -> lane.parked() != null)) {
       throw new IllegalStateException(

@@ -264,6 +264,10 @@ final class LaneLifecycle {
 
   private static void freshCopy(LaneState lane, Mark.FreshCopy fresh) {
     LaneOutput output = lane.output;
+    if (fresh.emptied() && fresh.seqBase() != 0 && fresh.seqBase() <= output.emitter.save().seq()) {
+      // It has obeyed this mark before, and the sinks have what it has emitted since.
+      return;
+    }
     if (output.count() instanceof Count.Lost(_, long pos, _)
         && lane.index < fresh.failedAt().size()
         && fresh.failedAt().get(lane.index) < pos) {

@@ -98,6 +98,9 @@ final class SourceChanges {
       lane.setVerdict(lane.verdict().afterDrop());
     }
     if (hasName) {
+      if (outdatesItsApproval(lane, altered)) {
+        lane.stop(LaneStarter.SHAPE_CHANGED);
+      }
       // Until a move's mark, the name's former lanes answer for it.
       if (!lane.events().left(Events.Departure.AWAITED)) {
         lane.note(new Events.Claim(relation, true));
@@ -137,6 +140,19 @@ final class SourceChanges {
       // What the operator was to decide has gone with the table.
       lane.move(Work.Step.REOPEN);
     }
+  }
+
+  /** An operator accepts the table as it is at the request, and not what later DDL makes of it. */
+  private static boolean outdatesItsApproval(LaneState lane, Entry.Altered altered) {
+    LaneOutput output = lane.output;
+    return lane.nextWork().approved()
+        && output.isStarted()
+        && output.rows().mayHaveTable()
+        && output.capture().settings().stopOnSchemaChange()
+        && altered.now() instanceof Description.Usable(Shape shape)
+        && (altered.imagesChanged()
+            || !lane.isOf(altered.relation())
+            || !shape.continues(lane.table().capture().shape()));
   }
 
   /** Whether this DDL drops the captured table, or takes it out of its root. */
