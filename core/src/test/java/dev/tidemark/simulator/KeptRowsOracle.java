@@ -10,6 +10,7 @@ import dev.tidemark.output.OutputRow;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -29,12 +30,17 @@ final class KeptRowsOracle {
   private final Map<Oracle.LaneId, NavigableMap<Long, Long>> relations = new HashMap<>();
 
   /** The relations whose rows an operator has had deleted. */
-  final Set<Long> deletedOnRequest = new HashSet<>();
+  private final Set<Long> deletedOnRequest = new HashSet<>();
 
   KeptRowsOracle(World world, Database database, Excuses excuses) {
     this.world = world;
     this.database = database;
     this.excuses = excuses;
+  }
+
+  /** The answer is for all lanes, and one that has only a debt reports no relation. */
+  void deleteOnRequest(List<LaneProgress> lanes) {
+    lanes.forEach(lane -> deletedOnRequest.add(relationAt(lane, Long.MAX_VALUE)));
   }
 
   static boolean asksWhetherRowsStay(LaneProgress lane) {

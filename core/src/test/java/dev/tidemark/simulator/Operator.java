@@ -2,6 +2,7 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
@@ -57,6 +58,7 @@ final class Operator {
       } catch (SourceException
           | GatesChangedException
           | Broker.Unreachable
+          | HoleException
           | JournalLostException e) {
         world.count("command failed");
       }
@@ -113,7 +115,7 @@ final class Operator {
         world.count("asked whether rows stay");
         boolean keepsRows = table.table().equals(database.droppedAs.get(lane.relation()));
         if (!keepsRows) {
-          lanes.forEach(each -> broker.oracle.kept.deletedOnRequest.add(each.relation()));
+          broker.oracle.kept.deleteOnRequest(lanes);
         }
         return new Mark.Resnapshot(table, keepsRows, lane.generation());
       }

@@ -42,6 +42,8 @@ class ShortcutsTest {
     TAKE_A_RETURN_FOR_A_NAMESAKE("merge/merger/Returns", "!own.isEmpty()", "false"),
     ROUTE_BY_THE_NEW_ROW("follow/relay/Router", "shard != from &&", ""),
     KEEP_ROUTES_AFTER_DDL("follow/relay/Router", "deals.doubt(relation, pos);", ""),
+    EMPTY_ONLY_THE_FIRST_LANE(
+        "merge/merger/LaneRetirer", "boolean disowned =", "boolean disowned = lane.index == 0 &&"),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",

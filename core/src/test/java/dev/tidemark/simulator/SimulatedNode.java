@@ -24,6 +24,7 @@ import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.follow.relay.Relay;
+import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardRunner;
 import dev.tidemark.model.table.Placement;
@@ -315,6 +316,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     } catch (SourceException
         | GatesChangedException
         | Broker.Unreachable
+        | HoleException
         | JournalLostException
         | HaltedException e) {
       world.sleep(50);

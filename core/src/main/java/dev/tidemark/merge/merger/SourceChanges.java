@@ -266,7 +266,7 @@ final class SourceChanges {
     }
     if (!sameRows) {
       invalidate(lane);
-    } else if (leaves && output.capture().endsAt(shape)) {
+    } else if (leaves && lane.placement.isTiedLeaf() && output.capture().endsAt(shape)) {
       lane.outliveTable();
     } else if (leaves || !lane.mirrorsItsTable() || (lane.copy() != null && reorders(old, shape))) {
       lane.freeze();

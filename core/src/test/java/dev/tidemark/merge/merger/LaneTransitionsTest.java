@@ -109,11 +109,12 @@ class LaneTransitionsTest {
     }
 
     assertThat(parts)
-        .contains((Object[]) Rows.values())
+        .containsAll(EnumSet.complementOf(EnumSet.of(Rows.OUTDATED)))
         .contains((Object[]) TableState.values())
         .contains((Object[]) Events.class.getPermittedSubclasses())
         .contains(Count.Exact.class, Count.Unreadable.class, Count.GivenUp.class, Count.Lost.class);
     assertThat(parts.contains(Count.Recalled.class)).isEqualTo(!keyed);
+    assertThat(parts.contains(Rows.OUTDATED)).as("DDL has passed with no stop").isEqualTo(!stop);
   }
 
   private MergerState check(MergerState state, Step step) {

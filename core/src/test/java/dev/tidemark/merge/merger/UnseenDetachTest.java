@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
@@ -261,6 +263,24 @@ class UnseenDetachTest {
     shard.mark(Mark.Retire.ofAbandoned(LEAF, true));
 
     assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  /** What was written between the two is only in early. */
+  @Test
+  void aPlainTableThatIsAttachedAndDroppedWhileItsStoredCopyEndsHasAnError() {
+    Placement alone = Samples.placement("p", "leaf", 0).with(Placement.Tie.ROOT);
+    Capture plain = Samples.capture(alone, format).keepingOnDrop();
+    Debt debt = new Debt(plain, null, new Abandoned(1, 0L, false, 0));
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
+    shard.mark(shard.startOf(plain.with(plain.shape().withAttachment(Attachment.NONE), List.of())));
+    Mark.Scanned scan = shard.scan();
+    alter(new Description.Usable(plain.shape().withAttachment(ATTACHED)));
+    shard.insert(plain);
+    alter(new Description.Dropped());
+    shard.fold(scan);
+    shard.mark(new Mark.Retire(alone, shard.pos, true, false, new Token(shard.pos + 1, List.of())));
+
+    assertThat(shard.lane().error()).startsWith("it was dropped while it was not live");
   }
 
   /** It must stop with nothing emitted, and take no other mark for the answer. */
