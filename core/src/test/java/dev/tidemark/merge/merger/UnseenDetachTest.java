@@ -274,6 +274,9 @@ class UnseenDetachTest {
     shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
     shard.mark(shard.startOf(plain.with(plain.shape().withAttachment(Attachment.NONE), List.of())));
     Mark.Scanned scan = shard.scan();
+    if (shard.lane().retracting()) {
+      shard.cover();
+    }
     alter(new Description.Usable(plain.shape().withAttachment(ATTACHED)));
     shard.insert(plain);
     alter(new Description.Dropped());
