@@ -13,3 +13,5 @@
 **Test.** `ValuesIT.soDoesSuchAName`.
 
 **Turned down.** An SQL function that escapes each name: `check` must work before the set-up, and every query would have to remember it.
+
+An independent tester (a model) then found that an owner with such a name failed `check --sql`. The script now leaves out that role's future tables.

@@ -24,19 +24,20 @@ public final class FixedSettings {
   /**
    * A node does not start with any of these but the notes, so a bad edit leaves the running ones
    * unharmed. DDL can bring a table that does not fit too, and that must keep no node from
-   * starting. So all are notes unless the catalog shows an edit.
+   * starting. So all are notes for a config that has been accepted.
    */
   public static List<Problem> conflicts(Config config, Pipeline pipeline) {
     Set<String> accepted = pipeline.acceptedConfigs();
     boolean isAccepted = accepted.contains(LayoutDigest.of(config));
     return Stream.concat(
-            asNotesIf(isAccepted, ofShards(config, pipeline)),
-            asNotesIf(isAccepted || accepted.isEmpty(), ofTables(config, pipeline)))
+            ofShards(config, pipeline).stream(),
+            ofTables(config, pipeline, accepted.isEmpty()).stream())
+        .map(one -> noteIf(isAccepted, one))
         .toList();
   }
 
-  private static Stream<Problem> asNotesIf(boolean tolerated, List<Problem> problems) {
-    return problems.stream().map(one -> tolerated ? Problem.note(one.cause(), one.remedy()) : one);
+  private static Problem noteIf(boolean tolerated, Problem problem) {
+    return tolerated ? Problem.note(problem.cause(), problem.remedy()) : problem;
   }
 
   private static List<Problem> ofShards(Config config, Pipeline pipeline) {
@@ -63,7 +64,8 @@ public final class FixedSettings {
     return problems;
   }
 
-  private static List<Problem> ofTables(Config config, Pipeline pipeline) {
+  /** Where configs are {@code unrecorded}, too few lanes may be an earlier release's own doing. */
+  private static List<Problem> ofTables(Config config, Pipeline pipeline, boolean unrecorded) {
     List<Problem> problems = new ArrayList<>();
     if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
       return problems;
@@ -78,7 +80,9 @@ public final class FixedSettings {
       Placement table = record.placement();
       int partitions = config.table(table.table()).partitions();
       if (Widening.isAskedFor(config, table)) {
-        widening(config, record, pipeline).ifPresent(problems::add);
+        widening(config, record, pipeline)
+            .map(one -> noteIf(unrecorded, one))
+            .ifPresent(problems::add);
       } else if (partitions > 0
           && partitions < table.lanes()
           && isCaptured(pipeline.progress().lanes(table))) {

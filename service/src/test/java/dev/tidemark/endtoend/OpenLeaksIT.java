@@ -44,7 +44,9 @@ class OpenLeaksIT {
     secrets.createCards("spare");
     secrets.sql("CREATE TABLE cards (LIKE spare); ALTER TABLE cards REPLICA IDENTITY FULL");
     rig.startNodes();
-    secrets.await("spare", lane -> lane.digest().rows() > 0 || String.valueOf(lane.error()).contains("allow"));
+    secrets.await(
+        "spare",
+        lane -> lane.digest().rows() > 0 || String.valueOf(lane.error()).contains("allow"));
 
     assertThatNoTopicHoldsIt();
   }

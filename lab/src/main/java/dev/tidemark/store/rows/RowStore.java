@@ -50,7 +50,8 @@ public final class RowStore implements AutoCloseable {
 
   /**
    * Once a full disk has room again, RocksDB would flush all rows by itself, with no checkpoint. So
-   * a failure in the background is final, and the next start recovers from the log.
+   * a failure in the background is final, and the next start recovers from the log. For a flush,
+   * RocksDB's binding cannot name the reason, prints that, and refuses without asking this.
    */
   private static final class NoRecovery extends AbstractEventListener {
     NoRecovery() {

@@ -68,8 +68,8 @@ record PostgresAdmin(
       if (IllegibleNames.search(database)) {
         problems.add(
             Problem.note(
-                "the name of a schema or a table cannot be converted to UTF-8, so it is left out",
-                "to capture it, rename it"));
+                "the name of a schema, a table or a role cannot be converted to UTF-8, so it is left out",
+                "to have it taken in, rename it"));
       }
       problems.addAll(Inventory.take(database, options, installation.role()).problems());
       return problems;

@@ -33,7 +33,8 @@ class OpenBugsOfMigrationsIT {
     database.execute(source.admin().setUpScript(), "CREATE ROLE %s SUPERUSER".formatted(owner));
     session = database.closeLater(source.connect("test"));
     log = database.closeLater(new LogRecorder(source.tail("relay")));
-    database.execute(Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{hidden.*}')"));
+    database.execute(
+        Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{hidden.*}')"));
     application = database.client().execute("SET ROLE " + owner);
     other = database.client().execute("SET ROLE " + owner, "SET lock_timeout = '1s'");
   }

@@ -271,8 +271,9 @@ class ValuesIT {
       odd.execute(
           """
           DO $$ BEGIN EXECUTE format(
-            'ALTER TABLE bad ADD %1$I int; CREATE TABLE %1$I (); CREATE SCHEMA %1$I; CREATE TABLE %1$I.t ()',
-            convert_from('\\x81', getdatabaseencoding())); END $$
+            'ALTER TABLE bad ADD %1$I int; CREATE TABLE %1$I (); CREATE SCHEMA %1$I; CREATE TABLE %1$I.t ();'
+            'CREATE ROLE %1$I; CREATE SCHEMA theirs AUTHORIZATION %1$I',
+            current_database() || convert_from('\\x81', getdatabaseencoding())); END $$
           """);
       odd.disconnect();
 
@@ -287,6 +288,12 @@ class ValuesIT {
       assertThat(odd.session().fingerprints(List.of(bad.relation(), good.relation()))).hasSize(1);
       assertThat(odd.source().admin().check()).contains(problem).noneMatch(found -> found.fatal());
       assertThat(odd.source().admin().setUpScript()).isNotEmpty();
+      // Other databases see the role too.
+      odd.execute(
+          """
+          DO $$ BEGIN EXECUTE format('ALTER ROLE %s RENAME TO %I', nspowner::regrole, current_database())
+          FROM pg_namespace WHERE nspname = 'theirs'; END $$
+          """);
     }
   }
 

@@ -92,7 +92,7 @@ public final class Families {
     TopicNaming topics = config.topics();
     Placement meant = withAllLanes(chosen, lanes -> topics.place(table, parents, lanes));
     if (!parents.isEmpty()) {
-      return fit(meant);
+      return besideSiblings(table, parents).orElseGet(() -> fit(meant));
     }
     if (shutsOut(meant)) {
       return withAllLanes(chosen, lanes -> topics.aside(table, lanes));
@@ -100,6 +100,26 @@ public final class Families {
     return sharingSection(meant).filter(section -> !section.matches("(.*\\.)?\\*")).isPresent()
         ? topics.place(table, parents, shardsOfTopic(meant)).with(Placement.Tie.ROOT)
         : meant;
+  }
+
+  /**
+   * A node may have an earlier config, which means another topic for partitions that will not move.
+   * A new one goes with those, as no later config could bring it back to them.
+   */
+  private Optional<Placement> besideSiblings(TableName table, List<TableName> parents) {
+    return records.stream()
+        .filter(other -> other.admission() != null && other.parents().equals(parents))
+        .map(TableRecord::placement)
+        .filter(other -> other.shared() && config.includes(other.table()))
+        .reduce((_, later) -> later)
+        .filter(other -> config.topics().conflict(other, parents).isPresent())
+        .filter(other -> !Widening.isAskedFor(config, other) && misfit(other).isEmpty())
+        .map(other -> {
+          Placement leaf = new Placement(table, other.topic(), true, other.shards(), parents);
+          return other.family()
+              ? leaf.inFamily(other.shards(), other.laneKey())
+              : leaf.with(other.tie());
+        });
   }
 
   /** For a table that gets other lanes in the topic that it has. */

@@ -42,6 +42,14 @@ class MovePlannerTest {
   }
 
   @Test
+  void aConfigThatMeansAnotherTopicForItsSiblingsDoesNotPartANewLeafFromThem() {
+    started(leaf("old", 3).inFamily(List.of(3), null));
+
+    assertThat(families(NEW_TOPIC).place(name("later"), List.of(ROOT), List.of(5)))
+        .isEqualTo(leaf("later", 3).inFamily(List.of(3), null));
+  }
+
+  @Test
   void aNewLeafJoinsThoseThatHaveRowsAndTakesTheirKey() {
     LaneKey key = new LaneKey(List.of("id", "day"), List.of(), false);
     started(leaf("json", 1));

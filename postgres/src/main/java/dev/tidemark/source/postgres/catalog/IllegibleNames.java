@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * outside a transaction.
  */
 public final class IllegibleNames {
-  /** The names of schemas and tables that this session has found to be so, as an array. */
+  /** The names of schemas, tables and roles that this session has found to be so, as an array. */
   public static final String FOUND =
       "coalesce(nullif(current_setting('tidemark.illegible', true), ''), '{}')::name[]";
 
@@ -23,7 +23,8 @@ public final class IllegibleNames {
       """
       DO $$ DECLARE one name; illegible name[] := '{}'; BEGIN
         FOR one IN SELECT * FROM (
-          SELECT nspname FROM pg_namespace UNION SELECT relname FROM pg_class) names
+          SELECT nspname FROM pg_namespace UNION SELECT relname FROM pg_class
+          UNION SELECT rolname FROM pg_roles) names
           WHERE nspname ~ '[^[:ascii:]]'
         LOOP
           BEGIN

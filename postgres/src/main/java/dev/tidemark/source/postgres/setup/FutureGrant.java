@@ -29,15 +29,16 @@ record FutureGrant(String scope, String privilege, boolean exact) {
         UNION ALL
         SELECT CASE pg_get_userbyid(nspowner) WHEN 'pg_database_owner' THEN datdba ELSE nspowner END, n.oid, false
         FROM pg_namespace n, pg_database
-        WHERE datname = current_database() AND nspname !~ '^(pg_|tidemark_|information_schema$)'
-          AND nspname <> ALL (%s))
+        WHERE datname = current_database() AND nspname !~ '^(pg_|tidemark_|information_schema$)')
       SELECT pg_get_userbyid(owner), nspname, bool_or(bool_or(partly)) OVER (PARTITION BY nspname),
         has_schema_privilege(n.oid, 'USAGE'),
         pg_has_role('pg_read_all_data', 'USAGE') OR pg_has_role(owner, 'USAGE') OR EXISTS (
           SELECT FROM pg_default_acl, aclexplode(defaclacl)
           WHERE defaclrole = owner AND defaclnamespace IN (0, n.oid) AND defaclobjtype = 'r'
             AND privilege_type = 'SELECT' AND (grantee = 0 OR pg_has_role(grantee, 'USAGE')))
-      FROM owners JOIN pg_namespace n ON n.oid = namespace GROUP BY owner, nspname, n.oid ORDER BY 1, 2
+      FROM owners JOIN pg_namespace n ON n.oid = namespace
+      WHERE NOT ARRAY[nspname, pg_get_userbyid(owner)] && %s
+      GROUP BY owner, nspname, n.oid ORDER BY 1, 2
       """
           .formatted(Inventory.LEGIBLE_TABLES, IllegibleNames.FOUND);
 
