@@ -34,9 +34,10 @@ Forgotten tables share one debut, in the binding's history, if any has left rows
 | Take the position of the topic's first record | It may have expired, or be a namesake's. |
 
 The cost: a failover to before the upgrade asks about a kept table that was truly dropped, too, and halts if the old release forgot any, however long ago.
-`OldStateTest`, `RestoreDetectorTest` and `UpgradeIT` test the parts. `upgrade-failover.sh` is meant to run both cases on the real releases, and only `live` passes.
+`OldStateTest`, `RestoreDetectorTest` and `UpgradeIT` test the parts. `upgrade-failover.sh` runs both cases on the real releases.
 Four runs ended in its own set-up, as 0.5.0 needs a grant and the full identity for a new table.
-It also counted deletes by tombstones, which its config had left off. **The `forgotten` case still fails:** the pipeline announces a gap and does not halt. The cause is not known.
+It also counted deletes by tombstones, which its config had left off. The `forgotten` case then failed with a gap and no halt, and later passed unchanged on a loaded machine.
+The likely cause is in the script. It went on once the table had left `status`, which is 5 to 10 s before it is forgotten, and a lane that is still there asks in place of a halt. It now waits for the last report.
 
 ## What is not covered
 

@@ -32,6 +32,10 @@ await() {
     sleep 1
   done
 }
+# A table leaves the status as it retires, some seconds before this.
+is_forgotten() {
+  [[ $(kcat -C -q -e -b "$kafka" -t upgraded.schemas) =~ public.undone[[:print:]]*last_report ]]
+}
 # As a sink that goes by key has them.
 rows() {
   kcat -C -q -e -b "$kafka" -t "upgraded.public.$1" -f '%k %S\n' |
@@ -52,7 +56,7 @@ await says public.undone "$old" --json
 "$old" status --config config.toml --wait-live 120 >/dev/null
 if [[ $case == forgotten ]]; then
   sql -c 'DROP TABLE undone'
-  await omits public.undone "$old" --json
+  await is_forgotten
 fi
 
 "$old" down --dir run --keep-broker
