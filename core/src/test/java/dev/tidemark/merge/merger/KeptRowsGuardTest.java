@@ -3,7 +3,9 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -58,6 +60,16 @@ class KeptRowsGuardTest {
         List.of(new LaneOutput.Cause.Retire(), new LaneOutput.Cause.Start(kept))) {
       assertThatThrownBy(() -> output.empty(cause)).hasMessageContaining("--delete-rows");
     }
+  }
+
+  @Test
+  @KnownIssue("a kept table that is dropped in the middle of a move loses its rows")
+  void aDropJustAfterAMoveLeavesThem() {
+    shard.mark(Mark.Retire.ofMove(kept.placement(), true, true));
+    shard.commit(new Entry.Altered(1, kept.shape().relation(), new Description.Dropped(), false));
+
+    assertThat(shard.lane().retracting()).isFalse();
+    assertThat(shard.records).containsExactly("change 1");
   }
 
   @Test

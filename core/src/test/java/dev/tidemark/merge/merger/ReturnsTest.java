@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
@@ -61,6 +62,15 @@ class ReturnsTest {
     drop();
     shard.merger.gap(shard.pos - 3, shard.pos += 50);
     assertReplacesThem(LEAF);
+  }
+
+  @Test
+  @KnownIssue("a kept table that comes back doubles its rows if no note of them is left")
+  void soDoesOneThatHasLeftUnderAnEarlierRelease() {
+    detach();
+    forget(List.of());
+    shard = new ScriptedMerger(spills, shard.reopen().with(List.of()));
+    assertReplacesThem(leaf("leaf", 2, 7));
   }
 
   @Test
