@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final ShardContext shard;
   private final Lanes lanes;
+  private final Siblings siblings;
   private final ShardGap gap;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
@@ -50,6 +51,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     SpillManager spills = new SpillManager(budgetBytes, spillDirectory);
     shard = new ShardContext(index, staging, windowStore, spills, output, state);
     lanes = new Lanes(shard, state.lanes());
+    siblings = new Siblings(lanes, this::apply);
     gap = new ShardGap(state.gap());
     changes = state.changes();
   }
@@ -331,7 +333,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     for (LaneState lane : lanes.all()) {
       if (SourceChanges.concerns(lane, altered)) {
         if (SourceChanges.leavesFamily(lane, altered)) {
-          freezeHeirs(lane);
+          siblings.freezeHeirs(lane);
         }
         apply(lane, _ -> SourceChanges.altered(lane, altered));
       }
@@ -404,42 +406,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         && lane.placement.family()
         && !(before instanceof Work.Retired)
         && lane.generation() == shard.pos()) {
-      freezeHeirs(lane);
+      siblings.freezeHeirs(lane);
     }
     eventful |= !(mark instanceof Mark.Low || mark instanceof Mark.Watch);
-  }
-
-  /** Their changes go to early until this leaf's deletes are out, so that none comes after them. */
-  private void freezeHeirs(LaneState leaf) {
-    lanes.heirsOf(leaf).forEach(heir -> apply(heir, LaneState::freeze));
-  }
-
-  /** A leaf that pays a debt looks only once whose its keys are, so no other may emit meanwhile. */
-  private void freezeSiblings(LaneState leaf) {
-    lanes
-        .siblingsOf(leaf)
-        .filter(lane ->
-            lane.isSwapping()
-                ? leaf.isSwapping()
-                : !lane.output.isInherited() && lane.retraction() == null)
-        .filter(lane ->
-            lane.generation() >= leaf.output.debtPos()
-                || !lane.hasTable()
-                || lane.table().capture().inheritsKeys())
-        .toList()
-        .forEach(lane -> apply(lane, LaneState::freeze));
-  }
-
-  /** The deletes that have waited for this leaf's copy look anew whose their keys are. */
-  private void resumeDeletes(LaneState leaf) {
-    lanes
-        .siblingsOf(leaf)
-        .filter(lane -> lane.retraction() != null && !lane.isSwapping())
-        .toList()
-        .forEach(lane -> {
-          apply(lane, LaneState::beginRetraction);
-          freezeHeirs(lane);
-        });
   }
 
   private void heartbeat(Mark.Heartbeat heartbeat) {
@@ -492,10 +461,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       shard.events.reshaped(lane, table.capture().shape());
     }
     if (lane.placement.family() && swapping && !lane.isSwapping()) {
-      resumeDeletes(lane);
+      siblings.resumeDeletes(lane);
     }
     if (lane.placement.family() && lane.isPayingItsDebt() && retraction != lane.retraction()) {
-      freezeSiblings(lane);
+      siblings.freezeSiblings(lane);
     }
   }
 

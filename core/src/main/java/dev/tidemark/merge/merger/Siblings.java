@@ -1,0 +1,44 @@
+package dev.tidemark.merge.merger;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one leaf's deletes apart from the records of the others in its family.
+ *
+ * @param steps applies a step to a lane, as the merger does any other
+ */
+record Siblings(Lanes lanes, BiConsumer<LaneState, Consumer<LaneState>> steps) {
+  /** Their changes go to early until this leaf's deletes are out, so that none comes after them. */
+  void freezeHeirs(LaneState leaf) {
+    lanes.heirsOf(leaf).forEach(heir -> steps.accept(heir, LaneState::freeze));
+  }
+
+  /** A leaf that pays a debt looks only once whose its keys are, so no other may emit meanwhile. */
+  void freezeSiblings(LaneState leaf) {
+    lanes
+        .siblingsOf(leaf)
+        .filter(lane ->
+            lane.isSwapping()
+                ? leaf.isSwapping()
+                : !lane.output.isInherited() && lane.retraction() == null)
+        .filter(lane ->
+            lane.generation() >= leaf.output.debtPos()
+                || !lane.hasTable()
+                || lane.table().capture().inheritsKeys())
+        .toList()
+        .forEach(lane -> steps.accept(lane, LaneState::freeze));
+  }
+
+  /** The deletes that have waited for this leaf's copy look anew whose their keys are. */
+  void resumeDeletes(LaneState leaf) {
+    lanes
+        .siblingsOf(leaf)
+        .filter(lane -> lane.retraction() != null && !lane.isSwapping())
+        .toList()
+        .forEach(lane -> {
+          steps.accept(lane, LaneState::beginRetraction);
+          freezeHeirs(lane);
+        });
+  }
+}
