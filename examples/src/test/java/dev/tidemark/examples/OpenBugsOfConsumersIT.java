@@ -89,7 +89,8 @@ class OpenBugsOfConsumersIT {
   private static void catchUp() {
     rig.startNodes();
     rig.run("status", "--wait-live=120").succeeded();
-    rig.killNodes();
+    // A kill could leave a report uncommitted, for which a new subscription waits.
+    rig.nodes().forEach(node -> node.stop());
   }
 
   private static Subscription open(String bootstrap) {
