@@ -24,11 +24,13 @@ Our first version left three holes, which we found by reading it.
 - The record went with a lost catalog, and with a name that the catalog let go of. `new-epoch` now restores it from the last reports, and the catalog keeps one that a namesake would need.
 - A new leaf was refused for a moment if a column's rename came with it. Its siblings now go first.
 
-An independent tester (a model) then found three more.
+An independent tester (a model) then found five more.
 
 - Leaves with the keys `(id)` and `(id, day)` each kept their own dealing once their root had a key, and a merge of them cost a sink a quarter of its rows. A family whose leaves disagree now stops. Dealing all out anew would move rows, as a narrower key does.
 - A rollback of key and config sent a table back to the topic that it had left, on top of its old rows. The config alone now sends no table to a topic that it has had.
 - With no schema, the keys 10 and 1.0 have the same bytes, so a new scale put one Kafka key into two partitions. That now stops the table. With a schema it was a false alarm of `verify`, which now tells scales apart.
+- A staging table with the key `(id)` and a leaf with `(id, day)` dealt differently in one topic. A table there now takes over the dealing of such a plain table, if it fits.
+- A key column was renamed while its table had no leaf, and every later leaf stopped. A sibling's column is now also known by its id and type.
 
 **Cost.** A table with several partitions whose key is narrowed or replaced now needs an operator. So does one that gets `timestamptz` from `date`, or after an unrelated rewrite.
 

@@ -84,13 +84,9 @@ public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
         .anyMatch(scales -> !scales.contains("") && !scales.getFirst().equals(scales.getLast()));
   }
 
-  /** As another table can take it over, which has ids of its own. */
-  public Dealing byNames() {
-    List<Part> named =
-        parts.stream()
-            .map(part -> new Part(part.name(), 0, part.type(), part.first(), part.verbatim()))
-            .toList();
-    return new Dealing(0, 0, named, Fit.LATER);
+  /** As another leaf takes it over. */
+  public Dealing forSiblings() {
+    return new Dealing(0, 0, parts, Fit.LATER);
   }
 
   public Dealing asOutgrown() {
@@ -127,8 +123,9 @@ public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
 
   /**
    * A sink knows a column by its name, so the id counts only where that is gone from the key. A
-   * time that gains or loses its zone shifts by that of the session. Only a table that was not
-   * written anew shows that this was UTC.
+   * sibling's id shows a rename only if the table lacks the name, and the type is the same. A time
+   * that gains or loses its zone shifts by that of the session. Only a table that was not written
+   * anew shows that this was UTC.
    */
   private Optional<Part> find(Part part, Shape shape, boolean sameFile) {
     List<Column> key = shape.key().stream().map(shape.columns()::get).toList();
@@ -137,7 +134,12 @@ public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
         .findFirst()
         .or(() ->
             key.stream()
-                .filter(column -> relation == shape.relation() && column.id() == part.id())
+                .filter(column -> column.id() == part.id())
+                .filter(column ->
+                    relation == shape.relation()
+                        || (relation == 0
+                            && column.type().equals(part.type())
+                            && !shape.names().contains(part.name())))
                 .findFirst())
         .map(column -> Part.of(column, part.first(), part.verbatim()))
         .filter(next -> part.first().canWrite(next.latest()))

@@ -25,9 +25,7 @@ final class Numbers {
   private static final Map<String, String> NOT_FINITE =
       Map.of("NaN", "NAN", "Infinity", "POSITIVE_INFINITY", "-Infinity", "NEGATIVE_INFINITY");
 
-  /** The limit of most sinks. A key claims it, so that a wider column leaves the key as it is. */
-  private static final int USUAL_DIGITS = 38;
-
+  /** PostgreSQL's limit. A key claims it, so that a wider column leaves the key as it is. */
   private static final int MOST_DIGITS = 1000;
 
   private Numbers() {}
@@ -57,7 +55,7 @@ final class Numbers {
     // Debezium's JDBC sink rounds to tens if a decimal has neither a fraction nor a precision.
     Encoding inKeys =
         keyPrecision && scale <= 0
-            ? sized.apply(precision <= USUAL_DIGITS ? USUAL_DIGITS : MOST_DIGITS)
+            ? sized.apply(MOST_DIGITS)
             : bare.withParameters("scale", String.valueOf(scale));
     return sized.apply(precision).inKeysAs(inKeys).orNull();
   }

@@ -49,10 +49,9 @@ class ConnectSchemasTest {
       delimiter = '|',
       textBlock =
           """
-          numeric(18,0) | true  | {"scale":"0","connect.decimal.precision":"38"}
-          numeric(38,0) | true  | {"scale":"0","connect.decimal.precision":"38"}
+          numeric(18,0) | true  | {"scale":"0","connect.decimal.precision":"1000"}
           numeric(39,0) | true  | {"scale":"0","connect.decimal.precision":"1000"}
-          numeric(5,-1) | true  | {"scale":"-1","connect.decimal.precision":"38"}
+          numeric(5,-1) | true  | {"scale":"-1","connect.decimal.precision":"1000"}
           numeric(18,2) | true  | {"scale":"2"}
           numeric(18,0) | false | {"scale":"0"}
           """)

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -110,12 +111,35 @@ final class Dealings {
             && own.in(shape, file).isEmpty()
             && fitting.stream().noneMatch(next -> next.names().equals(own.names()));
     if (fitting.size() == 1 && !movesOwnRows) {
-      siblings.add(fitting.getFirst().byNames());
+      siblings.add(fitting.getFirst().forSiblings());
       return fitting.getFirst();
     }
     return earlier.isEmpty() || !mayHaveRecords(table)
-        ? Dealing.of(shape, file, table.placement())
+        ? first(table.record(), shape, file)
         : earlier.getFirst().asOutgrown();
+  }
+
+  /**
+   * A plain table that a pattern has put into a family's topic may hold a leaf's future rows, under
+   * a narrower key. Of several, the one counts whose key comes nearest to this one.
+   */
+  private Dealing first(TableRecord record, Shape shape, long file) {
+    Placement table = record.placement();
+    Predicate<Placement> isBeside =
+        other ->
+            other.shared()
+                && other.tie() == Placement.Tie.ROOT
+                && other.topic().equals(table.topic());
+    Stream<TableRecord> others =
+        record.admission() == null && isBeside.test(table)
+            ? Stream.concat(revised.values().stream(), placements.records().stream())
+            : Stream.empty();
+    return others
+        .filter(other -> !other.placement().family() && isBeside.test(other.placement()))
+        .flatMap(other -> Stream.ofNullable(other.dealing()))
+        .flatMap(dealing -> dealing.in(shape, file).stream())
+        .max(Comparator.comparingInt(dealing -> dealing.parts().size()))
+        .orElseGet(() -> Dealing.of(shape, file, table));
   }
 
   /** With no schema a key lacks its decimal's scale, so 10 and 1.0 are one Kafka key. */
@@ -137,7 +161,7 @@ final class Dealings {
             placements.records().stream()
                 .filter(leaf -> leaf.placement().family() && leaf.placement().topic().equals(topic))
                 .flatMap(leaf -> Stream.ofNullable(leaf.dealing()))
-                .map(Dealing::byNames)
+                .map(Dealing::forSiblings)
                 .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 

@@ -82,6 +82,35 @@ class DealingsTest {
   }
 
   @Test
+  void orOneThatNoLeafHasSeen() {
+    reconciler = coordinator("output.topic = 'n.{root}'");
+    List<Integer> before = lanes(define(leaf("old", 7), WIDE, 2), "#,7");
+
+    assertThat(lanes(define(leaf("new", 8), "1 id integer, 2 zone integer", 2), "#,7"))
+        .isEqualTo(before);
+  }
+
+  @Test
+  void theFirstLeafDealsAsThePlainTableInItsTopicDid() {
+    reconciler = coordinator("tables.'public.t_*' = { topic = 'n.t', partitions = 4 }");
+    Listing staging = new Listing(new TableName("public", "t_load"), 6, 1, 1, 0);
+    List<Integer> before = lanes(define(staging, NARROW, 1), "#");
+    world.tables.remove(staging.name());
+
+    assertThat(lanes(define(leaf("t_1", 8), WIDE, 2), "#,7")).isEqualTo(before);
+  }
+
+  @Test
+  void butNotATableWhoseRowsAnEarlierReleaseHasDealtOut() {
+    reconciler = coordinator("tables.'public.t*' = { topic = 'n.t', partitions = 4 }");
+    List<Integer> before = lanes(define(WIDE), "#,7");
+    define(new Listing(new TableName("public", "t_load"), 6, 1, 1, 0), NARROW, 1);
+    forgetTheDealing();
+
+    assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
+  }
+
+  @Test
   void theCatalogHoldsOnToARecordThatANamesakeWouldNeed() {
     define(NARROW);
     assertThat(world.tables().get(TABLE).hasOwnDealing()).isFalse();
