@@ -20,6 +20,7 @@ import dev.tidemark.source.Source;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.status.Units;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -83,7 +84,14 @@ public final class Control implements AutoCloseable {
   public void resnapshot(List<Placement> tables, Remedy remedy, Duration timeout) {
     ProgressView progress = pipeline().progress();
     long base = remedy.isFresh() ? chooseBase(tables, progress) : 0;
-    List<Mark> marks = tables.stream().map(table -> remedy.mark(table, progress, base)).toList();
+    var records = pipeline().catalog().tables();
+    List<Mark> marks = new ArrayList<>();
+    for (Placement table : tables) {
+      Mark mark = remedy.mark(table, progress, base);
+      var record = records.get(table.table());
+      boolean isFormer = record != null && record.placement().version() > table.version();
+      marks.add(isFormer && mark instanceof Mark.FreshCopy fresh ? fresh.ofFormerLanes() : mark);
+    }
     if (remedy.isFresh()) {
       pipeline().readoptTopics(tables);
     }

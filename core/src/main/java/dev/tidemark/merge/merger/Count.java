@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.copy.task.Repair.Abandoned;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a lane can go on from its seq and its digest. If not, it is emptied before any copy. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
@@ -28,9 +29,18 @@ sealed interface Count {
    * At {@code pos}, Kafka was found to have lost its records, so any further seq might repeat.
    *
    * @param read whether consumers can have read them
+   * @param owed those that an earlier fresh copy had given up, and not yet deleted
    */
-  record Lost(String reason, long pos, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean read)
-      implements Count, Fact {}
+  record Lost(
+      String reason,
+      long pos,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean read,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Abandoned owed)
+      implements Count, Fact {
+    Lost(String reason, long pos, boolean read) {
+      this(reason, pos, read, null);
+    }
+  }
 
   /** What can happen to it. Only {@link LaneOutput} leads back to {@link Exact}. */
   sealed interface Fact {}
@@ -46,13 +56,23 @@ sealed interface Count {
   default Count after(Fact fact) {
     return switch (fact) {
       case Lost lost ->
-          this instanceof Lost first
-              ? new Lost(first.reason(), first.pos(), first.read() || lost.read())
-              : lost;
+          switch (this) {
+            case Lost first ->
+                new Lost(first.reason(), first.pos(), first.read() || lost.read(), first.owed());
+            case GivenUp(_, Abandoned owed) ->
+                new Lost(lost.reason(), lost.pos(), lost.read() || owed.partial(), owed);
+            case Unreadable _ -> new Lost(lost.reason(), lost.pos(), true);
+            case Exact _, Recalled _ -> lost;
+          };
       case Recalled recalled -> this instanceof Exact ? recalled : this;
       case Unreadable unreadable -> this instanceof Lost ? this : unreadable;
       case Fresh(long base, Abandoned records, boolean emptied) -> {
-        GivenUp given = this instanceof GivenUp earlier ? earlier : new GivenUp(0, records);
+        GivenUp given =
+            switch (this) {
+              case GivenUp earlier -> earlier;
+              case Lost(_, _, _, Abandoned owed) when owed != null -> new GivenUp(0, owed);
+              default -> new GivenUp(0, records);
+            };
         boolean heeded =
             this instanceof Lost ? base != 0 : emptied || !(this instanceof Unreadable);
         yield heeded

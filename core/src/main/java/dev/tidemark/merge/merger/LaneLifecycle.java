@@ -1,7 +1,5 @@
 package dev.tidemark.merge.merger;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
@@ -73,7 +71,7 @@ final class LaneLifecycle {
         }
       }
       case Mark.Resnapshot resnapshot -> resnapshot(lane, resnapshot);
-      case Mark.FreshCopy fresh -> freshCopy(lane, fresh);
+      case Mark.FreshCopy fresh -> FreshCopies.obey(lane, fresh);
 
       case Mark.Obsolete _ -> {}
     }
@@ -193,9 +191,9 @@ final class LaneLifecycle {
       return;
     }
     takeName(lane, created.afterALoss(), created.namesake());
-    if (lane.output.count() instanceof Count.Lost(String reason, _, _)) {
+    if (lane.output.count() instanceof Count.Lost lost) {
       lane.note(new Events.Block(relation));
-      lane.stop(reason);
+      lane.stop(lost.reason());
     } else if (lane.events().following() && !lane.isOf(relation)) {
       // No table takes a name before the last has left it, so the log is wrong about one of them.
       lane.unfollow();
@@ -262,37 +260,7 @@ final class LaneLifecycle {
     }
   }
 
-  private static void freshCopy(LaneState lane, Mark.FreshCopy fresh) {
-    LaneOutput output = lane.output;
-    if (fresh.emptied() && fresh.seqBase() != 0 && fresh.seqBase() <= output.emitter.save().seq()) {
-      // It has obeyed this mark before, and the sinks have what it has emitted since.
-      return;
-    }
-    if (output.count() instanceof Count.Lost(_, long pos, _)
-        && lane.index < fresh.failedAt().size()
-        && fresh.failedAt().get(lane.index) < pos) {
-      return;
-    }
-    if (fresh.parkedPos() != null && fresh.seqBase() > output.emitter.save().seq()) {
-      Damage.abandon(lane, "its parked records were given up", fresh.parkedPos());
-      lane.shard.output.discard(lane.placement, lane.index);
-    }
-    if (fresh.emptied() && lane.mustFinish()) {
-      lane.endCopy();
-    }
-    if (lane.mustFinish()) {
-      requireNonNull(lane.copy()).defer(cut -> cut.thenAfresh(fresh.seqBase()));
-    } else if (output.count() instanceof Count.Lost
-        || (output.isStarted() && !(lane.work() instanceof Work.Retired))) {
-      output.giveUp(fresh.seqBase(), fresh.emptied());
-      fresh.delivered().stream()
-          .filter(own -> own.lane() == lane.index && !fresh.emptied())
-          .forEach(output::goByDelivered);
-    }
-    approve(lane);
-  }
-
-  private static void approve(LaneState lane) {
+  static void approve(LaneState lane) {
     if (lane.output.obstacle().isEmpty() && !(lane.work() instanceof Work.Retired)) {
       lane.move(Work.Step.APPROVE);
     }

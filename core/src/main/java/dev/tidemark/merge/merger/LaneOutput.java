@@ -287,7 +287,7 @@ final class LaneOutput {
   /** Why it can be neither repaired nor emptied, if that is so. */
   Optional<String> obstacle() {
     return switch (count) {
-      case Count.Lost(String reason, _, _) -> Optional.of(reason);
+      case Count.Lost lost -> Optional.of(lost.reason());
       case Count.Unreadable _ when !capture().takesTruncate() || mayFollowKeptRows() ->
           Optional.of(UNDELETABLE);
       // Its deletes would end in the same stop, with no copy to follow them.

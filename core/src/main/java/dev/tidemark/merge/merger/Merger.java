@@ -397,6 +397,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
           .formerSelvesOf(lane, start.relation())
           .forEach(former -> apply(former, Returns::takeOver));
     }
+    FreshCopies.tellOtherPlacements(lane, mark, lanes.all(), this::apply);
     apply(lane, _ -> LaneLifecycle.mark(lane, mark));
 
     if (mark instanceof Mark.Start || mark instanceof Mark.Created) {

@@ -322,7 +322,8 @@ public sealed interface Mark {
           List<Long> failedAt,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long parkedPos,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<Tombstone.Kept> delivered)
+          List<Tombstone.Kept> delivered,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean former)
       implements ForTable {
     public FreshCopy(
         Placement placement,
@@ -330,7 +331,12 @@ public sealed interface Mark {
         boolean emptied,
         List<Long> failedAt,
         @Nullable Long parkedPos) {
-      this(placement, seqBase, emptied, failedAt, parkedPos, List.of());
+      this(placement, seqBase, emptied, failedAt, parkedPos, List.of(), false);
+    }
+
+    /** For lanes that their table is leaving, whose seqs must stay below the next placement's. */
+    public FreshCopy ofFormerLanes() {
+      return new FreshCopy(placement, seqBase, emptied, failedAt, parkedPos, delivered, true);
     }
   }
 

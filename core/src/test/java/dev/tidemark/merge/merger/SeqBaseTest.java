@@ -91,6 +91,57 @@ class SeqBaseTest {
   }
 
   @Test
+  void aSecondFreshCopyStillOwesTheDeletesOfTheFirst() {
+    Capture keyless = Samples.capture(TABLE, Format.DEBEZIUM);
+    shard.mark(shard.startOf(keyless));
+    shard.cover();
+    shard.insert(keyless);
+    for (long base : List.of(5000L, 9000L)) {
+      shard.mark(new Mark.FreshCopy(TABLE, base, false, List.of(), shard.pos));
+      shard.mark(shard.startOf(keyless));
+
+      assertThat(shard.merger.copies().getFirst().abandoned().map(Repair.Abandoned::neededSeq))
+          .contains(1L);
+    }
+  }
+
+  @Test
+  void soDoesALaneThatIsSavedAsDamaged() {
+    Settings kept = Samples.capture(TABLE, Format.DEBEZIUM).keepingOnDrop().settings();
+    Capture keyed = Samples.capture(TABLE, kept, List.of(Samples.column("id", "text")), List.of(0));
+    shard.mark(shard.startOf(keyed));
+    shard.cover();
+    shard.insert(keyed);
+    shard.mark(new Mark.FreshCopy(TABLE, 5000, false, List.of(), shard.pos));
+    shard.mark(shard.startOf(keyed));
+    shard.merger.damage(List.of(TABLE), "its topic has a hole", shard.pos);
+    shard.reopen();
+    shard.mark(Fixtures.freshCopy(TABLE, 9000));
+    shard.mark(shard.startOf(keyed));
+
+    assertThat(shard.merger.copies().getFirst().abandoned().orElseThrow().fromSeq()).isOne();
+  }
+
+  @Test
+  void aFreshCopyInAMoveStaysBelowTheNewLanesAndGivesThemAGap() {
+    Capture moved = Samples.capture(TABLE.withVersion(1, 2 * Placement.SEQ_STRIDE), Format.JSON);
+    shard.mark(shard.startOf(JSON));
+    shard.cover();
+    long parkedPos = shard.pos;
+    shard.insert(JSON);
+    shard.mark(Mark.Retire.ofMove(TABLE, true, true));
+    shard.mark(Fixtures.created(moved, false, null));
+    shard.insert(moved);
+    shard.mark(new Mark.FreshCopy(TABLE, 1L << 48, false, List.of(), parkedPos).ofFormerLanes());
+    long givenUpPos = shard.pos;
+    shard.mark(Mark.Retire.ofMove(TABLE, true, true));
+
+    List<LaneProgress> lanes = shard.merger.report(shard.pos, true).lanes();
+    assertThat(lanes.getFirst().seq()).isBetween(1_000_000L, moved.placement().baseSeq());
+    assertThat(lanes.getLast().gap()).isEqualTo(new LaneProgress.Gap(parkedPos, givenUpPos));
+  }
+
+  @Test
   void aDamagedLaneEmitsNothingUntilItGetsABase() {
     shard.mark(shard.startOf(JSON));
     shard.cover();
