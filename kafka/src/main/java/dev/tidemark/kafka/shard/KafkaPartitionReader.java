@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.shard;
 
+import java.util.function.BiConsumer;
+import dev.tidemark.kafka.common.Topic;
+
 import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.read.StoredBatch;
 import dev.tidemark.kafka.protocol.read.TailReader;
@@ -25,6 +28,16 @@ record KafkaPartitionReader(Elections elections, Topics topics) implements Parti
 
   @Override
   public void read(Map<Destination, CommitScan> scans) {
-    new TailReader<>(elections.brokerClient(), topics, scans, StoredBatch::showOutput).read();
+    CommitScan parked =
+        scans.get(new Destination(topics.names().of(Topic.PARKED), elections.checkpoints().partition()));
+    BiConsumer<StoredBatch, CommitScan> show =
+        (batch, scan) -> {
+          if (scan.equals(parked)) {
+            batch.showParked(scan);
+          } else {
+            batch.showOutput(scan);
+          }
+        };
+    new TailReader<>(elections.brokerClient(), topics, scans, show).read();
   }
 }

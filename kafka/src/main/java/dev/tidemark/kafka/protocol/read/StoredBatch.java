@@ -56,6 +56,14 @@ public final class StoredBatch {
   }
 
   public void showOutput(CommitScan scan) {
+    show(scan, OWN_HEADERS);
+  }
+
+  public void showParked(CommitScan scan) {
+    show(scan, List.of(Headers.POS));
+  }
+
+  private void show(CommitScan scan, List<Slice> ownHeaders) {
     if (!batch.isTransactional()) {
       scan.skip(batch.lastOffset());
       return;
@@ -65,7 +73,7 @@ public final class StoredBatch {
         record -> {
           RecordHeaders headers = new RecordHeaders(record.headers());
           if (record.offset() >= scan.from()
-              && OWN_HEADERS.stream().allMatch(name -> headers.lastHeader(name.text()) != null)) {
+              && ownHeaders.stream().allMatch(name -> headers.lastHeader(name.text()) != null)) {
             scan.record(record.offset(), batch.producerId());
           }
           return true;

@@ -28,6 +28,9 @@ public final class DoomedCommits extends StandardAuthorizer {
   /** It may do all but read them. */
   static final String WRITER = "writer";
 
+  /** It may do all but write to them. */
+  static final String READER = "reader";
+
   private final CountDownLatch askedTwice = new CountDownLatch(2);
 
   @Override
@@ -51,6 +54,7 @@ public final class DoomedCommits extends StandardAuthorizer {
     }
     return action.resourcePattern().name().contains(".public.")
         && (client.contains(BLIND)
+            || (client.contains(READER) && action.operation() == AclOperation.WRITE)
             || (client.contains(WRITER) && action.operation() == AclOperation.READ));
   }
 

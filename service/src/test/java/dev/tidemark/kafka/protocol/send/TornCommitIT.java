@@ -149,7 +149,7 @@ class TornCommitIT {
   void aLateMarkerAmongACommitsRecordsFinishesIt() {
     try (var log = (KafkaShardLog) pipeline.openShard(0, DoomedCommits.NODE)) {
       insert(log, 1);
-      markLate(log);
+      markLate(log, output);
       insert(log, 2);
       commitAndFail(log, 2);
     }
@@ -219,6 +219,20 @@ class TornCommitIT {
   }
 
   @Test
+  void parkedRecordsThatALateMarkerHasCommittedAreNotParkedAgain() {
+    TopicPartition parked = names.partition(Topic.PARKED, 0);
+    try (KafkaShardLog log = open(DoomedCommits.READER)) {
+      insert(log, 1);
+      Observe.commit(pipeline, log, 1);
+      Observe.await(() -> leftOpen(List.of(parked)).isEmpty());
+      insert(log, 2);
+      markLate(log, parked);
+    }
+
+    assertThat(findings().overtaken()).containsExactly(parked.topic());
+  }
+
+  @Test
   void aPlaceThatALateMarkerCommitsWithoutItsOffsetsDoesNotCount() {
     try (ShardLog log = open("owner")) {
       Observe.commit(pipeline, log, 1);
@@ -246,16 +260,16 @@ class TornCommitIT {
       AtomicBoolean committed = new AtomicBoolean();
       log.afterNextCommit(() -> committed.set(true));
       commit(log, earlier);
-      Observe.await(() -> committed.get() && leftOpen().isEmpty());
+      Observe.await(() -> committed.get() && leftOpen(partitions).isEmpty());
       IntStream.rangeClosed(earlier + 1, 3).forEach(pos -> insert(log, pos));
-      markLate(log);
+      markLate(log, output);
     }
   }
 
-  private void markLate(KafkaShardLog log) {
+  private void markLate(KafkaShardLog log, TopicPartition in) {
     log.flush();
-    Observe.await(() -> !leftOpen().isEmpty());
-    commitIn(SUBSETS - 1);
+    Observe.await(() -> !leftOpen(List.of(in)).isEmpty());
+    leftOpen(List.of(in)).forEach(open -> new TransactionMarkers(brokerClient).write(open, true));
   }
 
   private KafkaShardLog open(String node) {
@@ -313,14 +327,14 @@ class TornCommitIT {
     commitIn(subset);
   }
 
-  private Set<TransactionMarkers.Open> leftOpen() {
+  private Set<TransactionMarkers.Open> leftOpen(List<TopicPartition> in) {
     var state = new TransactionCoordinator(brokerClient, names.transactionalId(0)).state();
-    return new TransactionMarkers(brokerClient).missing(partitions, state.producerId());
+    return new TransactionMarkers(brokerClient).missing(in, state.producerId());
   }
 
   private void commitIn(int subset) {
     TransactionMarkers markers = new TransactionMarkers(brokerClient);
-    leftOpen().stream()
+    leftOpen(partitions).stream()
         .filter(open -> (subset & (1 << partitions.indexOf(open.partition()))) != 0)
         .forEach(open -> markers.write(open, true));
   }
