@@ -7,7 +7,8 @@
 **Cause.** Only `Count.GivenUp` knew which records were owed, and `Count.Lost` replaced it. The second request went by the digest, which the first had cleared.
 
 **Fix.** `Lost` keeps what it replaces: the owed records, and the doubt of a topic that could not be read back.
+A lane also remembers the last debt that it has paid, as all of those deletes may be among the parked records.
 
-**Cost.** One optional field in a lane's saved state.
+**Cost.** Two optional fields in a lane's saved state.
 
 **Test.** `SeqBaseTest.aSecondFreshCopyStillOwesTheDeletesOfTheFirst` and `soDoesALaneThatIsSavedAsDamaged`.

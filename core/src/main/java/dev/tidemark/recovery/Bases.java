@@ -86,7 +86,8 @@ public final class Bases {
             .map(
                 lane -> new Tombstone.Kept(lane.lane(), lane.firstSeq(), lane.seq(), lane.digest()))
             .toList();
-    return new Mark.FreshCopy(table, seqBase, emptied, failedAt, parkedPos.orElse(null), delivered, false);
+    return new Mark.FreshCopy(
+        table, seqBase, emptied, failedAt, parkedPos.orElse(null), delivered, false);
   }
 
   static int epoch(int highestFound, long wallMillis) {

@@ -56,10 +56,16 @@ final class LaneOutput {
       long freshSeq,
       LaneEmitter.Saved emitter,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capture inherited,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean first) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean first,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Paid paid) {
     static final Saved NEW =
-        new Saved(null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null, false);
+        new Saved(null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null, false, null);
   }
+
+  /**
+   * The last debt whose deletes have been emitted, from {@code firstSeq} on. They may be parked.
+   */
+  record Paid(long firstSeq, Abandoned records) {}
 
   final LaneEmitter emitter;
 
@@ -71,6 +77,7 @@ final class LaneOutput {
   private Count count;
   private long freshSeq;
   private boolean isFirst;
+  private @Nullable Paid paid;
 
   LaneOutput(ShardContext shard, int index, Saved saved) {
     this.index = index;
@@ -81,6 +88,7 @@ final class LaneOutput {
     count = saved.count();
     freshSeq = saved.freshSeq();
     isFirst = saved.first();
+    paid = saved.paid();
     Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
   }
 
@@ -92,7 +100,8 @@ final class LaneOutput {
         freshSeq,
         emitter.save(),
         inherited,
-        isFirst);
+        isFirst,
+        paid);
   }
 
   /** Until then it may not own its topic. */
@@ -274,7 +283,11 @@ final class LaneOutput {
       long neededSeq =
           delivered.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : delivered.firstSeq();
       long fromSeq = keepsOnDrop() || capture().shape().key().isEmpty() ? delivered.firstSeq() : 1;
-      count = new Count.GivenUp(base, new Abandoned(fromSeq, neededSeq, counted.partial(), 0));
+      Abandoned owed =
+          paid != null && delivered.firstSeq() <= paid.firstSeq()
+              ? paid.records()
+              : new Abandoned(fromSeq, neededSeq, false, 0);
+      count = new Count.GivenUp(base, owed.orPartial(counted.partial()));
     }
   }
 
@@ -406,6 +419,8 @@ final class LaneOutput {
       emitter.countAfresh();
       count = new Count.Unreadable();
     } else if (count instanceof Count.GivenUp) {
+      LaneEmitter.Saved deletes = emitter.save();
+      paid = deletes.seq() < deletes.firstSeq() ? null : new Paid(deletes.firstSeq(), counted());
       // Those of abandoned rows do not add up to nothing.
       leave();
     } else if (emitter.save().digest().equals(Digest.EMPTY)) {

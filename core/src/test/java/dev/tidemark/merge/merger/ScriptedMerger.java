@@ -12,6 +12,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
@@ -32,6 +33,7 @@ public final class ScriptedMerger extends MutedOutput {
   Merger merger;
   long pos;
   private final Path spills;
+  private Optional<List<Segment>> staged = Optional.empty();
 
   public ScriptedMerger(Path spills, MergerState state) {
     this.spills = spills;
@@ -59,6 +61,21 @@ public final class ScriptedMerger extends MutedOutput {
 
   /** Ends the present copy, repair or retraction with a chunk that has no rows. */
   public void cover() {
+    cover(Staged.NOTHING);
+  }
+
+  /** Ends a retraction with a chunk that deletes one row. */
+  void retract(Slice row) {
+    List<Segment> segments = new ArrayList<>();
+    Segment.Builder builder = new Segment.Builder(segments::add);
+    builder.add(Segment.UNORDERED, row, -1);
+    builder.flush();
+    staged = Optional.of(segments);
+    cover(new Staged(0, 1));
+    staged = Optional.empty();
+  }
+
+  private void cover(Staged chunk) {
     LaneProgress lane = lane();
     long generation = merger.copies().stream().mapToLong(CopyView::generation).sum();
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
@@ -75,7 +92,7 @@ public final class ScriptedMerger extends MutedOutput {
                 .findFirst()
                 .orElse(new Token(pos + 1, List.of())),
             Chunk.of(Range.ALL),
-            List.of(Staged.NOTHING),
+            List.of(chunk),
             lane.frozen() != null,
             true));
   }
@@ -143,7 +160,6 @@ public final class ScriptedMerger extends MutedOutput {
   public void schema(Lane lane, long seq, long at) {}
 
   private Merger open(MergerState state) {
-    return new Merger(
-        0, state, _ -> Optional.empty(), new MemoryWindowStore(), this, 1 << 20, spills);
+    return new Merger(0, state, _ -> staged, new MemoryWindowStore(), this, 1 << 20, spills);
   }
 }

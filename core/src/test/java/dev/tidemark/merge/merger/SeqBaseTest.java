@@ -13,12 +13,15 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
+import dev.tidemark.recovery.Bases;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lane's seq jumps only to a number that a mark carries. */
 class SeqBaseTest {
@@ -90,14 +93,21 @@ class SeqBaseTest {
     assertThat(shard.lane().parkedSince(owing, 0, 100, "denied").owesOldKeys()).isTrue();
   }
 
-  @Test
-  void aSecondFreshCopyStillOwesTheDeletesOfTheFirst() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondFreshCopyStillOwesTheDeletesOfTheFirst(boolean allAreParked) {
     Capture keyless = Samples.capture(TABLE, Format.DEBEZIUM);
     shard.mark(shard.startOf(keyless));
     shard.cover();
     shard.insert(keyless);
     for (long base : List.of(5000L, 9000L)) {
-      shard.mark(new Mark.FreshCopy(TABLE, base, false, List.of(), shard.pos));
+      LaneProgress delivered = shard.lane();
+      if (allAreParked && delivered.retracting()) {
+        shard.retract(Samples.image("1"));
+        shard.reopen();
+      }
+      LaneProgress parked = shard.lane().parkedSince(delivered, shard.pos, 100, "denied");
+      shard.mark(Bases.freshCopy(TABLE, shard.pos, List.of(parked), base, false));
       shard.mark(shard.startOf(keyless));
 
       assertThat(shard.merger.copies().getFirst().abandoned().map(Repair.Abandoned::neededSeq))

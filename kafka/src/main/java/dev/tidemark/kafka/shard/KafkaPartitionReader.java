@@ -1,8 +1,6 @@
 package dev.tidemark.kafka.shard;
 
-import java.util.function.BiConsumer;
 import dev.tidemark.kafka.common.Topic;
-
 import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.read.StoredBatch;
 import dev.tidemark.kafka.protocol.read.TailReader;
@@ -15,6 +13,7 @@ import dev.tidemark.merge.delivery.PartitionReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Reads the partitions of one shard, through the client that counts its elections. */
 record KafkaPartitionReader(Elections elections, Topics topics) implements PartitionReader {
@@ -29,7 +28,8 @@ record KafkaPartitionReader(Elections elections, Topics topics) implements Parti
   @Override
   public void read(Map<Destination, CommitScan> scans) {
     CommitScan parked =
-        scans.get(new Destination(topics.names().of(Topic.PARKED), elections.checkpoints().partition()));
+        scans.get(
+            new Destination(topics.names().of(Topic.PARKED), elections.checkpoints().partition()));
     BiConsumer<StoredBatch, CommitScan> show =
         (batch, scan) -> {
           if (scan.equals(parked)) {
