@@ -111,3 +111,9 @@ It has no late marker, and loses no checkpoints during a tear.
 The simulator caught one wrong step at once. A first version passed over records with later sequence numbers. Where a partition had lost only a commit marker, it then took the committed records for aborted, and sent them twice.
 
 A pipeline of 0.6.0 went on exactly under writes, both after a clean stop and after a kill.
+
+### Quick restarts under load
+
+Three brokers, two nodes and eight shards took steady inserts into 60 tables. One broker at a time was killed and started at once, 217 times in 70 minutes, with no aim, on a machine that was often overloaded.
+All 1,273,140 records came once and in order, no table had failed at any look, and no shard stopped. Brokers resumed 347 prepared transactions. Owners asked again for 58 commits, and a successor finished one tear.
+This was one run, before the last two corrections, which concern lost markers and parked records.
