@@ -9,6 +9,8 @@
 **Fix.** `Retirements.ofMove` lets kept rows go only for the move on record, and only while the list has their table. A lane that is not live then retires with an error. After a new epoch it asks.
 `LaneOutput.empty` now has one guard for all callers. Writing it showed that a table whose drop was undone, and whose columns had changed, was emptied before its copy was stored. It now waits.
 
+The first version also changed its mind for a lane whose shard had lost the move's mark, after the other lanes had deleted their rows. The simulator found that.
+
 **Cost.** None.
 
 **Left.** A move still deletes before it copies. So a table that is dropped after the move's mark loses its rows, and says so.

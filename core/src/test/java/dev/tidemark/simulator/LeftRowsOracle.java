@@ -48,6 +48,7 @@ final class LeftRowsOracle {
     /** The position of the latest DDL after which its rows may be taken back. */
     long upsetAt;
 
+    final Set<TableName> names = new HashSet<>();
     final Map<Slice, Long> removedAt = new HashMap<>();
 
     /** Whether its root has been renamed, which no lane hears of at that position. */
@@ -63,6 +64,9 @@ final class LeftRowsOracle {
 
   /** Where each last asked. The operator always has the rows stay, whatever has happened. */
   private final Map<Placement.Id, Long> askedAt = new HashMap<>();
+
+  /** The same by name and topic, for the question whether a table is back after a lost history. */
+  private final Map<List<Object>, Long> askedOnReturnAt = new HashMap<>();
 
   private final Map<TableName, Long> namedAt = new HashMap<>();
 
@@ -85,7 +89,8 @@ final class LeftRowsOracle {
     life(relation).mayMove = true;
   }
 
-  void named(TableName name, long pos) {
+  void named(long relation, TableName name, long pos) {
+    life(relation).names.add(name);
     namedAt.put(name, pos);
   }
 
@@ -102,6 +107,9 @@ final class LeftRowsOracle {
       liveAt.put(Place.of(lane.relation(), lane.placement(), lane.lane()), pos);
     } else if (FamilyOracle.asksAboutKeptRows(lane)) {
       askedAt.put(lane.placement().id(), pos);
+      if (lane.error().contains("if the table is back")) {
+        askedOnReturnAt.put(List.of(lane.placement().table(), lane.placement().topic()), pos);
+      }
     } else if (lane.error() != null
         && (lane.state() == TableState.RETIRED
             || lane.error().contains("went while it was not live"))) {
@@ -159,7 +167,12 @@ final class LeftRowsOracle {
   }
 
   private boolean staysOnRequest(Held held) {
-    return askedAt.getOrDefault(held.sent().placement().id(), 0L) >= held.sent().row().pos();
+    Placement table = held.sent().placement();
+    long pos = held.sent().row().pos();
+    return askedAt.getOrDefault(table.id(), 0L) >= pos
+        || life(held.relation()).names.stream()
+            .anyMatch(
+                name -> askedOnReturnAt.getOrDefault(List.of(name, table.topic()), 0L) >= pos);
   }
 
   private boolean isDoubted(Held held) {

@@ -291,7 +291,7 @@ final class PartitionTrees {
     world.trace(List.of("DDL", database.pos, table.name, table.id, past));
     unsettle(table.name);
     TableName name = table.name;
-    atCommit.add(pos -> leftRows.named(name, pos));
+    atCommit.add(pos -> leftRows.named(table.id, name, pos));
     names.computeIfAbsent(table.id, _ -> new ArrayList<>()).add(table.name);
     Arrival arrival = new Arrival(table.shape(), table.parents, past, null);
     halves.putIfAbsent(table.name, new ArrayList<>());

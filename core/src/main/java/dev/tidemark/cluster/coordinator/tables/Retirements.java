@@ -77,7 +77,12 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     boolean dropped =
         lanes.stream()
             .anyMatch(lane -> lane.relation() != 0 && !existing.containsKey(lane.relation()));
-    return isOnRecord && !dropped ? Leaving.DELETE : Leaving.ABANDON;
+    // A lane that starts blank may have lost the move's mark, and must do as the others have.
+    boolean stay =
+        lanes.stream().noneMatch(LaneProgress::inherited)
+            || lanes.stream()
+                .anyMatch(lane -> lane.state() == TableState.RETIRED && lane.digest().rows() != 0);
+    return isOnRecord && !(dropped && stay) ? Leaving.DELETE : Leaving.ABANDON;
   }
 
   /** The log knows the last parents of a table that was attached and dropped between two lists. */

@@ -3,11 +3,15 @@ package dev.tidemark.cluster.coordinator.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -127,6 +131,25 @@ class RetirementsTest {
                 arrived ? moving.arrived() : moving,
                 DAY.placement(),
                 List.of(Samples.live(kept ? DAY.keepingOnDrop() : DAY, 1))))
+        .isEqualTo(fate);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PENDING, 0, DELETE", "RETIRED, 3, ABANDON"})
+  void aLaneThatHasLostTheMovesMarkDoesAsTheOther(
+      TableState state, long rows, TableRecord.Leaving fate, @TempDir Path spills) {
+    Capture kept = DAY.keepingOnDrop();
+    TableRecord moving =
+        TableRecord.of(DAY.placement(), false)
+            .movedTo(DAY.placement().withTopic("p.root"), TableRecord.Leaving.DELETE, 1000);
+    Debt debt = new Debt(kept, Samples.live(kept, 1), new Abandoned(1, null, false, 0));
+    LaneProgress blank =
+        new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000)).lane();
+    LaneProgress other = FakeWorld.with(Samples.live(kept, 1), state, rows, 0);
+
+    assertThat(
+            new Retirements(config(""), Map.of(), new Token(1, List.of()))
+                .ofMove(moving, DAY.placement(), List.of(blank, other)))
         .isEqualTo(fate);
   }
 
