@@ -2,7 +2,7 @@
 
 `FamilyOracle` passed any extra row under `on_drop = "keep"`, any missing event once the log had expired, and all events after a lost history.
 
-Now every change has one event or lies in a gap that was reported, of its table or of a shard. That held at once.
+Now every change has one event or lies in a gap that was reported, of its table or of a shard. That found [a lost route](bugs/move-across-an-epoch-has-no-route.md).
 
 `LeftRowsOracle` has three rules for kept rows. Its first draft failed 15 of the seeds below 2,000.
 

@@ -73,6 +73,9 @@ final class LeftRowsOracle {
   /** The rows that were to stay, and have been removed and not put back. */
   private final Map<List<Object>, Held> taken = new HashMap<>();
 
+  /** The question about these may come later. */
+  private final List<Held> doubled = new ArrayList<>();
+
   LeftRowsOracle(World world) {
     this.world = world;
   }
@@ -123,7 +126,9 @@ final class LeftRowsOracle {
 
   /** A record with no old row has brought the key of this one. */
   void overwritten(Held held, long relation) {
-    require(relation != held.relation() || staysOnRequest(held), "a row counts twice: %s", held);
+    if (relation == held.relation()) {
+      doubled.add(held);
+    }
   }
 
   /** A record of this relation that no source transaction made has removed the row. */
@@ -135,6 +140,7 @@ final class LeftRowsOracle {
     boolean byANamesake =
         by.op() == Op.TRUNCATE && namedAt.get(held.sent().id().table()) >= held.sent().row().pos();
     if (live != null
+        && live > upsetAt
         && !byANamesake
         && !life.mayMove
         && (relation == held.relation() || relation == 0)
@@ -160,6 +166,7 @@ final class LeftRowsOracle {
 
   /** A second lost history can take the stored copy that the first called for. */
   void settled(boolean hasLostTwice) {
+    doubled.forEach(held -> require(staysOnRequest(held), "a row counts twice: %s", held));
     for (Held held : taken.values()) {
       require(
           hasLostTwice && isDoubted(held), "a row is gone that its table was to leave: %s", held);

@@ -56,6 +56,7 @@ final class DecisionWriter {
     decisions.removeIf(this::isOutdated);
     Set<TableName> overtaken = placements.admit(captures(decisions));
     decisions.removeIf(decision -> overtaken.contains(decision.placement().table()));
+    decisions.removeIf(decision -> !isRouted(decision));
     List<Capture> captures = captures(decisions);
     topics.expectStarts(captures);
     waiting.add(
@@ -75,6 +76,13 @@ final class DecisionWriter {
     while (!waiting.isEmpty()) {
       conclude(waiting.removeFirst(), nowMillis);
     }
+  }
+
+  /** A table that moves is not admitted yet, and a new epoch may have forgotten its relation. */
+  private boolean isRouted(Decision decision) {
+    return !(decision.mark() instanceof Mark.Start start)
+        || !placements.isLeaving(start.capture().name())
+        || placements.relate(start.capture().name(), start.relation());
   }
 
   private boolean isOutdated(Decision decision) {

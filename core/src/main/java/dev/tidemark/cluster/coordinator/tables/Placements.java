@@ -202,6 +202,14 @@ final class Placements {
         .collect(Collectors.toSet());
   }
 
+  /**
+   * Puts the relation on the name's record unless that has moved on. Returns whether it is there.
+   */
+  boolean relate(TableName table, long relation) {
+    offer(Stream.ofNullable(record(table)).map(record -> record.withRelation(relation)).toList());
+    return names.getOrDefault(relation, Set.of()).contains(table);
+  }
+
   /** Since it was read. A coordinator that was held up must not bring such a relation back. */
   private boolean hasBuriedMore(TableRecord record) {
     TableRecord read = records.get(record.name());

@@ -12,6 +12,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.gate.LogGates;
@@ -328,6 +329,25 @@ class TableReconcilerTest {
     world.create("t", 1);
 
     assertThat(only(Mark.Start.class).capture().settings().keepOnDrop()).isFalse();
+  }
+
+  @Test
+  void aMoveThatANewEpochHasCutShortGetsItsRouteWithItsLanes() {
+    TableName name = world.create("t", 1);
+    Mark.Start first = only(Mark.Start.class);
+    TableRecord record = world.tables().get(name);
+    world.write(
+        List.of(
+            record
+                .movedTo(first.placement(), TableRecord.Leaving.DELETE, 1000)
+                .withoutRelations()
+                .withVersion(record.version() + 1)));
+    world.lanes.remove(name);
+    keeper = keeper("");
+    step();
+
+    assertThat(world.tables().get(name).leaving()).isNotNull();
+    assertThat(world.tables().get(name).relations()).contains(first.relation());
   }
 
   private TableName undoKeep() {
