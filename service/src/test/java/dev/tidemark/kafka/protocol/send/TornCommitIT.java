@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.ByHand;
@@ -220,6 +221,16 @@ class TornCommitIT {
 
   @Test
   void parkedRecordsThatALateMarkerHasCommittedAreNotParkedAgain() {
+    assertThat(overtakenAfterParking()).containsExactly(names.of(Topic.PARKED));
+  }
+
+  @Test
+  @KnownIssue("a successor leaves out only records that have reached their own topics")
+  void parkedRecordsThatALateMarkerHasCommittedStopNoShard() {
+    assertThat(overtakenAfterParking()).isEmpty();
+  }
+
+  private Set<String> overtakenAfterParking() {
     TopicPartition parked = names.partition(Topic.PARKED, 0);
     try (KafkaShardLog log = open(DoomedCommits.READER)) {
       insert(log, 1);
@@ -228,8 +239,7 @@ class TornCommitIT {
       insert(log, 2);
       markLate(log, parked);
     }
-
-    assertThat(findings().overtaken()).containsExactly(parked.topic());
+    return findings().overtaken();
   }
 
   @Test
