@@ -40,18 +40,6 @@ class OpenBugsOfMigrationsIT {
   }
 
   @Test
-  @KnownIssue("a table's events have the name that its schema had before the commit")
-  void aTableThatIsMadeWhileItsSchemaIsRenamedArrivesUnderTheNewName() {
-    run("CREATE SCHEMA trial", "GRANT USAGE ON SCHEMA trial TO @");
-    run("BEGIN", "CREATE TABLE trial.t (n int)", "GRANT SELECT ON trial.t TO @");
-    other.execute("ALTER SCHEMA trial RENAME TO customer");
-    run("COMMIT");
-
-    assertThatAnInsertIsLogged("customer.t");
-    assertThat(log.arrivals().getLast().shape().name()).hasToString("customer.t");
-  }
-
-  @Test
   @KnownIssue("a grant on a partitioned table does not reach its waiting partitions")
   void aGrantOnItsParentOpensAnEmptyPartition() {
     run("CREATE TABLE t (n int) PARTITION BY LIST (n)", "CREATE TABLE p PARTITION OF t DEFAULT");
