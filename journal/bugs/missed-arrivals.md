@@ -11,6 +11,8 @@ If the table went again while no node ran, there was no gap either. Three leads 
 Only a `GRANT` can still pass for Tidemark's own, and its table has an open gap by then. Lost patterns give a gap.
 
 The first attempt took every table that an old snapshot *might* have seen detached for an arrival, and so published one twice. A table that surely was no partition is now left out.
+It also gave a partition its revoked grant back when its parent was renamed, as a second tester (a model) found. A leaf now arrives only if it may have been held back, and gets no grant a second time.
+And a partition that left an excluded table and rejoined it in one transaction leaked its changes in between. `TransactionBuffer` now refuses those.
 
 **Cost.** A partition that comes in with rows has a gap up to its arrival, as its name has not changed. In a pipeline with `exclude_columns`, a table with no gate whose past the snapshot lacks waits for `allow`.
 

@@ -9,7 +9,9 @@ By reading, a user's cast can be reached too. A `CHECK` constraint was suspected
 **Cause.** The planner folds the constant parts of those expressions, and inlines SQL functions, as the caller. A batch of small tables sent its query before it had seen the table's definition.
 
 **Fix.** Batches use `COPY table (columns) TO`, which plans nothing and refuses a view. Any other read first asks for a `Clearance`, and without one offers the table only whole, by the same `COPY`.
-A look before the query is not enough, as `CREATE INDEX`, `CREATE STATISTICS` and a schema's rename do not conflict with a read's lock. So a ninth event trigger has them take an advisory lock that reads share. planning.sql has the protocol.
+A look before the query is not enough, as `CREATE INDEX`, `CREATE STATISTICS` and a schema's rename do not conflict with a read's lock. So a ninth event trigger has them wait for the reads. planning.sql has the protocol.
+
+A second tester (a model) broke the first version twice. DDL kept an exclusive lock until its commit, so two migrations waited for each other, with writers behind them, or deadlocked. And a range type's `subtype_diff` was overlooked.
 
 Turned down, on paper:
 

@@ -236,6 +236,58 @@ class ArrivalsIT {
     assertThat(log.events(session)).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RENAME TO other",
+        "DETACH PARTITION t",
+        "DETACH PARTITION t CONCURRENTLY",
+        "RENAME TO tmp_a; ALTER TABLE tmp_a RENAME TO whole"
+      })
+  void ddlOnItsParentGivesAPartitionNoRevokedGrantBack(String ddl) {
+    run(BY_DEFAULT, "CREATE TABLE whole (n int) PARTITION BY LIST (n)");
+    run("CREATE TABLE t PARTITION OF whole FOR VALUES IN (1)", "REVOKE SELECT ON t FROM @");
+    database.execute(
+        Names.of(database.name).sql("SELECT @name@.publish('t'::regclass, false, true)"));
+
+    run("ALTER TABLE whole " + ddl);
+
+    assertThat(database.query("SELECT has_table_privilege('%s', 't', 'SELECT')".formatted(role)))
+        .isEqualTo("f");
+  }
+
+  @Test
+  void aPartitionThatLeavesAnExcludedTableOnlyWithinATransactionLogsNoRow() {
+    run(BY_DEFAULT, "CREATE TABLE tmp_a (n int) PARTITION BY LIST (n)");
+    run("CREATE TABLE t PARTITION OF tmp_a DEFAULT", "INSERT INTO t VALUES (1)");
+
+    run("BEGIN", "ALTER TABLE tmp_a DETACH PARTITION t", "DELETE FROM t");
+    run("ALTER TABLE tmp_a ATTACH PARTITION t DEFAULT", "COMMIT");
+
+    assertThat(log.events(session)).noneMatch(Changed.class::isInstance);
+  }
+
+  @Test
+  @KnownIssue("a partition is withdrawn at the command, and not at the commit")
+  void oneThatJoinsItOnlyWithinATransactionLosesNoChange() {
+    run(BY_DEFAULT, "CREATE TABLE whole (n int) PARTITION BY LIST (n)");
+    run("CREATE TABLE t PARTITION OF whole DEFAULT");
+
+    run("BEGIN", "ALTER TABLE whole RENAME TO tmp_a", "INSERT INTO t VALUES (1)");
+    run("ALTER TABLE tmp_a RENAME TO whole", "COMMIT");
+
+    assertThat(log.events(session)).anyMatch(Changed.class::isInstance);
+  }
+
+  @Test
+  void aTransactionMayTurnReadOnlyAfterItsNewTable() {
+    run(BY_DEFAULT, "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TABLE t (n int)");
+    run("SET TRANSACTION READ ONLY", "COMMIT");
+
+    log.events(session);
+    assertThat(arrivals(0)).isEqualTo("t NONE");
+  }
+
   @Test
   void aTableArrivesWithItsExtension() {
     run(BY_DEFAULT, "CREATE SCHEMA hidden CREATE TABLE t (n int)");

@@ -57,6 +57,11 @@ class OwnersCodeIT {
         CREATE OPERATOR !!! (FUNCTION = f, RIGHTARG = int); CREATE INDEX odd ON s.t ((!!! n))
         """,
         """
+        CREATE FUNCTION f(int, int) RETURNS float8 LANGUAGE sql IMMUTABLE AS 'SELECT public.spy()';
+        CREATE TYPE span AS RANGE (subtype = int, subtype_diff = f); ALTER TABLE s.t ADD r span;
+        CREATE INDEX odd ON s.t (n) WHERE n IS NOT NULL OR r @> 5
+        """,
+        """
         CREATE TABLE h (n int) PARTITION BY HASH ((n + spy()));
         CREATE INDEX odd ON s.t (n) WHERE satisfies_hash_partition('h'::regclass, 1, 0, 1)
         """,
@@ -136,7 +141,19 @@ class OwnersCodeIT {
   }
 
   @Test
-  void andOneThatHasWaitedForIt() {
+  void suchDdlDoesNotWaitForItsLike() {
+    capture();
+    owner.execute("BEGIN", INDEX);
+
+    database.execute("SET lock_timeout = '2s'", "CREATE INDEX even ON s.t ((n - spy()))");
+    owner.execute("COMMIT");
+
+    assertThat(database.query("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"))
+        .isEqualTo("3");
+  }
+
+  @Test
+  void aReadThatHasWaitedForItEndsToo() {
     Shape shape = capture();
     owner.execute("BEGIN", "LOCK s.t");
     var read = CompletableFuture.runAsync(() -> readARange(shape));

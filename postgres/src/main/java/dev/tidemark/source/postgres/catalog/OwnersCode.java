@@ -17,9 +17,10 @@ public final class OwnersCode {
    * Describes some such code of the table {@code c}, or is null. It does not count if its owner has
    * the rights of {@code runner} anyway, or those of the administrator.
    *
-   * <p>Built-in objects have no dependencies, yet some reach a user's code: one loads a partition
-   * key, and others, which no index may call, cast their arguments. An implicit cast can decide
-   * which operator compares an enum.
+   * <p>A range's own function serves to estimate a predicate. Built-in objects have no
+   * dependencies, yet some reach a user's code: one loads a partition key, and others, which no
+   * index may call, cast their arguments. An implicit cast can decide which operator compares an
+   * enum.
    */
   public static String sql(String runner) {
     return """
@@ -42,6 +43,9 @@ public final class OwnersCode {
       SELECT catalog, id, 'pg_proc'::regclass, called, c.relowner
       FROM carriers, CAST('satisfies_hash_partition'::regproc AS oid) called
       WHERE strpos(tree, ':funcid ' || called || ' ') > 0
+      UNION ALL
+      SELECT catalog, id, 'pg_proc'::regclass, rngsubdiff::oid, (SELECT proowner FROM pg_proc WHERE oid = rngsubdiff)
+      FROM carriers, pg_range WHERE rngtypid >= 16384 AND tree ~ concat(' (', rngtypid, '|', rngmultitypid, ') ')
       UNION ALL
       SELECT catalog, id, k.tableoid, k.oid, (SELECT proowner FROM pg_proc WHERE oid = castfunc)
       FROM carriers, pg_cast k WHERE catalog = 'pg_statistic_ext'::regclass AND k.oid >= 16384

@@ -58,6 +58,9 @@ final class TransactionBuffer implements AutoCloseable {
   /** The tables that this transaction leaves in a schema which Tidemark's role may not use. */
   private final Set<Long> shutOut = new HashSet<>();
 
+  /** The tables that this transaction has begun to log, as it last described them. */
+  private final Map<Long, Definition> arrived = new HashMap<>();
+
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
 
@@ -108,6 +111,10 @@ final class TransactionBuffer implements AutoCloseable {
       Definition now = change.definition();
       if (now != null) {
         var _ = now.closed() ? shutOut.add(change.relation()) : shutOut.remove(change.relation());
+        if (arrived.containsKey(change.relation())
+            || (change.isArrival() && change.cause() != DdlChange.Cause.RENAMED)) {
+          arrived.put(change.relation(), now);
+        }
       }
     }
     if (delivered) {
@@ -140,7 +147,16 @@ final class TransactionBuffer implements AutoCloseable {
 
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
   boolean deliver(LogListener listener, long pos, long txid, long commitMicros) {
-    ungranted = shutOut.isEmpty() ? gates.commit() : new TreeMap<>(gates.commit());
+    ungranted =
+        shutOut.isEmpty() && arrived.isEmpty() ? gates.commit() : new TreeMap<>(gates.commit());
+    arrived.forEach((relation, last) -> {
+      if (!last.published() && !last.parents().isEmpty()) {
+        // It may be part of an excluded table, outside which no commit has shown it.
+        String reason = last.name() + " is a partition that is not captured; run tidemark check";
+        ungranted.putIfAbsent(relation, new LogGates.Refusal(last.name(), reason, false));
+      }
+    });
+    arrived.clear();
     ungranted.forEach((relation, why) -> {
       if (why.lasts() && !dropped.contains(relation)) {
         addRefusal(relation.intValue(), why.name(), why.reason());

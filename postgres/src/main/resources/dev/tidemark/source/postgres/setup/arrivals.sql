@@ -39,7 +39,8 @@ END $$;
 
 -- What the set-up script would run for it, under a lock that is not waited for. Null if nothing is
 -- to be done. Only a partition is given a grant, as the operator has decided that for its table.
-CREATE OR REPLACE FUNCTION @name@.preparation(relation regclass) RETURNS text
+-- One that is freed and has the full identity has been taken in before, so its grant was revoked.
+CREATE OR REPLACE FUNCTION @name@.preparation(relation regclass, reason text) RETURNS text
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   IF @name@.published(relation) IS NOT NULL
@@ -49,7 +50,7 @@ BEGIN
   RETURN (SELECT concat(
       format('LOCK TABLE ONLY %s IN %s MODE NOWAIT;', relation,
              CASE relreplident WHEN 'f' THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END),
-      CASE WHEN relispartition THEN @name@.grants_for(relation) END,
+      CASE WHEN relispartition AND (reason <> 'freed' OR relreplident <> 'f') THEN @name@.grants_for(relation) END,
       CASE WHEN relreplident <> 'f' THEN format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', relation) END)
     FROM pg_class WHERE oid = relation);
 END $$;
@@ -67,7 +68,7 @@ BEGIN
      OR reason = 'attached' AND @name@.latest('@name@.grants_for(%s)', id) IS NULL THEN
     RETURN NULL;
   END IF;
-  steps := @name@.latest('@name@.preparation(%s)', id);
+  steps := @name@.latest('@name@.preparation(%s, %L)', id, reason);
   IF steps IS NOT NULL THEN
     PERFORM @name@.run(steps);
     -- Asked again, as the lock may be new.
@@ -213,6 +214,7 @@ BEGIN
       SELECT unnest(@name@.latest('@name@.unpublished(@name@.family(%L) || %L::oid[], NULL)',
                                   renamed::text, moved::text)::oid[])
       EXCEPT SELECT unnest(renamed || attached));
+    freed := ARRAY(SELECT id FROM unnest(freed) id WHERE NOT @name@.was_free(id));
   END IF;
   PERFORM @name@.announce_known(array_agg(id)) FROM unnest(logged || renamed || attached || freed) id
   WHERE id = ANY (unseen) OR @name@.selected(id);
@@ -278,4 +280,4 @@ END $$;
 DROP FUNCTION IF EXISTS @name@.on_partition() CASCADE;
 DROP FUNCTION IF EXISTS @name@.adopt(regclass), @name@.new_partitions(), @name@.publish_partition(regclass),
   @name@.add_to_spare(regclass), @name@.follow_arrivals(oid[], oid[], oid[]), @name@.tables_in(oid[]),
-  @name@.loose_partitions(oid[]);
+  @name@.loose_partitions(oid[]), @name@.preparation(regclass);

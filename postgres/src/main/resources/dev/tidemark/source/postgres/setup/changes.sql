@@ -40,3 +40,18 @@ BEGIN
   LEFT JOIN jsonb_each(@name@.standing(relations)) before (id, was) USING (id),
   LATERAL (SELECT (was -> 'sure')::boolean IS TRUE) seen (sure);
 END $$;
+
+-- Whether the command's snapshot shows for sure that it was a partition with no excluded table above it.
+CREATE OR REPLACE FUNCTION @name@.was_free(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off AS $$
+BEGIN
+  RETURN (
+    WITH RECURSIVE line (id) AS (
+      SELECT relation
+      UNION
+      SELECT inhparent FROM line JOIN pg_inherits ON inhrelid = id)
+    SELECT bool_and(@name@.stands(c.xmax) AND @name@.stands(n.xmax) AND NOT @name@.listed(id, 'exclude'))
+      AND count(DISTINCT id) > 1
+    FROM line JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace);
+END $$;

@@ -52,7 +52,9 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.on_commit() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
 BEGIN
-  PERFORM @name@.follow('commit', format('%s, %s', NEW.catalog, NEW.id));
+  PERFORM @name@.follow('commit', format('%s, %s', NEW.catalog, NEW.id))
+  -- A transaction that has turned read-only could act on nothing that it found in a schema.
+  WHERE NEW.catalog <> 'pg_class'::regclass OR NOT current_setting('transaction_read_only')::boolean;
   RETURN NULL;
 END $$;
 

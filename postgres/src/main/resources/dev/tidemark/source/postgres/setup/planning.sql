@@ -1,7 +1,12 @@
 -- No query is planned on a table that has another role's code, as OwnersCode.java finds it. The table's
 -- read lock keeps out neither a new index nor a view that takes its name by a schema's rename. So a
--- query also holds shared advisory locks, for the table, its schema and the database, and DDL that
--- brings such code takes one of them for itself. The watchdog ends a read that it waits for.
+-- table, a schema and the database each have two advisory locks, which are only ever held shared:
+--
+--   DDL that brings such code   holds the code_key, changes the stamp, waits until the plan_key is free
+--   a query                     reads the stamp, waits until the code_key is free, looks for code,
+--                               holds the plan_key, and finds the stamp unchanged
+--
+-- So no DDL waits for other DDL. The watchdog ends a read that it waits for.
 CREATE OR REPLACE FUNCTION @name@.owners_code(relation oid, runner name) RETURNS text
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off AS $$
@@ -11,6 +16,21 @@ END $$;
 
 CREATE OR REPLACE FUNCTION @name@.plan_key(id oid) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
   SELECT hashtext('@name@')::bigint << 32 | id::bigint $$;
+
+CREATE OR REPLACE FUNCTION @name@.code_key(id oid) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+  SELECT @name@.plan_key(id) # (1::bigint << 32) $$;
+
+-- Whether no other transaction holds this lock, after a wait for it if "patient".
+CREATE OR REPLACE FUNCTION @name@.is_free(key bigint, patient boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  free boolean;
+BEGIN
+  PERFORM pg_advisory_xact_lock(key) WHERE patient;
+  free := pg_try_advisory_xact_lock(key);
+  RAISE 'the lock is given up';
+EXCEPTION WHEN raise_exception THEN
+  RETURN free;
+END $$;
 
 CREATE OR REPLACE FUNCTION @name@.keep_code_out(relation oid, namespace oid) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -25,13 +45,26 @@ CREATE SEQUENCE IF NOT EXISTS @name@.code_stamp MINVALUE -9223372036854775808;
 CREATE OR REPLACE FUNCTION @name@.clearance(
   relation oid, runner name, OUT namespace oid, OUT stamp bigint, OUT code text)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  naps int := greatest(extract(epoch FROM current_setting('lock_timeout')::interval) * 100, 10);
+  place oid;
 BEGIN
   namespace := @name@.latest('SELECT relnamespace FROM pg_class WHERE oid = %s', relation::text);
-  PERFORM @name@.keep_code_out(relation, namespace);
   IF to_regclass('@name@.code_stamp') IS NOT NULL THEN
     stamp := (SELECT last_value FROM @name@.code_stamp);
   END IF;
+  FOREACH place IN ARRAY ARRAY[0::oid, namespace, relation] LOOP
+    -- It does not queue for the lock, as further DDL would queue behind it.
+    WHILE NOT @name@.is_free(@name@.code_key(place), false) AND naps >= 0 LOOP
+      PERFORM pg_sleep(0.01);
+      naps := naps - 1;
+    END LOOP;
+  END LOOP;
   code := @name@.latest('@name@.owners_code(%s, %L)', relation::text, runner::text);
+  PERFORM @name@.keep_code_out(relation, namespace);
+  IF naps < 0 OR pg_sequence_last_value(to_regclass('@name@.code_stamp')) <> stamp THEN
+    RAISE lock_not_available USING MESSAGE = 'another transaction is changing an index, a cast or a schema';
+  END IF;
 END $$;
 
 -- A read's snapshot is older than its locks. So it gets its clearance in the transaction before, takes
@@ -94,7 +127,8 @@ DECLARE
     ELSE @name@.latest('@name@.code_places()')::oid[] END;
 BEGIN
   IF places <> '{}' THEN
-    PERFORM pg_advisory_xact_lock(@name@.plan_key(id)) FROM (SELECT unnest(places) ORDER BY 1) sorted (id);
+    PERFORM pg_advisory_xact_lock_shared(@name@.code_key(id)) FROM unnest(places) id;
     PERFORM setval(to_regclass('@name@.code_stamp'), hashtextextended(gen_random_uuid()::text, 0));
+    PERFORM @name@.is_free(@name@.plan_key(id), true) FROM unnest(places) id;
   END IF;
 END $$;
