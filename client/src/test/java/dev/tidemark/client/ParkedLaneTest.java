@@ -2,7 +2,9 @@ package dev.tidemark.client;
 
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -43,6 +45,40 @@ class ParkedLaneTest {
       assertThat(script.cuts.getLast().isExact()).isTrue();
     }
     assertThat(script.values()).containsExactly(1L, -1L, 2L, -2L, 3L, -3L);
+  }
+
+  @Test
+  @KnownIssue("a consumer of rows gets a parked table's changes after later cuts")
+  void noRowFollowsACutThatLiesBeyondIt() {
+    Table parked = script.table("s.parked");
+    parked.park();
+    parked.insert(1);
+    script.report();
+    script.open(wanted());
+    script.drain();
+    List<Cut> before = List.copyOf(script.cuts);
+    parked.unpark();
+    script.report();
+    script.drain();
+
+    assertThat(before).allMatch(cut -> cut.pos() < script.changes.getFirst().pos());
+  }
+
+  @Test
+  @KnownIssue("a report can count parked records that a fresh copy has given up")
+  void recordsThatAreGivenUpStopNoConsumer() {
+    Table parked = script.table("s.parked");
+    parked.park();
+    parked.seq++;
+    script.report();
+    script.open(wanted());
+    script.drain();
+    parked.unpark();
+    parked.state = "pending";
+    parked.members = "'events_to':9,";
+    script.report();
+
+    assertThatCode(script::drain).doesNotThrowAnyException();
   }
 
   @Test
