@@ -120,3 +120,25 @@ At 7f61e143, 4 of the 100,000 failed, in 484 s on 12 threads. None of these is f
 | 97191 | As 26079, with a namesake that a gap then interrupts, so that the report has no `error`. |
 
 Of that range's 7,899 family runs under `keep`, none needed the excuse of `Edges.settled` for two lost histories, though its cause remains. 15 needed the one for a catch-all that asks after a loss.
+
+## The sweeps for 0.7.0
+
+Each fix for the 21 seeds was taken out again, and its scripted test then failed. 66930 [has a fix](bugs/late-batch-widened-a-failovers-gap.md) too.
+At 79975cd0, three seeds failed with [needless questions](bugs/partition-asked-about-a-detach-that-was-none.md). 25072, 97191 and 99776 passed there, and were not traced at 7f61e143.
+
+`LanesOracle` requires that no retirement takes the rows of one lane and leaves those of another. Its first form failed 14 of 30,000 seeds. We traced four, and it now allows these three courses:
+
+- The operator says to keep rows that a rename has already taken from the other lanes.
+- The config gives a topic up while one lane pays its debt.
+- A blank lane has missed a `TRUNCATE` before the drop, and says that its rows may be out of date.
+
+Later sweeps found the following. A seed takes another course at another commit.
+
+| seeds | cause | fix |
+|---|---|---|
+| 8555 and four more | **A blank lane had no debt for an answer to delete.** | [All lanes ask](bugs/answer-reached-only-one-lane.md). |
+| 58116 | **An attach passed for the end of a kept table.** | [It freezes the lane](bugs/attach-passed-for-a-kept-tables-end.md). |
+| 7899, 37515 and five more | The oracle's. It demanded kept rows that the operator had had deleted. | It is told of the answer. |
+| 22193 | The oracle's. After a restore of Kafka, a commit's marker was deleted while a write was open. `CommitScan` must take that for a hole. We first blamed the simulated backup, which lacked open writes, but mending only that changed nothing. | That deletion counts as damage. |
+| 41654 | The simulator's. A takeover met a hole, and the simulated node did not try again as a real one does. | It does. |
+| 77861 | A table's first records came again just after its topic went back. The seed passed once the finishing of torn commits had been changed, and was not traced further. | |
