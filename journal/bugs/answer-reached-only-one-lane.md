@@ -8,7 +8,7 @@
 Secondly, `new-epoch` gave no debt to a lane that took its table for dropped, even if another lane had seen a truncate or had a question. No answer could delete its rows.
 
 **Fix.** The mark says where the question was asked, and every lane that has not gone on with a later table heeds it (`Answers`). A lane that is told to delete goes by its own rows alone.
-`new-epoch` reads the reports of all shards, and has a lane ask if any other's shows more than a drop.
+`new-epoch` reads the reports of all shards, and has a lane ask if any other's shows more than a drop. At first that left out a lane which an earlier loss had retired, as two more seeds showed.
 
 We turned down going by the lanes' generations, as other marks do. DDL moves that of a pending lane and not that of a stopped one, so they would disagree again.
 The first sweep after the fix failed 6 seeds, as the simulated operator says to delete whenever a lane reports no relation, and healthy lanes now obey. The oracle was told of that answer.

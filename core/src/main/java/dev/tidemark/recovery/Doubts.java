@@ -33,11 +33,14 @@ record Doubts(
    * too, as one that takes its table for dropped has no debt by which an answer could delete its
    * rows.
    */
-  static Set<Placement.Id> disputedAmong(List<ShardProgress> reports) {
+  static Set<Placement.Id> disputedAmong(List<ShardProgress> reports, boolean hasItsSource) {
     return reports.stream()
         .flatMap(report -> report.lanes().stream())
         .filter(lane -> lane.placement().lanes() > 1)
-        .filter(lane -> lane.state() == TableState.RETIRED ? wasEmptied(lane) : isUnsettled(lane))
+        .filter(lane ->
+            lane.state() == TableState.RETIRED
+                ? wasEmptied(lane)
+                : (!hasItsSource || isUnsettled(lane)))
         .map(lane -> lane.placement().id())
         .collect(Collectors.toSet());
   }
@@ -74,12 +77,16 @@ record Doubts(
 
   /** For a name that the source lacks. */
   Verdict ofAbsent(TableRecord record, @Nullable LaneProgress last) {
+    if (last != null
+        && disputed.contains(last.placement().id())
+        && (last.leavesRows() || mayHaveRows(record, last))) {
+      return Verdict.VANISHED;
+    }
     boolean dropped =
         hasItsSource
             && last != null
             && last.relation() != 0
             && !isUnsettled(last)
-            && !disputed.contains(last.placement().id())
             && !names.containsKey(last.relation());
     return dropped || !mayHaveRows(record, last) ? Verdict.OPEN : Verdict.VANISHED;
   }

@@ -134,11 +134,12 @@ public record Survey(Config config, Remains remains, Session session) {
     // Such a run has told the source of its epoch, perhaps before it recorded its questions.
     boolean isCutShort =
         binding().filter(bound -> bound.history().isNew() && bound.halt().isPresent()).isPresent();
+    boolean hasItsSource = hasItsSource();
     return new Doubts(
-        hasItsSource(),
+        hasItsSource,
         session.list().stream().collect(toMap(Listing::relation, Listing::name)),
         isCutShort ? Session.Relayed.NOTHING : session.relayed(),
-        Doubts.disputedAmong(reports()));
+        Doubts.disputedAmong(reports(), hasItsSource));
   }
 
   Undone undone(Doubts doubts) {

@@ -134,8 +134,26 @@ class DebtsTest {
     ShardProgress own = ShardProgress.ending(0, 1, 100, 0, live);
     ShardProgress other = ShardProgress.ending(1, 1, 100, 0, LaneProgress.ofDoubt(wide, 1));
     Set<Placement.Id> disputed =
-        Doubts.disputedAmong(otherAsks ? List.of(own, other) : List.of(own));
+        Doubts.disputedAmong(otherAsks ? List.of(own, other) : List.of(own), true);
     Doubts doubts = new Doubts(true, Map.of(), Relayed.NOTHING, disputed);
+    Debts debts =
+        new Debts(config("public.*", "keep"), Map.of(), Set.of(), Map.of(), false, doubts);
+
+    assertThat(debts.of(own)).hasSize(count).allMatch(debt -> debt.verdict() == Verdict.VANISHED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void evenOneThatAnEarlierLossHasRetired(boolean hasItsSource, int count) {
+    Placement wide = Samples.placement("p", "t", 0, 1);
+    LaneProgress live = Samples.live(Samples.capture(wide, Format.JSON).keepingOnDrop(), 5);
+    ShardProgress own =
+        ShardProgress.ending(
+            0, 1, 100, 0, live.cutOff(100, TableState.RETIRED, Endings.ERROR, false));
+    List<ShardProgress> both = List.of(own, ShardProgress.ending(1, 1, 100, 0, live));
+    Doubts doubts =
+        new Doubts(
+            hasItsSource, Map.of(), new Relayed(1, 100), Doubts.disputedAmong(both, hasItsSource));
     Debts debts =
         new Debts(config("public.*", "keep"), Map.of(), Set.of(), Map.of(), false, doubts);
 
