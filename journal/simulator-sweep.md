@@ -142,3 +142,14 @@ Later sweeps found the following. A seed takes another course at another commit.
 | 22193 | The oracle's. After a restore of Kafka, a commit's marker was deleted while a write was open. `CommitScan` must take that for a hole. We first blamed the simulated backup, which lacked open writes, but mending only that changed nothing. | That deletion counts as damage. |
 | 41654 | The simulator's. A takeover met a hole, and the simulated node did not try again as a real one does. | It does. |
 | 77861 | A table's first records came again just after its topic went back. The seed passed once the finishing of torn commits had been changed, and was not traced further. | |
+
+At caf5989f, 12 of the seeds from 0 to 99,999 failed. 8555 and 31667 were [lanes that an earlier loss had retired](bugs/answer-reached-only-one-lane.md). The other ten are not fixed.
+
+| seeds | what is known |
+|---|---|
+| 7641, 76796 | A new epoch falls within a move, and the table is then renamed. Its new lane does not note that, and goes on with events under the old name. |
+| 80981 | A kept `debezium` partition is truncated, filled, and detached during its repair. Its deletes take the new rows too. |
+| 10321, 96946, 98631 | After a new epoch, a kept partition's row counts twice, or stays with no drop or detach to explain it. |
+| 26056, 79056 | A kept table with two lanes is attached, loses a shard, and is dropped. The blank lane retires with rows in its digest and no `error`, while the other's are deleted. |
+| 73451 | After two new epochs, `--delete-rows` deletes five rows of a retired table that had four. |
+| 56106 | A commit is finished that was not torn, after the output went back. |
