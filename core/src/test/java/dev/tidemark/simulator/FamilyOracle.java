@@ -288,7 +288,9 @@ final class FamilyOracle implements Judge {
                           == write.halves().size()
                       || Stream.concat(
                               gaps.getOrDefault(table, Set.of()).stream(),
-                              shardGaps.values().stream().flatMap(Set::stream))
+                              shardGaps.values().stream()
+                                  .filter(_ -> hasLost || database.expiredMicros >= 0)
+                                  .flatMap(Set::stream))
                           .anyMatch(gap -> gap.from() < pos && pos <= gap.to()),
                   "the change to %s at %d has no event, and is in none of %s",
                   table,

@@ -267,11 +267,9 @@ final class Faults {
     boolean whole = world.chance(0.3);
     long start = partition.log.end() - (whole ? 0 : world.random.nextInt(3));
     // After an election, nothing shows whether aborted offsets that no owner saw filled a hole.
-    // Nor does anything show whether a write that is under way has filled one exactly.
     boolean hides =
         partition.elections > 1
-            && (partition.log.get(start - 1).filter(OutputPartition.Stored::aborted).isPresent()
-                || (start == partition.log.end() && !partition.uncommitted.isEmpty()));
+            && partition.log.get(start - 1).filter(OutputPartition.Stored::aborted).isPresent();
     if (whole || hides || place.topic().equals(Broker.PARKED)) {
       excuses.stops.damage(place, tablesIn(partition));
     }

@@ -140,7 +140,6 @@ final class LeftRowsOracle {
     boolean byANamesake =
         by.op() == Op.TRUNCATE && namedAt.get(held.sent().id().table()) >= held.sent().row().pos();
     if (live != null
-        && live > upsetAt
         && !byANamesake
         && !life.mayMove
         && (relation == held.relation() || relation == 0)

@@ -66,16 +66,12 @@ final class Oracle implements Judge {
 
     int falls;
 
-    /** The last seq in its topic when its shard last started blank. */
-    long seqAtBlank;
-
     Mirror copy() {
       Mirror copy = new Mirror();
       records.forEach(copy::apply);
       copy.progress = progress;
       copy.epoch = epoch;
       copy.falls = falls;
-      copy.seqAtBlank = seqAtBlank;
 
       copy.report = report;
       copy.steadyPos = steadyPos;
@@ -317,7 +313,6 @@ final class Oracle implements Judge {
       if (one.report != null && one.report.shard() == report.shard()) {
         one.progress = null;
         one.steadyPos = 0;
-        one.seqAtBlank = mirror(id).seq;
       }
     });
   }
@@ -405,11 +400,7 @@ final class Oracle implements Judge {
                   || (lane.parked() != null
                       && lane.seq() == (earlier == null ? 0 : earlier.seq())));
       require(
-          (lane.seq() >= mirror.seq
-                  && (lane.parked() != null
-                      || countsAll(id, report)
-                      || endsBeforeItsJump(id, lane)))
-              || blank,
+          (lane.seq() >= mirror.seq && (lane.parked() != null || countsAll(id, report))) || blank,
           "progress has gone back: %s",
           lane);
       if (lane.parked() != null) {
@@ -546,18 +537,6 @@ final class Oracle implements Judge {
     List<Sent> all = mirror(id).records;
     int index = counted.get(id).records.size();
     return index < all.size() ? all.get(index) : null;
-  }
-
-  /**
-   * No report can count the records that ran ahead of a lost history's last one. A kept table that
-   * is dropped before its new copy never gets beyond them, and must say that it is incomplete.
-   */
-  private boolean endsBeforeItsJump(LaneId id, LaneProgress lane) {
-    return mirror(id).seq == counted.get(id).seqAtBlank
-        && lane.keepsOnDrop()
-        && (lane.error() != null || lane.followsANamesake())
-        && lane.gap() != null
-        && lane.gap().stretches().anyMatch(gap -> gap.from() == 0);
   }
 
   /** Output may run ahead of a report, but only to later positions. */
