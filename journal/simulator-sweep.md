@@ -104,7 +104,7 @@ At 52f3375c, 21 of the seeds from 0 to 99,999 failed. 2067 and 16991 failed once
 | 20176, 33606, 86151 | A dropped leaf's lane followed a namesake, and so passed for one that had missed the drop. The catch-all asked needlessly. | Its report says that it follows a namesake. | `FamilyBarrierTest` |
 | 15571 and five more | After a failover, an unstarted lane asked about rows that no answer could delete. | It does not ask. | `UndoneTableTest` |
 
-Three causes were the oracle's.
+Three causes were taken for the oracle's. A [review](changed-tests-0.7.0.md) found the first to be the product's, and it is open.
 
 - 26079, 29483, 90623: records ran ahead of a lost history's last report, and the kept table was dropped before its new copy. It says that it is incomplete.
 - 74951: a kept table was truncated between a new epoch and its start, and then dropped. That is the listed limit of a `TRUNCATE` in a gap.
@@ -139,7 +139,7 @@ Later sweeps found the following. A seed takes another course at another commit.
 | 8555 and four more | **A blank lane had no debt for an answer to delete.** | [All lanes ask](bugs/answer-reached-only-one-lane.md). |
 | 58116 | **An attach passed for the end of a kept table.** | [It freezes the lane](bugs/attach-passed-for-a-kept-tables-end.md). |
 | 7899, 37515 and five more | The oracle's. It demanded kept rows that the operator had had deleted. | It is told of the answer. |
-| 22193 | The oracle's. After a restore of Kafka, a commit's marker was deleted while a write was open. `CommitScan` must take that for a hole. We first blamed the simulated backup, which lacked open writes, but mending only that changed nothing. | That deletion counts as damage. |
+| 22193 | The open bug of `RefilledHoleTest.orOneThatNoneHas`; its excuse was taken out again. After a restore of Kafka, a commit's marker was deleted while a write was open. `CommitScan` must take that for a hole. We first blamed the simulated backup, which lacked open writes, but mending only that changed nothing. | That deletion counts as damage. |
 | 41654 | The simulator's. A takeover met a hole, and the simulated node did not try again as a real one does. | It does. |
 | 77861 | A table's first records came again just after its topic went back. The seed passed once the finishing of torn commits had been changed, and was not traced further. | |
 
