@@ -11,3 +11,5 @@
 **Cost.** A `resnapshot` in the middle of a migration must be run again.
 
 **Test.** `RequestsTest.aResnapshotApprovesNoMigrationThatFollowsIt`. `LaneTransitionsTest` had required that rows can become outdated under "stop", which only this bug allowed. It now requires that they cannot.
+
+**A bug of the first fix,** found by the full run of the tests (`PurgeAfterMigrationsIT`). A new exclusion that reached the log just after the request took its approval back. One that excludes a captured column no longer does.

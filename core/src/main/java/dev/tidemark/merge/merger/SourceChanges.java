@@ -10,6 +10,7 @@ import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.source.Description;
+import java.util.Collections;
 import java.util.List;
 
 /** Decides what truncates and DDL mean for a lane. DDL never takes a row back. */
@@ -150,9 +151,15 @@ final class SourceChanges {
         && output.rows().mayHaveTable()
         && output.capture().settings().stopOnSchemaChange()
         && altered.now() instanceof Description.Usable(Shape shape)
-        && (altered.imagesChanged()
-            || !lane.isOf(altered.relation())
-            || !shape.continues(lane.table().capture().shape()));
+        && (!lane.isOf(altered.relation())
+            || isMigration(lane.table().capture().shape(), shape, altered.imagesChanged()));
+  }
+
+  /** An edit of the exclusions is the operator's own, and can reach the log after the request. */
+  private static boolean isMigration(Shape before, Shape now, boolean imagesChanged) {
+    List<String> captured = before.columns().stream().map(Column::name).toList();
+    return Collections.disjoint(captured, now.omitted())
+        && (imagesChanged || !now.continues(before));
   }
 
   /** Whether this DDL drops the captured table, or takes it out of its root. */
