@@ -87,7 +87,7 @@ Records beyond a saved offset look the same when the checkpoints have gone back.
 ## A tear and a second fault
 
 A coordinator that aborts sends that marker to every partition, also to those that were committed. So an abort marker directly after the checkpoints' commit marker is a sign of a tear, even if the aborted part cannot be seen.
-It is no proof, as an owner that dies just after its next transaction has opened leaves the same. `DeniedMarkerIT` showed that, so every committed part must have the sign too.
+An owner that dies just after its next transaction has opened would leave the same, so it first [records that the commit is whole](bugs/plain-death-passed-for-a-tear.md). Every committed part must have the sign too.
 
 | before the takeover | what happens |
 |---|---|

@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.merge.delivery.Attempt;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -53,6 +54,7 @@ final class Backups {
     byte[] state = shard.state;
     byte[] place = shard.place;
     byte[] offsets = shard.offsets;
+    List<Attempt> attempts = List.copyOf(shard.tears.attempts);
     List<Runnable> steps = new ArrayList<>();
     List.of(shard.journal, shard.staging, shard.runs, shard.windows)
         .forEach(partition -> steps.add(partition.backUp()));
@@ -66,6 +68,8 @@ final class Backups {
       shard.state = state;
       shard.place = place;
       shard.offsets = offsets;
+      shard.tears.attempts.clear();
+      shard.tears.attempts.addAll(attempts);
       shard.owner++;
       shard.output.values().forEach(partition -> partition.log.trim(partition.log.end()));
       steps.forEach(Runnable::run);

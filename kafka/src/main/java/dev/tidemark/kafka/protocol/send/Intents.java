@@ -69,11 +69,21 @@ public final class Intents implements AutoCloseable {
     return refused;
   }
 
-  /** The transaction has been committed, with records in these partitions. */
-  void committed(Set<TopicPartition> written) {
+  /**
+   * Call once a commit's markers are replicated in these partitions. An empty intent records that,
+   * while the commit completes. Without it the abort marker of a transaction that has written
+   * nothing would directly follow the commit's, as that of a torn commit does.
+   */
+  void committed(Set<TopicPartition> written, Runnable complete) {
     long nowNanos = System.nanoTime();
     written.forEach(one -> committedNanos.put(one, nowNanos));
     covered.clear();
+    var stored =
+        written.stream().anyMatch(one -> committedEnd.applyAsLong(one) > 0)
+            ? CompletableFuture.runAsync(() -> store.accept(Set.of()), thread)
+            : CompletableFuture.allOf();
+    complete.run();
+    Futures.await("write to Kafka", stored);
   }
 
   @Override

@@ -167,12 +167,12 @@ public final class OpenTransaction implements AutoCloseable {
   /** Returns once the next may begin. The actions run as soon as the commit is certain. */
   void commit(List<Runnable> actions) {
     transactions.commit(ends);
-    intents.committed(ends.keySet());
+    actions.forEach(Runnable::run);
+    transactions.settle();
+    // Before the next turn is taken, so that it carries what arrives meanwhile.
+    intents.committed(ends.keySet(), transactions::awaitCompletion);
     ends.clear();
     parts.clear();
-    actions.forEach(Runnable::run);
-    // Before the next turn is taken, so that it carries what arrives meanwhile.
-    transactions.awaitCompletion();
   }
 
   /** Commits this and nothing else, and returns where it is. Call it only before the first turn. */

@@ -3,11 +3,13 @@ package dev.tidemark.kafka.protocol.send;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.metadata.authorizer.StandardAuthorizer;
 import org.apache.kafka.server.authorizer.Action;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
@@ -31,6 +33,10 @@ public final class DoomedCommits extends StandardAuthorizer {
   /** It may do all but write to them. */
   static final String READER = "reader";
 
+  /** Its third transaction opens, and can write nothing. */
+  static final String BRIEF = "twice";
+
+  private final Map<String, Integer> briefCommits = new ConcurrentHashMap<>();
   private final CountDownLatch askedTwice = new CountDownLatch(2);
 
   @Override
@@ -49,6 +55,12 @@ public final class DoomedCommits extends StandardAuthorizer {
 
   private boolean denies(AuthorizableRequestContext request, Action action) {
     String client = request.clientId();
+    if (client.contains(BRIEF)
+        && action.resourcePattern().resourceType() == ResourceType.TRANSACTIONAL_ID) {
+      int commits = request.requestType() == ApiKeys.END_TXN.id ? 1 : 0;
+      return briefCommits.merge(action.resourcePattern().name(), commits, Integer::sum) == 2
+          && request.requestType() == ApiKeys.PRODUCE.id;
+    }
     if (request.requestType() == ApiKeys.END_TXN.id) {
       return client.contains(NODE) || (client.contains(UNHEARD) && holdsIfFirst());
     }

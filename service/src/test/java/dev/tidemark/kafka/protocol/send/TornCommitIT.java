@@ -138,12 +138,38 @@ class TornCommitIT {
   @Test
   void abortedRecordsThatExpireFirstFailTheirTable() {
     tear(1, ALL_BUT_THE_TABLE);
+    restartAndExpire();
+    assertThat(findings().holes().topics()).containsExactly(table.topic());
+  }
+
+  @Test
+  void aDeathBeforeATransactionsFirstWriteWaitsForNoDenial() {
+    endBeforeAWrite();
+    try (ShardLog log = pipeline.openShard(0, DoomedCommits.BLIND)) {
+      assertThat(log.recover()).isPresent();
+    }
+  }
+
+  @Test
+  void andLetsTheLastCommitExpire() {
+    endBeforeAWrite();
+    restartAndExpire();
+    takeOverAt(1);
+  }
+
+  private void endBeforeAWrite() {
+    try (ShardLog log = open(DoomedCommits.BRIEF)) {
+      insert(log, 1);
+      Observe.commit(pipeline, log, 1);
+      commitAndFail(log, 2);
+    }
+  }
+
+  private void restartAndExpire() {
     pipeline.openShard(0, "fence").close();
     broker.restart();
     var all = Map.of(output, RecordsToDelete.beforeOffset(-1));
     Futures.await("expire", clients.admin().deleteRecords(all).all());
-
-    assertThat(findings().holes().topics()).containsExactly(table.topic());
   }
 
   @Test
