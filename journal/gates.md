@@ -73,6 +73,8 @@ Two more concern a new epoch.
 
 ## What remains
 
+[A later fix](bugs/tables-with-no-gate-went-by-names.md) closed 50, and has what is left.
+
 - **50.** A secret that takes a captured column's name, with all names left as they were, during a dump and restore or in the stop for an upgrade from 0.4.0, is emitted, because the source's catalog is then
   the same as if the application had copied the values.
 - **54.** A secret whose new name the config still lacks is emitted if Kafka and the source both forget the pipeline, because nothing is then left but the config. Its table is stopped until the config has that name, which bounds the time.

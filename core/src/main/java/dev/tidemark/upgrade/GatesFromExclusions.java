@@ -5,21 +5,41 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Gives each table of a pipeline with exclusions the gate that its lanes' shape has passed. */
 final class GatesFromExclusions implements Step {
+  private final BiFunction<OldData, List<Long>, List<TableColumns>> columns;
+
+  /** {@code columns} gives those of the relations that the pipeline's source still has. */
+  GatesFromExclusions(BiFunction<OldData, List<Long>, List<TableColumns>> columns) {
+    this.columns = columns;
+  }
+
+  static List<TableColumns> askSource(OldData old, List<Long> relations) {
+    try (Session session = Sources.open(old.config()).connect(Source.COMMAND)) {
+      return session.identity().equals(old.catalog().at("/binding/identity").asString())
+          ? session.columns(relations)
+          : List.of();
+    }
+  }
+
   @Override
   public void apply(OldData old) {
     List<ObjectNode> records = Trees.objects(old.catalog().path("withholdings"));
@@ -48,15 +68,21 @@ final class GatesFromExclusions implements Step {
     old.catalog().set("gates", Trees.of(histories));
   }
 
+  private static Map<Long, Set<TableName>> routedNames(OldData old) {
+    Map<Long, Set<TableName>> names = new TreeMap<>();
+    for (JsonNode route : old.catalog().path("routes")) {
+      names
+          .computeIfAbsent(route.path("relation").asLong(), _ -> new TreeSet<>())
+          .add(Trees.table(route));
+    }
+    names.remove(0L);
+    return names;
+  }
+
   /** By relation, the shape of its events. */
   private static Map<Long, Shape> shapes(OldData old) {
     Map<Long, Shape> shapes = new TreeMap<>();
-    List<Long> routed =
-        old.catalog()
-            .path("routes")
-            .valueStream()
-            .map(one -> one.path("relation").asLong())
-            .toList();
+    Set<Long> routed = routedNames(old).keySet();
     for (ObjectNode lane : old.lanes()) {
       JsonNode tree =
           lane.hasNonNull("nextShape") ? lane.get("nextShape") : lane.at("/capture/shape");
@@ -69,23 +95,29 @@ final class GatesFromExclusions implements Step {
     return shapes;
   }
 
-  /** Before 0.5.0 only the config said what was excluded, and only by name. */
-  private static void numberFromSource(
-      OldData old, Map<Long, Shape> shapes, Map<Long, Gate> gates) {
+  /**
+   * Before 0.5.0 only the config said what was excluded, and only by name. A renamed table kept the
+   * list of its former name.
+   */
+  private void numberFromSource(OldData old, Map<Long, Shape> shapes, Map<Long, Gate> gates) {
     ColumnLists lists = old.config().gates().lists();
+    Map<Long, Set<TableName>> routed = routedNames(old);
     Map<Long, TableColumns> present = new HashMap<>();
-    try (Session session = Sources.open(old.config()).connect(Source.COMMAND)) {
-      if (session.identity().equals(old.catalog().at("/binding/identity").asString())) {
-        session
-            .columns(List.copyOf(shapes.keySet()))
-            .forEach(one -> present.put(one.relation(), one));
-      }
-    }
-    shapes.forEach((relation, shape) -> {
+    columns
+        .apply(old, List.copyOf(routed.keySet()))
+        .forEach(one -> present.put(one.relation(), one));
+    routed.forEach((relation, names) -> {
       TableColumns table = present.get(relation);
-      var listed = lists.of(shape.name(), List.of());
+      Set<String> listed = new TreeSet<>();
+      names.forEach(name -> listed.addAll(lists.of(name, List.of())));
       if (table != null) {
         listed.addAll(lists.of(table));
+      }
+      Shape shape = shapes.get(relation);
+      if (shape == null) {
+        TableName name = table == null ? Collections.min(names) : table.name();
+        gates.put(relation, OldGates.unknown(name, listed));
+        return;
       }
       if (listed.isEmpty()) {
         return;

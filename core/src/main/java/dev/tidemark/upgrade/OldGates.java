@@ -73,20 +73,28 @@ final class OldGates {
     Gate gate = gate(table.name(), cells);
     return cells.stream().filter(Cell::captured).map(Cell::name).toList().equals(emitted)
         ? gate
-        : gate.withCells(cell -> cell.captured() ? cell.with(State.DOUBTED) : cell);
+        : gate.doubted();
   }
 
   /**
    * For a table that the source no longer shows. Rows pass only if the listed columns come last.
    */
   static Gate unseen(Shape shape, Set<String> listed) {
-    Set<String> names = new LinkedHashSet<>(names(shape));
+    return unnumbered(shape.name(), names(shape), listed);
+  }
+
+  /** For a table of which no lane knows. If it is restricted, its other columns will wait. */
+  static Gate unknown(TableName name, Set<String> listed) {
+    return new Gate(name, List.of(), unnumbered(name, List.of(), listed).cells(), true, 1);
+  }
+
+  private static Gate unnumbered(TableName table, List<String> names, Set<String> listed) {
     List<Cell> cells = new ArrayList<>();
     names.forEach(name -> cells.add(new Cell(-1 - cells.size(), name, State.ALLOWED)));
     listed.stream()
         .filter(name -> !names.contains(name))
         .forEach(name -> cells.add(new Cell(-1 - cells.size(), name, State.DENIED)));
-    return gate(shape.name(), cells);
+    return gate(table, cells);
   }
 
   private static State state(JsonNode withheld) {

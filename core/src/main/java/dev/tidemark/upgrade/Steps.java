@@ -8,7 +8,7 @@ final class Steps {
 
   static List<Step> all(long journaledPos) {
     return List.of(
-        new GatesFromExclusions(),
+        new GatesFromExclusions(GatesFromExclusions::askSource),
         new CountedKeptRows(),
         new DistinctKeys(),
         new OneRecordEach(),

@@ -163,6 +163,9 @@ final class Broker {
         tables.forgetRelations();
         gates.forgetRelations();
       }
+      if (binding != null && !binding.identity().equals(next.identity())) {
+        gates.forgetSource();
+      }
       binding = next;
     }
     return binding;

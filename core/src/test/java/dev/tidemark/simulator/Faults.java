@@ -100,11 +100,7 @@ final class Faults {
       }
     }
 
-    // Once Kafka has lost the gates, only the config's names are left.
-    if (database.hasSecrets
-        && !kinds.contains(Kind.LOSE_BINDING)
-        && !kinds.contains(Kind.RESTORE_KAFKA)) {
-      simulation.secrets.disguises = !kinds.contains(Kind.RESTORE);
+    if (database.hasSecrets) {
       moveSecrets();
     }
     backup = database.backUp();
@@ -296,7 +292,6 @@ final class Faults {
       return;
     }
     database.restore(backup);
-    simulation.secrets.dropForgotten();
     if (world.chance(0.3)) {
       database.identity += " replaced";
       database.partedBoot = 1L + database.crashes;

@@ -82,7 +82,6 @@ final class Operator {
         epoch.acceptGap(prospect);
         world.count("gap accepted");
       } else if (prospect.halt().isPresent()) {
-        simulation.secrets.dropDisguised();
         epoch.begin(prospect);
         world.count(prospect.shards().isEmpty() ? "new epoch" : "shard started blank");
       }

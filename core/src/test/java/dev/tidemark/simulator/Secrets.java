@@ -13,7 +13,6 @@ import dev.tidemark.source.gate.Occasion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -33,9 +32,6 @@ final class Secrets {
   private final Database database;
   private final Broker broker;
   private final Application application;
-
-  /** A disguise that is made or undone unseen, before a new epoch, leaves nothing to go by. */
-  boolean disguises = true;
 
   Secrets(Simulation simulation) {
     world = simulation.world;
@@ -88,7 +84,7 @@ final class Secrets {
       case 1 -> table.secrets.add(column(listed.id(), "old_" + listed.id()));
       default -> {
         // The table ends with the names that it had, and the secret under a captured one.
-        if (disguises && table.columns > 2 && table.secrets.isEmpty()) {
+        if (table.columns > 2 && table.secrets.isEmpty()) {
           String name = table.shape().columns().getLast().name();
           application.dropLastColumn(table);
           table.secrets.add(listed);
@@ -108,42 +104,22 @@ final class Secrets {
     world.trace(List.of("migrated", database.pos, Columns.of(table).all()));
   }
 
-  /** What an operator does with the columns that {@code new-epoch} prints. */
-  void dropDisguised() {
-    disguises = false;
-    drop((table, column) -> column.name().startsWith("c") || !hasGate(table));
-  }
-
-  /** A real config would list these by now, which this one cannot, as all tables share its list. */
-  void dropForgotten() {
-    drop((table, _) -> !hasGate(table));
-  }
-
-  private void drop(BiPredicate<Relation, Column> test) {
-    for (Relation table : database.relations) {
-      if (table.secrets.removeIf(one -> !one.name().equals(LISTED) && test.test(table, one))) {
-        application.commitDdl(
-            List.of(Columns.of(table).defined(Occasion.Logged.ALTERATION, false)), table.name);
-      }
-    }
-  }
-
-  /** For a pipeline's first tables, the config's names are all that says what is secret. */
+  /** Until a node has seen a first table, the config's names are all that says what is secret. */
   private boolean mayGoByItsSection(Relation table) {
     TableRecord record = broker.tables.of(table.name);
     boolean listed =
         broker.tables.all().values().stream()
             .anyMatch(one -> one.first() || one.admission() != null);
-    return !hasGate(table)
+    return !isOnRecord(table)
         && (!database.anyStarted || !listed || (record != null && record.first()));
   }
 
-  private boolean hasGate(Relation table) {
+  private boolean isOnRecord(Relation table) {
     return broker.gates.gates().stream()
         .anyMatch(history ->
             history.relation() == table.id
                 && history.name().equals(table.name)
-                && history.latest() != null);
+                && (history.latest() != null || history.sighted() != null));
   }
 
   /** Lists the secrets of each table that waits, and allows the rest. It repeats. */

@@ -16,6 +16,7 @@ import dev.tidemark.cluster.coordinator.IdleDetector;
 import dev.tidemark.cluster.coordinator.RollCaller;
 import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.Strain;
+import dev.tidemark.cluster.coordinator.tables.FirstSight;
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.cluster.coordinator.tables.TableTopics;
@@ -218,6 +219,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
           TableReconciler keeper =
               new TableReconciler(
                   session, setup.config(), known.placed(), pipeline, pipeline, this);
+          FirstSight firstSight = new FirstSight(session, setup.config(), pipeline);
           return new Run(
               untilGrown(
                   known,
@@ -225,6 +227,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
                     if (setup.grows()) {
                       growth.step(session, nowMillis);
                     }
+                    firstSight.step(nowMillis);
                     keeper.step(nowMillis);
                   }),
               keeper::close);

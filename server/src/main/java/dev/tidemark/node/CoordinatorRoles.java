@@ -10,6 +10,7 @@ import dev.tidemark.cluster.coordinator.RollCaller;
 import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.StandbyGuard;
 import dev.tidemark.cluster.coordinator.Strain;
+import dev.tidemark.cluster.coordinator.tables.FirstSight;
 import dev.tidemark.cluster.coordinator.tables.ReleaseRepeater;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.config.Config;
@@ -126,6 +127,7 @@ final class CoordinatorRoles {
       TableReconciler keeper =
           new TableReconciler(
               session, config, shards, pipeline.catalog(), pipeline.progress(), topics);
+      FirstSight firstSight = new FirstSight(session, config, pipeline.catalog());
       topics.beginReviews();
       return new Run(
           nowMillis -> {
@@ -134,7 +136,7 @@ final class CoordinatorRoles {
             try {
               growth.step(session, nowMillis);
               releases.step(nowMillis);
-
+              firstSight.step(nowMillis);
               if (firstShards.allow(shards, session, nowMillis)) {
                 keeper.step(nowMillis, this::awaitWriters);
               }

@@ -75,6 +75,8 @@ class MovingExclusionsIT {
     List<String> both = List.of("pan", "pan_old");
     secrets.exclude(Map.of("cards", both, "retired", both, "scans", List.of("pan", "former")));
     secrets.rig.restartNodesInTurn();
+    secrets.allowOnceItWaits("public.cards");
+    secrets.allowOnceItWaits("public.scans_3");
     secrets.awaitLive();
     secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
 
@@ -268,6 +270,8 @@ class MovingExclusionsIT {
         "INSERT INTO orders VALUES ('visible', 'a restored pan')");
     assertThat(secrets.server().query(id.formatted("orders"))).isEqualTo(cardsId);
     secrets.rig.startNodes();
+    secrets.allowOnceItWaits("public.orders");
+    secrets.allowOnceItWaits("public.old_cards");
     secrets.await("orders", lane -> lane.state() == TableState.LIVE && lane.digest().rows() == 2);
     secrets.awaitLive();
 

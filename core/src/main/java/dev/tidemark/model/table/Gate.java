@@ -133,6 +133,11 @@ public record Gate(
     return new Gate(name, parents, cells, newcomer, Math.max(shutUntil, pos));
   }
 
+  /** With every column that it lets through waiting for an operator. */
+  public Gate doubted() {
+    return withCells(cell -> cell.captured() ? cell.with(State.DOUBTED) : cell);
+  }
+
   public Gate withCells(UnaryOperator<Cell> change) {
     return new Gate(name, parents, cells.stream().map(change).toList(), newcomer, shutUntil);
   }

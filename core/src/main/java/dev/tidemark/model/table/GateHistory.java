@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param steps in rising order; empty once the relation is gone
  * @param purgeBelow records from before this position may hold a denied column; zero if none does
  * @param epoch the only one in which this write may stand; zero for any
+ * @param sighted until its first gate, its columns as the pipeline's first start found them
+ * @param formerRelation the one that it had in an earlier epoch; zero if that was another database
  */
 public record GateHistory(
     long relation,
@@ -23,7 +25,9 @@ public record GateHistory(
     long boot,
     List<Step> steps,
     long purgeBelow,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Gate sighted,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long formerRelation) {
 
   /**
    * What the transaction at {@code pos} has left.
@@ -38,7 +42,12 @@ public record GateHistory(
   }
 
   public static GateHistory blank(long relation, TableName name) {
-    return new GateHistory(relation, 0, name, 0, List.of(), 0, 0);
+    return new GateHistory(relation, 0, name, 0, List.of(), 0, 0, null, 0);
+  }
+
+  /** A relation's first record, which lets nothing through. */
+  public static GateHistory ofSight(long relation, Gate sighted) {
+    return new GateHistory(relation, 1, sighted.name(), 0, List.of(), 0, 0, sighted, 0);
   }
 
   public @Nullable Gate latest() {
@@ -77,18 +86,25 @@ public record GateHistory(
         otherBoot,
         others,
         otherPurgeBelow,
-        epoch);
+        epoch,
+        null,
+        formerRelation);
   }
 
   public GateHistory in(int otherEpoch) {
-    return new GateHistory(relation, version, name, boot, steps, purgeBelow, otherEpoch);
+    return new GateHistory(
+        relation, version, name, boot, steps, purgeBelow, otherEpoch, sighted, formerRelation);
+  }
+
+  public GateHistory withoutFormerRelation() {
+    return new GateHistory(relation, version, name, boot, steps, purgeBelow, epoch, sighted, 0);
   }
 
   /**
    * For a source whose ids and positions mean other things now, and whose names nobody has seen.
    */
   public GateHistory withoutRelation() {
-    Gate last = latest();
+    Gate last = steps.isEmpty() ? sighted : latest();
     return new GateHistory(
         0,
         version,
@@ -96,6 +112,8 @@ public record GateHistory(
         0,
         last == null ? List.of() : List.of(new Step(0, last.shutUntil(1))),
         purgeBelow == 0 ? 0 : Long.MAX_VALUE,
-        0);
+        0,
+        null,
+        relation);
   }
 }

@@ -36,7 +36,7 @@ public final class GateHistories implements GateStore {
   private void revise(GateHistory record) {
     GateHistory last = stored(record);
     if (record.version() == (last == null ? 0 : last.version()) + 1) {
-      if (last == null) {
+      if (record.sighted() == null && (last == null || last.sighted() != null)) {
         former.remove(record.name());
       }
       restore(record);
@@ -63,12 +63,21 @@ public final class GateHistories implements GateStore {
     }
   }
 
-  /** No id crosses an epoch. Of several records with one name, the latest with a gate stays. */
+  /**
+   * A new epoch finds gates by name. Of several records with one name, the latest with a gate
+   * stays.
+   */
   public synchronized void forgetRelations() {
     for (GateHistory record : byRelation.values()) {
       former.merge(record.name(), record.withoutRelation(), GateHistories::later);
     }
     byRelation.clear();
+  }
+
+  /** In another database, even an id that is as it was says nothing. */
+  public synchronized void forgetSource() {
+    forgetRelations();
+    former.replaceAll((_, record) -> record.withoutFormerRelation());
   }
 
   private static GateHistory later(GateHistory one, GateHistory other) {
@@ -81,6 +90,6 @@ public final class GateHistories implements GateStore {
   }
 
   private static boolean isEmpty(GateHistory record) {
-    return record.steps().isEmpty() && record.purgeBelow() == 0;
+    return record.steps().isEmpty() && record.purgeBelow() == 0 && record.sighted() == null;
   }
 }

@@ -43,7 +43,10 @@ public record GateRules(ColumnLists lists, GateView view) {
           freed && old.cell(column.id()).isEmpty()
               ? State.DOUBTED
               : carried(old, column, hasSection);
-      if (state == State.SUSPECT && hasSection && hasMoved(old, table) && isUnlisted(column)) {
+      if (state == State.SUSPECT
+          && hasSection
+          && hasMoved(old, table)
+          && (isUnlisted(column) || (!hasDeniedName(column) && standsAlone(table)))) {
         // The section that it has come under was not written for it.
         state = State.DOUBTED;
       }
@@ -60,11 +63,16 @@ public record GateRules(ColumnLists lists, GateView view) {
     }
     denyGenerated(table, cells);
     for (Cell gone : old.cells()) {
-      if ((gone.denied() || gone.state() == State.DROPPED) && !has(table, gone.id())) {
+      if (isWithheld(gone) && !has(table, gone.id())) {
         cells.add(new Cell(gone.id(), gone.name(), State.DROPPED, true, false));
       }
     }
     return new Gate(table.name(), table.parents(), List.copyOf(cells), old.newcomer(), 0);
+  }
+
+  /** Whether it matters what the table's columns were called before it was included. */
+  boolean concerns(TableColumns table) {
+    return !lists.of(table).isEmpty() || table.columns().stream().anyMatch(this::hasDeniedName);
   }
 
   /** Why the table must not be started or go on, with the remedy. */
@@ -120,7 +128,11 @@ public record GateRules(ColumnLists lists, GateView view) {
     if (hasSection) {
       return isUnlisted(column) ? State.DOUBTED : State.ALLOWED;
     }
-    return names(column).anyMatch(this::isDenied) ? State.SUSPECT : State.ALLOWED;
+    return hasDeniedName(column) ? State.SUSPECT : State.ALLOWED;
+  }
+
+  private boolean hasDeniedName(Member column) {
+    return names(column).anyMatch(this::isDenied);
   }
 
   private boolean isDenied(String name) {
@@ -141,9 +153,13 @@ public record GateRules(ColumnLists lists, GateView view) {
 
   /** What stands in for the last gate of a table that has none. */
   private Gate first(TableColumns table, Occasion occasion) {
-    Gate former = view.former(table.name()).map(GateHistory::latest).orElse(null);
+    Optional<GateHistory> earlier = view.former(table.name());
+    Gate former = earlier.map(GateHistory::latest).orElse(null);
     if (former != null) {
-      return adopt(former, table);
+      return earlier.orElseThrow().formerRelation() == table.relation()
+              && isUnchanged(former, table)
+          ? new Gate(table.name(), table.parents(), former.cells(), former.newcomer(), 0)
+          : adopt(former, table);
     }
     boolean vetted =
         occasion instanceof Edit edit
@@ -162,7 +178,12 @@ public record GateRules(ColumnLists lists, GateView view) {
                     && !lists.of(table).isEmpty()
                     && (!view.unclaimed().isEmpty() || mayHaveOutgrownItsSection(table, edit)))
             : !vetted && (occasion instanceof Edit || namesUnknown || view.isAnyUnlisted());
+    Gate sighted = view.history(table.relation(), table.name()).sighted();
     List<Cell> cells = new ArrayList<>();
+    if (sighted != null && !unseen) {
+      // As after a gap, its columns are compared by their ids.
+      return new Gate(sighted.name(), sighted.parents(), sighted.cells(), !vetted, 1);
+    }
     for (Member column : table.columns()) {
       Optional<State> state = view.deniedBySiblings(table, column.name()).map(Cell::state);
       if (state.isEmpty() && unseen) {
@@ -187,35 +208,59 @@ public record GateRules(ColumnLists lists, GateView view) {
 
   /**
    * Whether a listed name may have passed to another column with no gate to record it, as in a gap
-   * or before the catalog was lost. The partitions of a table rename their columns together.
+   * or before the catalog was lost.
    */
   private boolean mayHaveOutgrownItsSection(TableColumns table, Edit edit) {
-    return !edit.vetted() && edit.emitted() && !view.hasSettledSiblings(table);
+    return !edit.vetted() && edit.emitted() && standsAlone(table);
+  }
+
+  /** It is restricted, and no sibling shows what its names mean: partitions rename together. */
+  private boolean standsAlone(TableColumns table) {
+    return !lists.of(table).isEmpty() && !view.hasSettledSiblings(table);
   }
 
   /**
-   * In another epoch only names are left, and they prove something only if all are as they were.
+   * For a table of which only the names are left. They can keep a column out, but prove nothing of
+   * the others, as a migration can move a secret and leave all names as they were.
    */
-  private static Gate adopt(Gate former, TableColumns table) {
+  private Gate adopt(Gate former, TableColumns table) {
     List<Cell> earlier = former.present();
     List<String> names = earlier.stream().map(Cell::name).toList();
-    boolean doubted = former.guards() && !names.equals(table.names());
+    boolean doubted =
+        names.equals(table.names())
+            ? former.cells().stream().anyMatch(one -> isWithheld(one) && names.contains(one.name()))
+            : former.guards();
+    boolean hasSection = lists.hasSection(table.name(), table.parents());
     List<Cell> cells = new ArrayList<>();
     for (Member column : table.columns()) {
       int place = names.indexOf(column.name());
       State state = place < 0 ? State.SUSPECT : earlier.get(place).state();
       boolean denied = place >= 0 && earlier.get(place).denied();
+      if (state == State.ALLOWED && !hasSection && hasDeniedName(column)) {
+        // A restricted table may have taken this one's name.
+        state = State.SUSPECT;
+      }
       cells.add(new Cell(column.id(), column.name(), doubted && !denied ? State.DOUBTED : state));
     }
     return new Gate(table.name(), table.parents(), cells, former.newcomer(), 0);
+  }
+
+  private static boolean isUnchanged(Gate gate, TableColumns table) {
+    return gate.present().stream()
+        .map(cell -> new Member(cell.id(), cell.name()))
+        .toList()
+        .equals(table.columns().stream().map(one -> new Member(one.id(), one.name())).toList());
+  }
+
+  private static boolean isWithheld(Cell cell) {
+    return cell.denied() || cell.state() == State.DROPPED;
   }
 
   /** Whether the gate knows what became of a listed column that the table lacks. */
   private static boolean explains(Gate old, String name) {
     return old.cells().stream()
         .anyMatch(cell ->
-            cell.state() == State.UNLISTED
-                || (cell.name().equals(name) && (cell.denied() || cell.state() == State.DROPPED)));
+            cell.state() == State.UNLISTED || (cell.name().equals(name) && isWithheld(cell)));
   }
 
   /** One such as {@code lower(mail)} gives its input away. No input is itself generated. */

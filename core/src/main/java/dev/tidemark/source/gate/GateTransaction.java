@@ -31,6 +31,7 @@ final class GateTransaction {
   private final Map<Long, Optional<Gate>> before = new TreeMap<>();
   private final Set<Long> open = new HashSet<>();
   private final Set<Long> selectedBefore = new HashSet<>();
+  private final Set<Long> leftOutBefore = new HashSet<>();
   private final Set<Long> regranted = new HashSet<>();
   private final Set<Long> shutOut = new HashSet<>();
   private final Set<Long> deniesMore = new HashSet<>();
@@ -51,8 +52,7 @@ final class GateTransaction {
   @Nullable Gate define(TableColumns table, Occasion occasion, BooleanSupplier routed) {
     long relation = table.relation();
     if (table.columns().stream().anyMatch(column -> column.id() == 0)) {
-      doubt(relation);
-      return view.gate(relation);
+      return defineByNames(table);
     }
     Gate old = touch(relation);
     if (old == null ? !needsGate(table, occasion, routed) : staysShut(old, occasion)) {
@@ -63,7 +63,10 @@ final class GateTransaction {
     }
     // Its birth would have given it a gate, had the log shown that. So this is no birth.
     boolean bornUnseen =
-        old == null && selectedBefore.contains(relation) && !open.contains(relation);
+        old == null
+            && !open.contains(relation)
+            && (selectedBefore.contains(relation)
+                || (leftOutBefore.contains(relation) && rules.concerns(table)));
     Gate own =
         rules.next(table, bornUnseen ? Occasion.Edit.of(relation, List.of(), List.of()) : occasion);
     Gate next = asDecided(relation, keepingLosses(relation, own, occasion));
@@ -80,6 +83,19 @@ final class GateTransaction {
     return next;
   }
 
+  /**
+   * For what 0.4.0 and earlier logged. The gate may have got its ids only later, and so those of
+   * whichever columns took the denied names.
+   */
+  private @Nullable Gate defineByNames(TableColumns table) {
+    doubt(table.relation());
+    Gate gate = view.gate(table.relation());
+    if (gate != null && !table.names().containsAll(gate.denied())) {
+      view.put(table.relation(), gate.doubted());
+    }
+    return view.gate(table.relation());
+  }
+
   void doubt(long relation) {
     Gate gate = touch(relation);
     if (gate != null && gate.guards()) {
@@ -89,6 +105,10 @@ final class GateTransaction {
 
   void wasSelected(long relation) {
     selectedBefore.add(relation);
+  }
+
+  void wasLeftOut(long relation) {
+    leftOutBefore.add(relation);
   }
 
   void revoked() {
@@ -147,7 +167,7 @@ final class GateTransaction {
         throw new GatesChangedException();
       }
       boolean owed =
-          history.version() == 0
+          history.steps().isEmpty()
               && stored.former(gate.name()).filter(one -> one.purgeBelow() != 0).isPresent();
       records.add(
           history.next(

@@ -239,6 +239,11 @@ public final class LogGates {
     changes().wasSelected(relation);
   }
 
+  /** The table's arrival follows, but it may have had rows while it was not selected. */
+  public void wasLeftOut(long relation) {
+    changes().wasLeftOut(relation);
+  }
+
   /** The log says that the table may have changed, but not how. */
   public void doubt(long relation) {
     changes().doubt(relation);

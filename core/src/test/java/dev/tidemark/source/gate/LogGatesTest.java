@@ -246,19 +246,78 @@ class LogGatesTest {
   }
 
   @Test
-  void aNewEpochTakesTheGateOverOnlyIfAllNamesAreAsTheyWere() {
+  void aNewEpochKeepsADeniedNameOutAndHasTheOthersWaitThoughAllAreAsTheyWere() {
     list();
     log.stored.forgetRelations();
     log.routes.clear();
     TableColumns restored = table(20, "cards 1:id 2:note 3:pan");
     assertThat(log.write(restored)).startsWith("refused");
-    log.edit(restored);
+    assertThat(log.edit(restored).refusal()).contains("called id or note");
+    log.edit(restored, 1, 2);
     assertThat(log.write(restored)).isEqualTo("id note");
 
     log.stored.forgetRelations();
     TableColumns swapped = table(30, "cards 1:id 2:pan 3:note");
     assertThat(log.edit(swapped).refusal()).contains("an excluded column may now be called");
     assertThat(log.write(swapped)).startsWith("refused");
+  }
+
+  @Test
+  void anUnrestrictedTableWaitsThenOnlyIfItHasADeniedNameAndNoSection() {
+    log.configure(Map.of("cards", Set.of("pan"), "honest", Set.of()));
+    TableColumns spare = table(8, "spare 1:id 2:note 3:pan");
+    TableColumns honest = table(9, "honest 1:id 2:pan");
+    TableColumns plain = table(10, "plain 1:id 2:note");
+    List.of(spare, honest, plain).forEach(log::start);
+    log.stored.forgetSource();
+
+    assertThat(log.edit(CARDS).refusal()).contains("called id or note");
+    assertThat(log.edit(spare).refusal()).contains("s.spare has the column pan");
+    assertThat(log.edit(honest)).isEqualTo(Passage.WHOLE);
+    assertThat(log.edit(plain)).isEqualTo(Passage.WHOLE);
+  }
+
+  @Test
+  void oneThatIsInTheSameDatabaseWithAllItsIdsAndNamesDoesNotWait() {
+    TableColumns honest = table(8, "honest 1:id 2:pan");
+    log.start(honest);
+    log.stored.forgetRelations();
+    log.edit(CARDS);
+    log.edit(honest);
+
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+    assertThat(log.write(honest)).isEqualTo("id pan");
+  }
+
+  @Test
+  void aFirstTableGoesByTheColumnsThatItHadWhenANodeFirstSawIt() {
+    for (long relation : List.of(8L, 9L)) {
+      TableColumns seen = table(relation, "cards 1:id 2:note 3:pan");
+      log.reviseGates(
+          List.of(
+              GateHistory.ofSight(
+                  relation, log.all().latest().next(seen, Occasion.Edit.plain(relation)))));
+      assertThat(log.write(seen)).startsWith("refused");
+    }
+    TableColumns aside = table(8, "aside 1:id 2:note 3:pan");
+    TableColumns disguised = table(9, "cards 1:id 3:note 4:pan");
+
+    log.start(aside);
+    log.start(disguised);
+
+    assertThat(log.write(aside)).isEqualTo("id note");
+    assertThat(log.write(disguised)).isEqualTo("id");
+  }
+
+  @Test
+  void anEarlierReleasesDefinitionHoldsItsTableBackOnlyIfADeniedNameIsFreeInIt() {
+    log.alter(table(7, "cards 0:id 0:note 0:pan 0:more"));
+    log.edit(CARDS);
+    assertThat(log.write(CARDS)).isEqualTo("id note");
+
+    log.alter(table(7, "cards 0:id 0:note"));
+    log.alter(table(7, "cards 0:id 0:note 0:pan"));
+    assertThat(log.edit(CARDS).refusal()).contains("called id or note");
   }
 
   @Test
@@ -281,7 +340,8 @@ class LogGatesTest {
     log.stored.forgetRelations();
     log.epoch++;
     log.open(new LogStretch(200, 0, 0));
-    log.edit(renamed);
+    assertThat(log.edit(renamed).denied()).containsOnly("old", "pan");
+    log.edit(renamed, 1, 2);
 
     assertThat(log.write(renamed)).isEqualTo("id note");
   }

@@ -3,6 +3,7 @@ package dev.tidemark.source.gate;
 import static dev.tidemark.source.gate.ScriptedLog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +79,29 @@ class NewTablesTest {
     log.alter(table(8, "plain 1:id 2:text!"));
 
     assertThat(log.edit(PLAIN).refusal()).contains("tidemark allow s.plain");
+  }
+
+  @Test
+  void oneThatIsMovedInUnderAListWaits() {
+    TableColumns moved = table(8, "cards 1:id 2:old 3:pan");
+    assertThat(log.moveIn(moved).refusal()).contains("called id or old");
+
+    log.define(moved, Occasion.Edit.of(8, List.of(2), List.of(1)));
+    assertThat(log.write(moved)).isEqualTo("id");
+  }
+
+  @Test
+  void alsoIfItComesUnderThatListOnlyLater() {
+    log.moveIn(table(8, "shadow 1:id 2:old 3:pan"));
+
+    assertThat(log.arriveAgain(table(8, "cards 1:id 2:old 3:pan")).refusal()).contains("old");
+  }
+
+  @Test
+  void butNotOneThatNoListConcernsNorAPartitionBesideCapturedOnes() {
+    assertThat(log.moveIn(PLAIN)).isEqualTo(Passage.WHOLE);
+    assertThat(log.moveIn(table(9, "cards_2<cards 1:id 2:pan")).refusal()).isNull();
+    assertThat(log.purgeBelow(9)).isZero();
   }
 
   @Test
@@ -166,9 +190,10 @@ class NewTablesTest {
     log.create(table(8, "shadow 1:id 2:old 3:pan"));
     log.create(table(9, "cards_2 1:id 2:old 3:pan"));
 
-    assertThat(log.create(table(8, "cards 1:id 2:old 3:pan")).refusal()).contains("called old");
+    assertThat(log.create(table(8, "cards 1:id 2:old 3:pan")).refusal())
+        .contains("called id or old");
     assertThat(log.alter(table(9, "cards_2<cards 1:id 2:old 3:pan")).refusal())
-        .contains("called old");
+        .contains("called id or old");
   }
 
   @Test

@@ -85,6 +85,13 @@ final class ScriptedLog implements GateStore {
     return create(table);
   }
 
+  /** As from a schema that is not included. */
+  Passage moveIn(TableColumns table) {
+    gates.begin(pos + 1);
+    gates.wasLeftOut(table.relation());
+    return create(table);
+  }
+
   Passage edit(TableColumns table, Integer... allowed) {
     return define(table, Occasion.Edit.of(table.relation(), List.of(), List.of(allowed)));
   }

@@ -104,6 +104,9 @@ final class CatalogState {
       if (binding != null && binding.epoch() != offered.epoch()) {
         forgetRelations();
       }
+      if (binding != null && !binding.identity().equals(offered.identity())) {
+        gates.forgetSource();
+      }
       binding = offered;
     }
     if (record.snapshot() != null) {

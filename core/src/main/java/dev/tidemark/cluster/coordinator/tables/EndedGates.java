@@ -55,6 +55,8 @@ final class EndedGates {
               }
               revised.add(gone.next(gone.boot(), steps, gone.purgeBelow()));
             });
+      } else if (gone.sighted() != null && !existing.contains(gone.relation())) {
+        revised.add(gone.next(0, List.of(), 0));
       }
     }
     passedPos = relayedPos.getAsLong();

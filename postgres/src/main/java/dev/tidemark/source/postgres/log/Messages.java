@@ -104,6 +104,7 @@ public final class Messages {
       case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);
       case 'E' -> transaction.addEdits(payload);
       case 'K' -> transaction.addKnown(payload);
+      case 'F' -> transaction.addFreed(payload);
       case 'U' -> transaction.addRevocation();
       case 'S' -> {
         if (!readsSpares) {

@@ -56,6 +56,9 @@ final class Relations {
       }
       return Passage.WHOLE;
     }
+    if (change.cause() == DdlChange.Cause.RENAMED) {
+      gates.wasLeftOut(change.relation());
+    }
     Occasion logged = change.isArrival() ? Occasion.Logged.ARRIVAL : Occasion.Logged.ALTERATION;
     Passage passage = gates.define(table, edit == null ? logged : edit);
     if (written != null) {

@@ -136,6 +136,13 @@ final class TransactionBuffer implements AutoCloseable {
     }
   }
 
+  /** Partitions that a table above them kept out until the arrivals that follow. */
+  void addFreed(Slice json) {
+    for (long relation : Payloads.parse(json, long[].class)) {
+      gates.wasLeftOut(relation);
+    }
+  }
+
   void addRevocation() {
     gates.revoked();
   }

@@ -221,6 +221,8 @@ BEGIN
   PERFORM @name@.adopt_all(created || logged, 'new') WHERE created || logged <> '{}';
   PERFORM @name@.adopt_all(renamed, 'renamed') WHERE renamed <> '{}';
   PERFORM @name@.adopt_all(attached, 'attached') WHERE attached <> '{}';
+  PERFORM @name@.emit('F', convert_to(to_json(freed::bigint[])::text, 'UTF8'))
+  WHERE freed <> '{}' AND @name@.has_secret();
   PERFORM @name@.adopt_all(freed, 'freed') WHERE freed <> '{}';
   -- Row-level security comes just after CREATE TABLE, and shows that the grant was not meant.
   PERFORM @name@.latest('@name@.unpublish_all(%L)', ARRAY[relation]::text) FROM unnest(hidden) relation

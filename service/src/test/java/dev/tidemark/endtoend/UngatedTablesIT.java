@@ -2,7 +2,6 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.Rig;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +9,11 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A table that has no gate of its own is judged by its columns' names. */
-class OpenLeaksIT {
+/** A table that has no gate of its own is not let in by its columns' names. */
+class UngatedTablesIT {
+  private static final String ASIDE =
+      "ALTER TABLE %s RENAME pan TO pan_old; ALTER TABLE %1$s ADD pan text";
+
   @AutoClose private final Secrets secrets = new Secrets(1);
   private final Rig rig = secrets.rig;
 
@@ -26,33 +28,35 @@ class OpenLeaksIT {
   }
 
   @Test
-  @KnownIssue("an excluded column that was renamed before its table was included is emitted")
-  void aTableThatIsMovedInKeepsItsRenamedSecret() {
-    secrets.sql("CREATE SCHEMA IF NOT EXISTS scratch");
+  void oneThatIsMovedInOrLeavesAnExcludedParentKeepsItsRenamedSecret() {
+    secrets.sql("CREATE SCHEMA scratch");
     secrets.createCards("scratch.cards_2");
     secrets.sql(
-        "ALTER TABLE scratch.cards_2 RENAME pan TO pan_old; ALTER TABLE scratch.cards_2 ADD pan text",
+        "CREATE TABLE scratch.days (day text, pan text) PARTITION BY LIST (day)",
+        "CREATE TABLE cards_3 PARTITION OF scratch.days DEFAULT",
+        "INSERT INTO cards_3 VALUES ('visible', 'withheld')",
+        ASIDE.formatted("scratch.days").replace("pan_old", "former"),
+        "ALTER TABLE scratch.days DETACH PARTITION cards_3",
+        ASIDE.formatted("scratch.cards_2"),
         "ALTER TABLE scratch.cards_2 SET SCHEMA public");
 
-    assertThatNoTopicHoldsIt();
+    assertThatItWaits("cards_2");
+    assertThatItWaits("cards_3");
   }
 
   @Test
-  @KnownIssue("a table that takes another's name in a restore takes over its gate")
   void soDoesOneThatTradesNamesInARestore() {
     secrets.replaceSource();
     secrets.createCards("spare");
     secrets.sql("CREATE TABLE cards (LIKE spare); ALTER TABLE cards REPLICA IDENTITY FULL");
     rig.startNodes();
-    secrets.await(
-        "spare",
-        lane -> lane.digest().rows() > 0 || String.valueOf(lane.error()).contains("allow"));
 
-    assertThatNoTopicHoldsIt();
+    assertThatItWaits("spare");
   }
 
-  private void assertThatNoTopicHoldsIt() {
-    var _ = rig.run("status", "--wait-live=120");
+  private void assertThatItWaits(String table) {
+    secrets.await(
+        table, lane -> lane.digest().rows() > 0 || String.valueOf(lane.error()).contains("allow"));
     assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
   }
 }
