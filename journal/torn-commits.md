@@ -80,6 +80,7 @@ The first two were judged on paper.
 |---|---|
 | Records, and the manifest is stored | It copies only those after the marker. Sequence numbers say which they are. |
 | Records, and there is no manifest | `RecordsAhead` drops as many of the merger's next records, compares their hash, and holds all commits back until they agree. If they differ, or the journal ends first, the shard stops. |
+| Records that were being parked or drained | It [passes over them](bugs/late-marker-beside-parking.md). |
 | A state or a place, before their offsets | `CheckpointScan` does not count them. |
 
 Records beyond a saved offset look the same when the checkpoints have gone back. So they are left out only if one leader epoch has stored both the last commit and the successor's claim.
@@ -96,8 +97,8 @@ An owner that dies just after its next transaction has opened would leave the sa
 
 ## What is left
 
-- A late marker, its owner's death before the manifest, and then an election for the checkpoints. The shard stops. So it does if those records were being parked or drained.
-- The only committed part is denied at the takeover. The shard stops once it shows. Waiting for every aborted transaction's topics would hold a shard up after a plain death.
+- A late marker, its owner's death before the manifest, and then an election for the checkpoints. The shard stops.
+- The only committed part is denied at the takeover, and holds its partition's first records. They are sent again, with the same `seq` and bytes. Waiting for every aborted transaction's topics would hold a shard up after a plain death.
 - The only committed part has expired, in a partition with no saved offset or no election. Its records are sent again, with the same `seq` and bytes.
 - A report and its manifest go to their brokers at the same time. If the owner dies with only one stored, and a late marker commits that transaction, the report is lost or comes early. Ordering the two would cost each commit a round trip.
 - Releases up to 0.6.0 and `upgrade` write no manifest. A tear in their last commit stops the table or the shard, and one in `schemas` alone is not seen: nothing tells its aborted records from those of the next transaction.

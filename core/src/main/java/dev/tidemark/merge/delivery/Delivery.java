@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -74,7 +73,7 @@ public final class Delivery<R> {
         ledger.release(to -> !inUse.contains(to));
       }
       parkedLanes = parkedLanes.with(parking.backlogs());
-      turn.commit(new Offsets(ledger.close(), new TreeMap<>(parking.backlogs())));
+      turn.commit(parking.offsets(ledger.close()));
       inTransaction = false;
       parking.trim();
     }
@@ -118,12 +117,12 @@ public final class Delivery<R> {
   /** Call before the first turn. A {@code hidden} partition is checked once it takes a write. */
   void goOnFrom(Offsets saved, Map<Destination, LongPredicate> hidden, long parkedEnd) {
     ledger.goOnFrom(saved.next(), hidden);
-    parking.goOnFrom(saved.backlogs(), parkedEnd);
+    parking.goOnFrom(saved, parkedEnd);
     parkedLanes = parkedLanes.with(saved.backlogs());
   }
 
   /** Call before the first turn, for backlogs that no checkpoint has. */
-  public void adopt(Map<Track, Backlog> found) {
+  public void adopt(Offsets found) {
     parking.adopt(found);
     parkedLanes = parkedLanes.with(parking.backlogs());
   }

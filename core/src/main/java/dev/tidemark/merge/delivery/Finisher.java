@@ -141,7 +141,7 @@ public final class Finisher {
           }
         });
     ledger.goOnFrom(next, Map.of());
-    log.commit(new Offsets(ledger.close(), backlogs), attempt);
+    log.commit(new Offsets(ledger.close(), backlogs, attempt.offsets().strays()), attempt);
   }
 
   /** The parked records that began at {@code from} now begin at {@code to}. */

@@ -15,13 +15,25 @@ import java.util.TreeMap;
  * unless a width is given.
  *
  * <pre>
- * body      = partitions | partition* | backlog*
+ * body      = partitions | partition* | backlog* | stray*
  * partition = sized topic | index | topic id: 4 | offset | seen - offset | released: 1 | elections
  * backlog   = sized topic | index | sized table | from | end | bytes | sized reason
+ * stray     = sized empty topic | 0 | from | end
  * </pre>
+ *
+ * @param strays the first offset and the end of each stretch of parked records that is part of no
+ *     backlog. A late marker has committed those, and their owner has not.
  */
-public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlog> backlogs) {
+public record Offsets(
+    SortedMap<Destination, Next> next,
+    SortedMap<Track, Backlog> backlogs,
+    SortedMap<Long, Long> strays) {
   public static final int VERSION = 2;
+  private static final Destination NOWHERE = new Destination("", 0);
+
+  public Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlog> backlogs) {
+    this(next, backlogs, new TreeMap<>());
+  }
 
   /**
    * One partition's next offset, which follows a commit's marker.
@@ -83,7 +95,7 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
   public Offsets withIntents(Set<Destination> intents) {
     SortedMap<Destination, Next> after = new TreeMap<>(next);
     intents.forEach(to -> after.computeIfPresent(to, (_, at) -> at.unseen()));
-    return new Offsets(after, backlogs);
+    return new Offsets(after, backlogs, strays);
   }
 
   public byte[] encode() {
@@ -105,6 +117,11 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
       out.writeVarLong(backlog.bytes());
       out.writeSized(Slice.utf8(backlog.reason()));
     });
+    strays.forEach((from, end) -> {
+      NOWHERE.write(out);
+      out.writeVarLong(from);
+      out.writeVarLong(end);
+    });
     return Envelope.seal(VERSION, out.slice());
   }
 
@@ -121,9 +138,14 @@ public record Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlo
               topicId, offset, offset + in.readVarLong(), in.readByte() != 0, in.readVarLong()));
     }
     while (in.hasMore()) {
-      offsets.backlogs.put(
-          new Track(Destination.read(in), text(in)),
-          new Backlog(in.readVarLong(), in.readVarLong(), in.readVarLong(), text(in)));
+      Destination to = Destination.read(in);
+      if (to.equals(NOWHERE)) {
+        offsets.strays.put(in.readVarLong(), in.readVarLong());
+      } else {
+        offsets.backlogs.put(
+            new Track(to, text(in)),
+            new Backlog(in.readVarLong(), in.readVarLong(), in.readVarLong(), text(in)));
+      }
     }
     return offsets;
   }

@@ -10,7 +10,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -38,6 +40,7 @@ final class Parking<R> {
   private final Outlet<R> outlet;
   private final Ledger ledger;
   private final Map<Track, Backlog> backlogs = new TreeMap<>();
+  private final SortedMap<Long, Long> strays = new TreeMap<>();
   private final Map<Track, Long> dueMillis = new HashMap<>();
 
   /** Where the partition of parked records ends once the open transaction has its marker. */
@@ -55,13 +58,27 @@ final class Parking<R> {
     this.ledger = ledger;
   }
 
-  void goOnFrom(Map<Track, Backlog> saved, long parkedEnd) {
-    backlogs.putAll(saved);
+  void goOnFrom(Offsets saved, long parkedEnd) {
+    adopt(saved);
     end = parkedEnd;
   }
 
-  void adopt(Map<Track, Backlog> found) {
-    backlogs.putAll(found);
+  void adopt(Offsets found) {
+    backlogs.putAll(found.backlogs());
+    strays.putAll(found.strays());
+    forgetStrays();
+  }
+
+  /** With the backlogs as they stand. */
+  Offsets offsets(SortedMap<Destination, Offsets.Next> next) {
+    forgetStrays();
+    return new Offsets(next, new TreeMap<>(backlogs), new TreeMap<>(strays));
+  }
+
+  private void forgetStrays() {
+    strays
+        .values()
+        .removeIf(after -> backlogs.values().stream().allMatch(one -> one.from() >= after));
   }
 
   Map<Track, Backlog> backlogs() {
@@ -106,9 +123,10 @@ final class Parking<R> {
     while (leftBytes > 0 && !due.isEmpty()) {
       List<Backlog> ready = due.stream().map(backlogs::get).toList();
       List<Item<R>> read =
-          outlet.read(
-              ready.stream().mapToLong(Backlog::from).min().orElseThrow(),
-              ready.stream().mapToLong(Backlog::end).max().orElseThrow());
+          new ParkedLog<>(outlet, strays)
+              .read(
+                  ready.stream().mapToLong(Backlog::from).min().orElseThrow(),
+                  ready.stream().mapToLong(Backlog::end).max().orElseThrow());
       if (read.isEmpty()) {
         return;
       }
@@ -135,10 +153,10 @@ final class Parking<R> {
     for (Track track : due) {
       Backlog last = requireNonNull(backlogs.remove(track));
       long from = stops.getOrDefault(track, Math.max(last.from(), read.getLast().next()));
-      if (from < last.end()) {
-        long bytes = last.bytes() - sentBytes.getOrDefault(track, 0L);
-        String reason = refused.reasons().getOrDefault(track, last.reason());
-        backlogs.put(track, new Backlog(from, last.end(), bytes, reason));
+      String reason = refused.reasons().getOrDefault(track, last.reason());
+      Optional<Backlog> rest = last.restFrom(from, sentBytes.getOrDefault(track, 0L), reason);
+      if (rest.isPresent()) {
+        backlogs.put(track, rest.get());
       } else {
         LOG.info(
             "The topic {} has taken the parked records of {}", track.to().topic(), track.table());

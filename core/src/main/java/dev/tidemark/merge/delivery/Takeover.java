@@ -2,7 +2,9 @@ package dev.tidemark.merge.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,6 +43,12 @@ public final class Takeover {
       return false;
     }
 
+    /** A track's backlog comes before its new records, so it is the first to be left out. */
+    default Optional<Backlog> undelivered(
+        Track track, Backlog backlog, SortedMap<Long, Long> strays) {
+      return Optional.of(backlog);
+    }
+
     /**
      * The partition's present topic has had a commit, so it is none that a broker has just made.
      */
@@ -56,6 +64,7 @@ public final class Takeover {
   private final Destination parked;
   private final SortedMap<Destination, Offsets.Next> counted = new TreeMap<>();
   private final SortedMap<Track, Backlog> backlogs = new TreeMap<>();
+  private final SortedMap<Long, Long> strays = new TreeMap<>();
   private final Map<Destination, Offsets.Next> ends = new TreeMap<>();
   private final Map<Destination, CommitScan> scans = new TreeMap<>();
   private final Set<Destination> wentBack = new TreeSet<>();
@@ -75,6 +84,7 @@ public final class Takeover {
     if (saved != null) {
       counted.putAll(saved.next());
       backlogs.putAll(saved.backlogs());
+      strays.putAll(saved.strays());
     }
     checkParkedStart();
     compareEnds();
@@ -92,7 +102,7 @@ public final class Takeover {
     counted.replaceAll((one, at) -> wentBack.contains(one) ? at.outOfReach() : at);
     // But a save would hide from the next owner whose records are ahead, and why.
     if (saved != null && ahead.isEmpty() && !counted.equals(saved.next())) {
-      partitions.save(new Offsets(new TreeMap<>(counted), new TreeMap<>(backlogs)));
+      partitions.save(new Offsets(new TreeMap<>(counted), new TreeMap<>(backlogs), saved.strays()));
     }
     Set<String> overtaken = overtaken();
     Holes holes = holes();
@@ -147,13 +157,27 @@ public final class Takeover {
   /** A late copy of a marker commits what the next transaction has stored so far. */
   private Set<String> overtaken() {
     Set<String> topics = new TreeSet<>();
-    if (ahead.containsKey(parked) || !partitions.leaveOut(ahead)) {
-      ahead.keySet().forEach(one -> topics.add(one.topic()));
+    Map<Destination, Written> delivered = new TreeMap<>(ahead);
+    Written parkedAhead = delivered.remove(parked);
+    if (parkedAhead != null) {
+      // No consumer reads those, so the merger's next records can take their place.
+      long from = backlogs.values().stream().mapToLong(Backlog::end).max().orElseThrow();
+      strays.tailMap(from).clear();
+      strays.put(from, parkedAhead.end());
+    }
+    if (!delivered.isEmpty() && !partitions.leaveOut(delivered)) {
+      delivered.keySet().forEach(one -> topics.add(one.topic()));
     } else {
       ahead.forEach((one, at) -> {
         Offsets.Next end = requireNonNull(ends.get(one));
         counted.put(one, at.in(end.topicId(), end.elections()).committed().seenTo(end.offset()));
       });
+      for (Track track : List.copyOf(backlogs.keySet())) {
+        if (delivered.containsKey(track.to()) && !cut.contains(track)) {
+          backlogs.computeIfPresent(
+              track, (_, all) -> partitions.undelivered(track, all, strays).orElse(null));
+        }
+      }
     }
     return topics;
   }
@@ -166,7 +190,7 @@ public final class Takeover {
     counted.forEach((one, at) -> hidden.put(one, end -> agrees(one, at, end)));
     hidden.keySet().removeAll(ends.keySet());
     delivery.goOnFrom(
-        new Offsets(counted, backlogs),
+        new Offsets(counted, backlogs, strays),
         hidden,
         ends.getOrDefault(parked, Offsets.Next.START).offset());
   }

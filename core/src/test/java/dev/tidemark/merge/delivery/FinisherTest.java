@@ -3,7 +3,6 @@ package dev.tidemark.merge.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Attempt.Markers;
@@ -95,16 +94,6 @@ class FinisherTest {
 
     assertThat(manifest.encode()).isEqualTo(saved);
     assertThat(Manifest.decode(Slice.of(saved))).isEqualTo(manifest);
-  }
-
-  @Test
-  @KnownIssue(
-      "an aborted transaction does not wait for a denied topic, which may have committed it")
-  void aDeniedPartMayBeTheOnlyCommittedOne() {
-    Kafka kafka = new Kafka("0C12CA");
-    kafka.denies = true;
-
-    assertThatThrownBy(() -> finish(kafka, Markers.ABORT)).hasMessage("denied");
   }
 
   private static Written firstWrites(String log, Manifest.Producer owner) {

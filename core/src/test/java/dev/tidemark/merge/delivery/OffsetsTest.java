@@ -26,4 +26,13 @@ class OffsetsTest {
     assertThat(Offsets.decode(Slice.of(saved))).isEqualTo(offsets);
     assertThat(offsets.encode()).isEqualTo(saved);
   }
+
+  @Test
+  void soDoThoseOfStrays() {
+    byte[] saved = Envelope.seal(2, Slice.of(HexFormat.of().parseHex("00" + "01000509")));
+    Offsets offsets = new Offsets(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(Map.of(5L, 9L)));
+
+    assertThat(Offsets.decode(Slice.of(saved))).isEqualTo(offsets);
+    assertThat(offsets.encode()).isEqualTo(saved);
+  }
 }

@@ -4,22 +4,28 @@ import static dev.tidemark.kafka.protocol.connection.Destinations.partition;
 import static dev.tidemark.kafka.protocol.connection.Destinations.partitions;
 import static java.util.stream.Collectors.toSet;
 
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.RecordsAhead;
+import dev.tidemark.merge.delivery.Backlog;
 import dev.tidemark.merge.delivery.CommitScan;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Finisher;
 import dev.tidemark.merge.delivery.FirstWrites;
 import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.delivery.ParkedLog;
 import dev.tidemark.merge.delivery.PartitionReader;
 import dev.tidemark.merge.delivery.Takeover;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.delivery.Written;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 
@@ -84,6 +90,16 @@ record KafkaPartitions(
       ahead.forEach((one, at) -> leaveOut(partition(one), at));
     }
     return recordsAhead.unmatched().size() == ahead.size();
+  }
+
+  @Override
+  public Optional<Backlog> undelivered(Track track, Backlog backlog, SortedMap<Long, Long> strays) {
+    try {
+      return new ParkedLog<>(outlet, strays)
+          .undelivered(track, backlog, record -> recordsAhead.repeats(track, record));
+    } finally {
+      LargeRowLock.giveBack();
+    }
   }
 
   private void leaveOut(TopicPartition partition, Written at) {

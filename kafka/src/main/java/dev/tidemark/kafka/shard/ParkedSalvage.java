@@ -4,17 +4,22 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Backlog;
+import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Outlet.Item;
 import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.output.debezium.DebeziumCodec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -42,7 +47,8 @@ final class ParkedSalvage {
   private final CommittedReads reads;
   private final Map<Track, Long> reportedSeqs;
   private final Map<Track, Id> delivered = new HashMap<>();
-  private final Map<Track, Backlog> backlogs = new HashMap<>();
+  private final SortedMap<Track, Backlog> backlogs = new TreeMap<>();
+  private final SortedMap<Long, Long> strays = new TreeMap<>();
   private ParkedRecords pieces = new ParkedRecords();
 
   /** It looks only for the tracks that have {@code reportedSeqs}. */
@@ -52,14 +58,31 @@ final class ParkedSalvage {
     this.reportedSeqs = reportedSeqs;
   }
 
-  Map<Track, Backlog> backlogsIn(TopicPartition parked) {
+  Offsets backlogsIn(TopicPartition parked) {
     if (!reportedSeqs.isEmpty()) {
+      recallStrays(topics.names().partition(Topic.CHECKPOINTS, parked.partition()));
       reads.all(parked, this::accept);
     }
-    return backlogs;
+    return new Offsets(new TreeMap<>(), backlogs, strays);
+  }
+
+  private void recallStrays(TopicPartition checkpoints) {
+    try {
+      Optional.of(checkpoints)
+          .filter(one -> topics.exists(one.topic()))
+          .flatMap(one -> Checkpoints.read(reads, one))
+          .map(Checkpoints.Found::offsets)
+          .ifPresent(saved -> strays.putAll(saved.strays()));
+    } catch (DamagedDataException e) {
+      // A new epoch is the remedy for that, so it must not be held up.
+    }
   }
 
   private void accept(ConsumerRecord<byte[], byte[]> piece) {
+    if (strays.headMap(piece.offset() + 1).values().stream()
+        .anyMatch(end -> piece.offset() < end)) {
+      return;
+    }
     try {
       var _ = pieces.add(piece.offset(), piece.key(), piece.value());
     } catch (DamagedDataException e) {

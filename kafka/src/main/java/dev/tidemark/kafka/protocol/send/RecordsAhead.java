@@ -1,10 +1,15 @@
 package dev.tidemark.kafka.protocol.send;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
+import dev.tidemark.kafka.protocol.connection.Destinations;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Track;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,11 +30,11 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class RecordsAhead implements PendingBatches.Outlet {
   private final PendingBatches.Outlet sender;
-  private final Map<TopicPartition, Stretch> stretches = new HashMap<>();
+  private final Map<Track, Stretch> stretches = new HashMap<>();
   private final List<PendingBatch> heldReports = new ArrayList<>();
   private final List<Runnable> heldActions = new ArrayList<>();
 
-  /** One partition's records. */
+  /** One track's records. Parking can change the order between those of different tracks. */
   private static final class Stretch {
     private final HashStream64 stored = Hashing.xxh3_64().hashStream();
     private final HashStream64 made = Hashing.xxh3_64().hashStream();
@@ -42,14 +47,29 @@ public final class RecordsAhead implements PendingBatches.Outlet {
 
   /** Call with each partition's records in order, before the first write. */
   public void expect(TopicPartition in, LooseRecord record) {
-    Stretch stretch = stretches.computeIfAbsent(in, _ -> new Stretch());
+    Stretch stretch = stretches.computeIfAbsent(track(in, record), _ -> new Stretch());
     add(record, stretch.stored);
     stretch.left++;
   }
 
   /** The partitions with records that have not been made again. */
   public Set<TopicPartition> unmatched() {
-    return stretches.keySet();
+    return stretches.keySet().stream()
+        .map(one -> Destinations.partition(one.to()))
+        .collect(toSet());
+  }
+
+  /** Takes a track's next record, and returns whether it is to be left out. */
+  public boolean repeats(Track track, LooseRecord record) {
+    Stretch stretch = stretches.get(track);
+    if (stretch == null || stretch.left == 0) {
+      return false;
+    }
+    add(record, stretch.made);
+    if (--stretch.left == 0 && stretch.stored.getAsLong() == stretch.made.getAsLong()) {
+      stretches.remove(track);
+    }
+    return true;
   }
 
   /** Whether the merger has made other records than a partition has. */
@@ -97,8 +117,8 @@ public final class RecordsAhead implements PendingBatches.Outlet {
   private List<PendingBatch> lacking(Collection<PendingBatch> pendingBatches) {
     List<PendingBatch> lacking = new ArrayList<>();
     for (PendingBatch batch : pendingBatches) {
-      Stretch stretch = stretches.get(batch.partition());
-      if (stretch == null || goesBeyond(batch, stretch)) {
+      Destination to = Destinations.of(batch.partition());
+      if (stretches.keySet().stream().noneMatch(one -> one.to().equals(to)) || goesBeyond(batch)) {
         lacking.add(batch);
       } else {
         batch.stored(-1);
@@ -107,18 +127,20 @@ public final class RecordsAhead implements PendingBatches.Outlet {
     return lacking;
   }
 
-  /** Takes the stretch's records out of the batch, and returns whether others remain. */
-  private boolean goesBeyond(PendingBatch batch, Stretch stretch) {
-    List<LooseRecord> records = batch.records();
-    int repeats = (int) Math.min(stretch.left, records.size());
-    for (LooseRecord record : records.subList(0, repeats)) {
-      add(record, stretch.made);
-      if (--stretch.left == 0 && stretch.stored.getAsLong() == stretch.made.getAsLong()) {
-        stretches.remove(batch.partition());
+  /** Takes the repeats out of the batch, and returns whether other records remain. */
+  private boolean goesBeyond(PendingBatch batch) {
+    List<LooseRecord> rest = new ArrayList<>();
+    for (LooseRecord record : batch.records()) {
+      if (!repeats(track(batch.partition(), record), record)) {
+        rest.add(record);
       }
     }
-    batch.keepOnly(records.subList(repeats, records.size()));
-    return repeats < records.size();
+    batch.keepOnly(rest);
+    return !rest.isEmpty();
+  }
+
+  private static Track track(TopicPartition in, LooseRecord record) {
+    return new Track(Destinations.of(in), record.table());
   }
 
   private static void add(LooseRecord record, HashStream64 hash) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.ByHand;
@@ -17,11 +16,14 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.local.Broker;
+import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
+import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
@@ -31,6 +33,7 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -207,12 +210,7 @@ class TornCommitIT {
   @Test
   void alsoFromABatchThatGoesOn() {
     leaveAhead(1);
-    try (ShardLog log = open("successor")) {
-      IntStream.rangeClosed(2, 5).forEach(pos -> insert(log, pos));
-      Observe.commit(pipeline, log, 5);
-    }
-    takeOverAt(5);
-    assertOutput(5);
+    goOn(2, 5);
   }
 
   @Test
@@ -246,26 +244,80 @@ class TornCommitIT {
   }
 
   @Test
-  void parkedRecordsThatALateMarkerHasCommittedAreNotParkedAgain() {
-    assertThat(overtakenAfterParking()).containsExactly(names.of(Topic.PARKED));
+  void parkedRecordsThatALateMarkerHasCommittedStopNoShard() {
+    parkAroundLateMarkers();
+    try (ShardLog log = open("successor")) {
+      commitWhole(log, 3);
+    }
+    assertOutput(3);
   }
 
   @Test
-  @KnownIssue("a successor leaves out only records that have reached their own topics")
-  void parkedRecordsThatALateMarkerHasCommittedStopNoShard() {
-    assertThat(overtakenAfterParking()).isEmpty();
+  void norDoTheyComeTwiceInANewEpoch() {
+    parkAroundLateMarkers();
+    try (ShardLog log = pipeline.openShard(0, "operator")) {
+      log.keepParked(Map.of(new Track(new Destination(table.topic(), 0), "public.t"), 0L));
+      commitWhole(log, 3);
+    }
+    assertOutput(3);
   }
 
-  private Set<String> overtakenAfterParking() {
-    TopicPartition parked = names.partition(Topic.PARKED, 0);
-    try (KafkaShardLog log = open(DoomedCommits.READER)) {
-      insert(log, 1);
-      Observe.commit(pipeline, log, 1);
-      Observe.await(() -> leftOpen(List.of(parked)).isEmpty());
-      insert(log, 2);
-      markLate(log, parked);
+  private void parkAroundLateMarkers() {
+    for (int pos = 1; pos <= 3; pos++) {
+      try (KafkaShardLog log = open(DoomedCommits.READER)) {
+        insert(log, pos);
+        commitWhole(log, pos);
+        if (pos < 3) {
+          insert(log, pos + 1);
+          markLate(log, names.partition(Topic.PARKED, 0));
+        }
+      }
     }
-    return findings().overtaken();
+  }
+
+  @Test
+  void drainedRecordsThatALateMarkerHasCommittedAreLeftOut() {
+    try (ShardLog log = open(DoomedCommits.READER)) {
+      insert(log, 1);
+      commitWhole(log, 1);
+    }
+    try (KafkaShardLog log = open("owner")) {
+      insert(log, 2);
+      log.flush();
+      Observe.await(() -> new Fetches(brokerClient, () -> {}).end(output) == 2);
+      markLate(log, output);
+    }
+    goOn(2, 3);
+  }
+
+  @Test
+  void aDeniedPartMayBeTheOnlyCommittedOne() {
+    tear(1, SUBSETS - 1);
+    tear(2, SUBSETS - 1 - ALL_BUT_THE_TABLE);
+    try (ShardLog log = open(DoomedCommits.BLIND)) {
+      insert(log, 2);
+      insert(log, 3);
+      commitWhole(log, 3);
+    }
+    goOn(4, 4);
+  }
+
+  private void goOn(int first, int last) {
+    try (ShardLog log = open("successor")) {
+      IntStream.rangeClosed(first, last).forEach(pos -> insert(log, pos));
+      commitWhole(log, last);
+    }
+    takeOverAt(last);
+    assertOutput(last);
+  }
+
+  private void commitWhole(ShardLog log, int pos) {
+    AtomicBoolean committed = new AtomicBoolean();
+    log.afterNextCommit(() -> committed.set(true));
+    commit(log, pos);
+    List<TopicPartition> all = new ArrayList<>(partitions);
+    all.add(names.partition(Topic.PARKED, 0));
+    Observe.await(() -> committed.get() && leftOpen(all).isEmpty());
   }
 
   @Test
@@ -293,10 +345,7 @@ class TornCommitIT {
   private void leaveAhead(int earlier) {
     try (KafkaShardLog log = open("owner")) {
       IntStream.rangeClosed(1, earlier).forEach(pos -> insert(log, pos));
-      AtomicBoolean committed = new AtomicBoolean();
-      log.afterNextCommit(() -> committed.set(true));
-      commit(log, earlier);
-      Observe.await(() -> committed.get() && leftOpen(partitions).isEmpty());
+      commitWhole(log, earlier);
       IntStream.rangeClosed(earlier + 1, 3).forEach(pos -> insert(log, pos));
       markLate(log, output);
     }
