@@ -7,17 +7,23 @@ import java.nio.file.Path;
 public record BrokerBackup(Rig rig) {
   /** Leaves the nodes down. */
   public void take() {
+    rig.killNodes();
     withBrokerDown(() -> Programs.copy(disk(), backup()));
   }
 
   /** Starts the nodes again. */
   public void putBack() {
+    rig.killNodes();
+    putBackUnderNodes();
+    // The rig's watch still sees what Kafka has lost, so it cannot wait for them.
+    rig.nodes().forEach(TestNode::start);
+  }
+
+  public void putBackUnderNodes() {
     withBrokerDown(() -> {
       Programs.delete(disk());
       Programs.copy(backup(), disk());
     });
-    // The rig's watch still sees what Kafka has lost, so it cannot wait for them.
-    rig.nodes().forEach(TestNode::start);
   }
 
   private Path disk() {
@@ -29,7 +35,6 @@ public record BrokerBackup(Rig rig) {
   }
 
   private void withBrokerDown(Runnable step) {
-    rig.killNodes();
     Broker broker = rig.brokers().getFirst();
     broker.close();
     step.run();

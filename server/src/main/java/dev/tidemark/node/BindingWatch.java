@@ -2,9 +2,11 @@ package dev.tidemark.node;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.kafka.FirstShardsEnds;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
+import dev.tidemark.recovery.RestoreWitness;
 import dev.tidemark.source.Source;
 import java.util.Optional;
 import java.util.function.IntSupplier;
@@ -18,6 +20,7 @@ final class BindingWatch {
   private final Source source;
   private final IntSupplier relayEpoch;
   private final Runnable endRelay;
+  private final RestoreWitness witness;
   private volatile @Nullable Halt halt;
 
   /** {@code relayEpoch} is zero while this node has no relay that writes. */
@@ -26,6 +29,7 @@ final class BindingWatch {
     this.source = source;
     this.relayEpoch = relayEpoch;
     this.endRelay = endRelay;
+    witness = new RestoreWitness(pipeline.catalog(), new FirstShardsEnds(pipeline));
   }
 
   Role role() {
@@ -51,6 +55,7 @@ final class BindingWatch {
     }
     // Until a relay has recorded a timeline, this process's may be that of a former primary.
     binding.filter(bound -> bound.timeline() != 0).ifPresent(this::followPrimary);
+    witness.look(binding.orElse(null), relayed != 0);
   }
 
   /** A connection to a former primary that still answers would otherwise last for ever. */

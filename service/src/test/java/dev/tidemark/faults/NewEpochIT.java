@@ -3,6 +3,7 @@ package dev.tidemark.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.testing.BrokerBackup;
 import dev.tidemark.testing.PostgresServer;
@@ -201,6 +202,26 @@ class NewEpochIT {
           .allMatch(epoch -> epoch > 1_000_000);
     }
     rig.run("verify").succeeded();
+  }
+
+  @Test
+  void aNodeThatOutlivesARestoreOfBothToOneMomentStopsThePipeline() {
+    create("plain");
+    start();
+    kafka.take();
+    Path backup = rig.directory().resolve("source-backup");
+    source.stop();
+    Programs.copy(source.dataDirectory(), backup);
+    source.resume();
+    start();
+    writeEarlyAndLive(List.of("plain"), 10);
+
+    source.crash();
+    kafka.putBackUnderNodes();
+    Programs.copy(backup, source.dataDirectory());
+    source.resume();
+
+    assertThat(Recovery.awaitHalt(rig)).contains(Halt.WENT_BACK);
   }
 
   @Test
