@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -143,18 +142,24 @@ class InstallationUpgradeIT {
   }
 
   @Test
-  @KnownIssue("a reader of the secret can forge marks in the log that an upgrade finds unread")
   void butNotOneThatAReaderOfTheSecretHasForged() throws IOException {
     install("0.4.0", administrator.role());
     administrator.setUp();
-    run("CREATE ROLE @name@_reader IN ROLE pg_read_all_data");
+    run("CREATE ROLE @name@_reader LOGIN IN ROLE pg_read_all_data");
     database
         .client()
         .execute(
             names.sql("SET ROLE @name@_reader"),
             names.sql(ForgeryIT.FORGERY).formatted("M", "decode('0109', 'hex')"));
 
-    assertThat(database.events()).doesNotContain(new Marked(Slice.of(new byte[] {1, 9})));
+    try {
+      assertThatThrownBy(database::events).hasMessageContainingAll("_reader", "secret_readers");
+      database.execute(names.sql("SELECT pg_drop_replication_slot('@name@')"));
+      assertThat(database.events()).doesNotContain(new Marked(Slice.of(new byte[] {1, 9})));
+    } finally {
+      // The other tests share this server's roles.
+      database.execute(names.sql("DROP ROLE @name@_reader"));
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SlotFloor;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -114,6 +115,9 @@ public final class PostgresTail implements LogTail {
     Secrets secrets = Secrets.read(database, names);
     SecretWatch secretWatch = new SecretWatch(connect, names, secrets, end);
     long keylessUntil = database.number(names.sql("SELECT @name@.keyless_until()"));
+    if (keylessUntil > start) {
+      new ServerChecks(database, names, options, installation.role()).requireNoForgers();
+    }
     MarkReader marks = new MarkReader(options.markKey().get(), secrets, keylessUntil);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     senderPid = database.number("SELECT pg_backend_pid()");

@@ -14,6 +14,8 @@ import java.util.Optional;
 
 /** Looks for server settings and missing rights that make capture impossible or unsafe. */
 public record ServerChecks(Database database, Names names, SourceOptions options, String role) {
+  private static final String SECRET_READERS = "secret_readers";
+
   /** Before these releases, adding a table to a publication could lose its changes. */
   private static final Map<Long, Long> FIRST_SAFE_MINOR =
       Map.of(14L, 18L, 15L, 13L, 16L, 9L, 17L, 5L);
@@ -230,24 +232,37 @@ public record ServerChecks(Database database, Names names, SourceOptions options
    * Nodes run beside the others, or a grant to an analyst would stop the pipeline.
    */
   private void forgers(List<Problem> problems) {
-    for (String reader :
-        database.texts(
-            """
-            SELECT rolname::text FROM pg_roles r
-            WHERE rolcanlogin AND NOT rolsuper AND NOT rolreplication AND rolname <> current_user
-              AND pg_has_role(r.oid, 'pg_read_all_data', 'MEMBER') AND EXISTS (
-                SELECT FROM pg_proc p WHERE proname = 'pg_logical_emit_message'
-                  AND has_function_privilege(r.oid, p.oid, 'EXECUTE'))
-            ORDER BY 1
-            """)) {
+    for (String reader : secretReaders()) {
       Problem risk =
           risk(
-              "secret_readers",
+              SECRET_READERS,
               "%s can read Tidemark's secret through pg_read_all_data, and so cause gaps"
                   .formatted(reader),
               "grant it SELECT on your own schemas instead");
       problems.add(new Problem(risk.cause(), risk.remedy(), false, risk.tolerated()));
     }
+  }
+
+  /** For log that 0.5.0 or an earlier release has left, which only the secret vouches for. */
+  public void requireNoForgers() {
+    List<String> readers = secretReaders();
+    if (!readers.isEmpty() && !options.acceptedRisks().contains(SECRET_READERS)) {
+      throw new SourceException(
+          "%s can read Tidemark's secret, and so may have forged log that the earlier release has left unread; if you trust that none has, add \"%s\" to source.accept_risks, or else drop the slot %s, which costs a gap"
+              .formatted(String.join(", ", readers), SECRET_READERS, names.object()));
+    }
+  }
+
+  private List<String> secretReaders() {
+    return database.texts(
+        """
+        SELECT rolname::text FROM pg_roles r
+        WHERE rolcanlogin AND NOT rolsuper AND NOT rolreplication AND rolname <> current_user
+          AND pg_has_role(r.oid, 'pg_read_all_data', 'MEMBER') AND EXISTS (
+            SELECT FROM pg_proc p WHERE proname = 'pg_logical_emit_message'
+              AND has_function_privilege(r.oid, p.oid, 'EXECUTE'))
+        ORDER BY 1
+        """);
   }
 
   private Problem risk(String name, String cause, String remedy) {
