@@ -12,4 +12,8 @@
 
 **Test.** `ForgottenTopicsIT`.
 
-**Still open,** with a marked test there: a table that is left out during `new-epoch`, or that comes to such a topic only later. That needs the restore on record, for every later first start in a topic, and a way to tell new tables from forgotten ones.
+**A second fix.** A forgotten table that was left out during `new-epoch` doubled in the same way once it was included. Tidemark never takes the full identity back, so such a table still has it.
+`new-epoch` now gives each left-out `debezium` table that is fit for capture a debt too. It costs a retired lane for each, and a needless question or truncate event if one that was never captured is included later.
+We turned down a record of the restore for every later first start, which would ask about each table that `include` ever brings in.
+
+**Still open,** by reading: a table that was in a topic only within what Kafka lost, and moves there again after the new epoch.

@@ -26,7 +26,6 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -122,7 +122,7 @@ public final class NewEpoch {
       exhumeUnended(turn, included.keySet());
     }
     if (shown.wentBack() && whole) {
-      placeForgotten(turn, included.values());
+      placeForgotten(turn);
       new ForgottenMoves(survey.config(), turn, remains.progress(), remains.shards())
           .record(session.list(), history.seqBase());
     }
@@ -197,14 +197,28 @@ public final class NewEpoch {
         .bind(binding.with(binding.history().with(null), session.boot(), run.provedPos()));
   }
 
-  /** A sink may hold keys of a table that Kafka has wholly forgotten, so that needs a debt too. */
-  private void placeForgotten(Turn turn, Collection<Session.Listing> tables) {
+  /**
+   * A sink may hold keys of a table that Kafka has wholly forgotten, so that needs a debt too. One
+   * that is left out now may have been captured then, if it is still fit for that.
+   */
+  private void placeForgotten(Turn turn) {
     Config config = survey.config();
-    NewTablePlacer placer = new NewTablePlacer(config, turn, remains.shards());
-    placer.place(
-        tables.stream()
+    List<Session.Listing> keyed =
+        session.list().stream()
             .filter(table -> !config.table(table.name()).format().hasTruncate())
-            .toList());
+            .toList();
+    List<Long> leftOut =
+        keyed.stream()
+            .filter(table -> !config.includes(table.name()))
+            .map(Session.Listing::relation)
+            .toList();
+    Set<TableName> fit =
+        session.shapes(leftOut).stream().map(Shape::name).collect(Collectors.toSet());
+    new NewTablePlacer(config, turn, remains.shards())
+        .place(
+            keyed.stream()
+                .filter(table -> config.includes(table.name()) || fit.contains(table.name()))
+                .toList());
   }
 
   /**

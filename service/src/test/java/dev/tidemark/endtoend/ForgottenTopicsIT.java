@@ -2,7 +2,6 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.BrokerBackup;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
@@ -40,8 +39,6 @@ class ForgottenTopicsIT {
   }
 
   @Test
-  @KnownIssue(
-      "a table that is left out during new-epoch takes its topic for one that no sink has read")
   void soDoesOneThatIsIncludedOnlyAfterTheNewEpoch() {
     secrets.sql(
         "CREATE TABLE late PARTITION OF root FOR VALUES IN ('visible')",

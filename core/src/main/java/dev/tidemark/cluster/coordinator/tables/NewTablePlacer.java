@@ -113,7 +113,6 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     Families families = new Families(config, shards, catalog.tables().values());
     catalog.add(
         tables.stream()
-            .filter(table -> config.includes(table.name()))
             .map(table -> new Route(0, place(table.name(), table.parents(), 0, families)))
             .toList());
   }
