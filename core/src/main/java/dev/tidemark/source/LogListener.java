@@ -1,6 +1,8 @@
 package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.TableName;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ public interface LogListener {
   default void arrived(Arrival table) {
     altered(table.shape().relation(), table.description(), true);
   }
+
+  /** These relations are losing these names, under which they may have had unlogged changes. */
+  default void missed(SortedMap<Long, TableName> tables) {}
 
   /** A mark that one of this pipeline's sessions wrote. Forged ones are never delivered. */
   void mark(Slice mark);

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -20,6 +22,7 @@ public final class LogRecorder implements LogListener, AutoCloseable {
   private final LogTail tail;
   private final List<Commit> commits = new ArrayList<>();
   private final List<Arrival> arrivals = new ArrayList<>();
+  private final List<TableName> missed = new ArrayList<>();
   private Commit open;
   private long lastPos;
 
@@ -128,6 +131,15 @@ public final class LogRecorder implements LogListener, AutoCloseable {
   public void arrived(Arrival table) {
     arrivals.add(table);
     LogListener.super.arrived(table);
+  }
+
+  public List<TableName> missed() {
+    return List.copyOf(missed);
+  }
+
+  @Override
+  public void missed(SortedMap<Long, TableName> tables) {
+    missed.addAll(tables.values());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.follow.relay;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.relay.NewTableFilter.Naming;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +87,15 @@ final class NewTables implements LogListener {
     caughtUp().altered(relation, now, imagesChanged);
   }
 
+  /** Not at the commit, as another table may take the name before that. */
+  @Override
+  public void missed(SortedMap<Long, TableName> tables) {
+    Map<Naming, Boolean> strangers = new LinkedHashMap<>();
+    tables.forEach((relation, name) -> strangers.put(new Naming(relation, name), true));
+    var _ = caughtUp();
+    notice(strangers);
+  }
+
   @Override
   public void mark(Slice mark) {
     caughtUp().mark(mark);
@@ -94,7 +105,8 @@ final class NewTables implements LogListener {
   public void commit() {
     Router router = caughtUp();
     if (!unannounced.isEmpty()) {
-      notice();
+      notice(unannounced);
+      unannounced.clear();
     }
     router.commit();
   }
@@ -106,19 +118,18 @@ final class NewTables implements LogListener {
     return next;
   }
 
-  private void notice() {
+  private void notice(Map<Naming, Boolean> tables) {
     boolean repeats = Arrays.stream(journaledPos).allMatch(head -> pos < head);
     Map<Naming, Mark> marks =
         admission.notice(
-            unannounced.keySet().stream()
-                .filter(table -> !repeats && unannounced.getOrDefault(table, false))
+            tables.keySet().stream()
+                .filter(table -> !repeats && tables.getOrDefault(table, false))
                 .toList(),
             fence);
-    for (Naming table : unannounced.keySet()) {
+    for (Naming table : tables.keySet()) {
       Optional.ofNullable(marks.get(table))
           .ifPresentOrElse(mark -> next.mark(Slice.of(mark.encode())), next::skip);
     }
-    unannounced.clear();
   }
 
   private void admit() {

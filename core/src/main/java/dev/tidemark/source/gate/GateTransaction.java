@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ final class GateTransaction {
   private final Set<Long> deniesMore = new HashSet<>();
   private final Map<Long, Refusal> hidden = new TreeMap<>();
   private final Map<Long, Refusal> refusals = new TreeMap<>();
-  private boolean revoked;
+  private LongPredicate revoked = _ -> false;
 
   /** It changes the view of {@code rules}. */
   GateTransaction(GateRules rules, long boot, long pos, long journaledPos) {
@@ -111,8 +112,8 @@ final class GateTransaction {
     leftOutBefore.add(relation);
   }
 
-  void revoked() {
-    revoked = true;
+  void revoked(LongPredicate tables) {
+    revoked = tables;
   }
 
   void hidden(long relation, TableName name) {
@@ -134,9 +135,11 @@ final class GateTransaction {
             .ifPresent(cell -> refusals.put(relation, ungranted(gate.name(), cell, true)));
       }
     }
-    if (revoked) {
-      hidden.forEach(refusals::putIfAbsent);
-    }
+    hidden.forEach((relation, refusal) -> {
+      if (revoked.test(relation)) {
+        refusals.putIfAbsent(relation, refusal);
+      }
+    });
     return refusals;
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,9 +251,12 @@ public final class LogGates {
     revision++;
   }
 
-  /** This transaction has taken some right from Tidemark, of which its end may show nothing. */
-  public void revoked() {
-    changes().revoked();
+  /**
+   * This transaction has taken some right on these from Tidemark, of which its end may show
+   * nothing.
+   */
+  public void revoked(LongPredicate tables) {
+    changes().revoked(tables);
   }
 
   /** Columns of the table's earlier rows are out of sight: dropped, or moved with the table. */

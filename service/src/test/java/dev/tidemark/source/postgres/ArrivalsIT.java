@@ -2,7 +2,6 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -204,8 +203,6 @@ class ArrivalsIT {
   }
 
   @Test
-  @KnownIssue(
-      "a transaction whose deferred triggers have fired misses a later change of its schema")
   void alsoIfItsTransactionHasMadeItsConstraintsImmediate() {
     run(BY_DEFAULT, "CREATE SCHEMA s", "GRANT USAGE ON SCHEMA s TO @");
     TestDatabase.Client maker =
@@ -227,13 +224,14 @@ class ArrivalsIT {
     assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(2);
   }
 
-  @Test
-  @KnownIssue("EXPLAIN ANALYZE makes a table without firing an event trigger")
-  void aTableThatExplainMakesIsAnnounced() {
-    run(BY_DEFAULT, "EXPLAIN ANALYZE CREATE TABLE t AS SELECT 1 AS n");
-    run("INSERT INTO t VALUES (2)", "DROP TABLE t");
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE t", "ALTER TABLE t RENAME TO tmp_a; DROP TABLE tmp_a"})
+  void aTableThatExplainMakesIsAnnounced(String end) {
+    run(BY_DEFAULT, "EXPLAIN ANALYZE CREATE TABLE t AS SELECT 1 AS n", "CREATE TABLE u ()");
+    run("INSERT INTO t VALUES (2)", "DROP TABLE u", end);
 
-    assertThat(log.events(session)).isNotEmpty();
+    log.events(session);
+    assertThat(log.missed()).hasToString("[public.t]");
   }
 
   @ParameterizedTest
@@ -268,7 +266,6 @@ class ArrivalsIT {
   }
 
   @Test
-  @KnownIssue("a partition is withdrawn at the command, and not at the commit")
   void oneThatJoinsItOnlyWithinATransactionLosesNoChange() {
     run(BY_DEFAULT, "CREATE TABLE whole (n int) PARTITION BY LIST (n)");
     run("CREATE TABLE t PARTITION OF whole DEFAULT");
@@ -410,7 +407,7 @@ class ArrivalsIT {
     run("COMMIT");
 
     log.events(session);
-    assertThat(arrivals(0)).isEqualTo("t NONE!, u NONE!");
+    assertThat(arrivals(0)).isEqualTo("t NONE!, u NONE!, u UNLOGGED");
   }
 
   @ParameterizedTest

@@ -25,6 +25,7 @@ class AuditTriggersIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
   private static final String LOG_IT = "INSERT INTO ddl_log VALUES (tg_tag)";
+  private static final String ALWAYS = "ALTER EVENT TRIGGER audit ENABLE ALWAYS";
   private static final String LOSE_THE_IDENTITY = "ALTER TABLE t REPLICA IDENTITY DEFAULT";
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
@@ -57,6 +58,7 @@ class AuditTriggersIT {
   void ddlFailsWithTheCauseIfItsTableCannotLeaveThePublication(
       String event, String action, String cause) {
     audit(event, action);
+    database.execute(ALWAYS);
 
     assertThatThrownBy(() -> administrator.run(LOSE_THE_IDENTITY))
         .hasMessageContainingAll("public.t", "publication", cause);
@@ -69,11 +71,22 @@ class AuditTriggersIT {
   void soDoesAVirtualColumn() {
     assumeTrue(SERVER.majorVersion() >= 18);
     audit("ddl_command_end", LOG_IT);
+    database.execute(ALWAYS);
 
     assertThatThrownBy(() -> administrator.run("ALTER TABLE t ADD v int GENERATED ALWAYS AS (n)"))
         .hasMessageContaining("ddl_log");
 
     assertUpdatable();
+  }
+
+  @Test
+  void itLeavesIfThatTriggerCanBeKeptFromFiring() {
+    audit("ddl_command_end", LOG_IT);
+
+    administrator.run(LOSE_THE_IDENTITY);
+
+    assertUpdatable();
+    assertThat(database.query(names.sql("SELECT @name@.published('t'::regclass)"))).isNull();
   }
 
   @Test
@@ -102,6 +115,7 @@ class AuditTriggersIT {
     audit(
         "sql_drop",
         "PERFORM 1 / (SELECT count(*) FROM pg_event_trigger_dropped_objects() WHERE address_names[2] = 'u')");
+    database.execute(ALWAYS);
 
     database.session().release(List.of(new TableName("public", "t"), new TableName("public", "u")));
 

@@ -144,7 +144,6 @@ class KeptRequestsIT {
   }
 
   @Test
-  @KnownIssue("another's event trigger that fails keeps an excluded table in the publication")
   void anExcludedTableLeavesThePublicationAllTheSame() {
     database.execute("CREATE TABLE t (n int)");
     database.capture("t");

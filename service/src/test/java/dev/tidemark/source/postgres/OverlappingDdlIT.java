@@ -284,13 +284,18 @@ class OverlappingDdlIT {
     assertThat(columns.get(1).labels()).containsExactly("sad", "glad");
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "SET CONSTRAINTS ALL IMMEDIATE, COMMIT",
-    "PREPARE TRANSACTION 'label', COMMIT PREPARED 'label'"
-  })
-  @KnownIssue("a new label's tables are described too early if deferred triggers fire early")
-  void soItIsIfDeferredTriggersFireBeforeTheCommit(String after, String commit) {
+  @Test
+  void soItIsIfItsTransactionThenMakesItsConstraintsImmediate() {
+    addALabelBesideAColumn("SET CONSTRAINTS ALL IMMEDIATE", "COMMIT");
+  }
+
+  @Test
+  @KnownIssue("a new label's tables are described too early if its transaction is prepared")
+  void soItIsIfDeferredTriggersFireBeforeTheCommit() {
+    addALabelBesideAColumn("PREPARE TRANSACTION 'label'", "COMMIT PREPARED 'label'");
+  }
+
+  private void addALabelBesideAColumn(String after, String commit) {
     Client adding = database.client().execute("BEGIN", "ALTER TYPE mood ADD VALUE 'glad'", after);
     database.execute("ALTER TABLE t ADD c int");
 

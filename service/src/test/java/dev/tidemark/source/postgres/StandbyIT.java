@@ -71,6 +71,21 @@ class StandbyIT {
   }
 
   @Test
+  void anIndexOnARolesFunctionIsReplayedOnlyOnceNoReadCanBePlannedOnIt() {
+    database.execute(
+        "CREATE FUNCTION own(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'",
+        "ALTER FUNCTION own OWNER TO pg_monitor");
+    connect(source(STANDBY)).snapshot(shape).read(List.of(), Range.ALL, _ -> {});
+    assertThat(readers(STANDBY)).isOne();
+
+    database.execute("CREATE INDEX ON t (own(id))");
+
+    database.awaitReplay(STANDBY);
+    String reading = "SELECT count(*) FROM pg_locks WHERE mode = 'AccessShareLock' AND relation = ";
+    TestDatabase.await(() -> STANDBY.query(reading + shape.relation()).equals("0"));
+  }
+
+  @Test
   void aStandbyThatIsBehindIsPassedOverUntilItHasCaughtUp() {
     Source source = source(STANDBY);
     Session session = connect(source);

@@ -34,6 +34,8 @@ class TamperingIT {
           DROP SCHEMA @name@ CASCADE                      | SELECT 1
           DROP PUBLICATION @name@                         | SELECT 1
           ALTER PUBLICATION @name@ SET (publish = insert) | SELECT 1
+          ALTER PUBLICATION @name@ SET (publish = insert) | ALTER PUBLICATION @name@ SET (publish = 'insert, update, delete, truncate')
+          ALTER EVENT TRIGGER @name@_start DISABLE        | ALTER EVENT TRIGGER @name@_start ENABLE ALWAYS; ALTER PUBLICATION @name@ SET (publish_via_partition_root = off)
           """)
   void passesOverALogThatWasWrittenUnguarded(String tamper, String restore) {
     database.execute("CREATE TABLE t AS SELECT 1 AS id");
@@ -51,6 +53,21 @@ class TamperingIT {
     Shape shape = database.capture("t");
     database.execute("ALTER TABLE t ALTER id TYPE int USING 4");
     assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
+  @Test
+  void aNewOwnerOfThePublicationCostsNoEvent() {
+    Names names = Names.of(database.name);
+    database.execute("CREATE TABLE t (id int)", names.sql("CREATE ROLE @name@ SUPERUSER"));
+    Shape shape = database.capture("t");
+    database.disconnect();
+
+    database.execute(
+        "INSERT INTO t VALUES (1)",
+        names.sql("ALTER PUBLICATION @name@ OWNER TO @name@"),
+        names.sql("ALTER PUBLICATION @name@ OWNER TO postgres"));
+
+    assertThat(database.replay(shape)).hasSize(1);
   }
 
   @ParameterizedTest

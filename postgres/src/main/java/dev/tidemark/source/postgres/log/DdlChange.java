@@ -56,6 +56,11 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition, lo
     return past() != null;
   }
 
+  /** The same, for a table that may have had changes which the log lacks. */
+  DdlChange late() {
+    return isArrival() ? new DdlChange(relation, Cause.ATTACHED, definition, bytes) : this;
+  }
+
   boolean isDrop() {
     return definition == null && cause != Cause.UNKNOWN;
   }

@@ -22,7 +22,8 @@ import tools.jackson.core.JacksonException;
  * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link TriggerMessage},
  * as is {@code A}; {@code E}, edits of gates; {@code U}, which says that a right was taken from the
  * role; {@code S}, which says that a table has joined a spare publication; and {@code G}, which
- * says that the event triggers no longer match the guard in its payload.
+ * says that the event triggers no longer match the guard in its payload. The others list tables,
+ * for {@link TransactionBuffer}.
  */
 public final class Messages {
   public static final int MAX_PAYLOAD_BYTES = Session.MAX_MARK_BYTES;
@@ -105,7 +106,12 @@ public final class Messages {
       case 'E' -> transaction.addEdits(payload);
       case 'K' -> transaction.addKnown(payload);
       case 'F' -> transaction.addFreed(payload);
+      case 'L' -> transaction.addLate(payload);
+      case 'W' -> transaction.addWithheld(payload);
+      case 'R' -> transaction.addReleased(payload);
+      case 'N' -> transaction.addMissed(payload);
       case 'U' -> transaction.addRevocation();
+      case 'V' -> transaction.addVouched(payload);
       case 'S' -> {
         if (!readsSpares) {
           throw new ImpasseException(

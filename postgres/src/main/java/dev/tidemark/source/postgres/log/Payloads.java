@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.catalog.Definition;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -8,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Parses messages' JSON. A null that its type does not allow must never get into the journal. */
@@ -29,6 +31,8 @@ final class Payloads {
     }
   }
 
+  private record Named(SortedMap<Long, TableName> tables) {}
+
   private Payloads() {}
 
   static <T> T parse(Slice json, Class<T> type) {
@@ -37,6 +41,14 @@ final class Payloads {
       throw new ImpasseException("a signed message lacks a field");
     }
     return value;
+  }
+
+  static List<Long> ids(Slice json) {
+    return List.of(parse(json, Long[].class));
+  }
+
+  static SortedMap<Long, TableName> names(Slice json) {
+    return parse(json, Named.class).tables();
   }
 
   private static boolean isWhole(@Nullable Object value) {

@@ -38,6 +38,8 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int ALTERATION = 3;
   private static final int REFUSAL = 4;
   private static final int PIECE = 5;
+  private static final int WITHHOLDING = 6;
+  private static final int MISSED = 7;
 
   private final SourceOptions options;
   private final Relations relations;
@@ -60,6 +62,15 @@ final class TransactionBuffer implements AutoCloseable {
 
   /** The tables that this transaction has begun to log, as it last described them. */
   private final Map<Long, Definition> arrived = new HashMap<>();
+
+  /** Those whose arrivals were logged while others could still write to them unlogged. */
+  private final Set<Long> late = new HashSet<>();
+
+  /** The partitions that this transaction has put under an excluded table, and has not freed. */
+  private final Set<Long> withheld = new HashSet<>();
+
+  /** The dropped tables that Tidemark's role could read whole, whatever else was revoked. */
+  private final Set<Long> vouched = new HashSet<>();
 
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
@@ -143,8 +154,33 @@ final class TransactionBuffer implements AutoCloseable {
     }
   }
 
+  void addLate(Slice json) {
+    late.addAll(Payloads.ids(json));
+  }
+
+  /** Their changes from here on pass only if they are released before the commit. */
+  void addWithheld(Slice json) {
+    withheld.addAll(Payloads.names(json).keySet());
+    add(WITHHOLDING, 0, 0, json, null);
+  }
+
+  void addReleased(Slice json) {
+    Payloads.ids(json).forEach(withheld::remove);
+  }
+
+  /** Tables that lose a name under which they may never have been announced. */
+  void addMissed(Slice json) {
+    if (!Payloads.names(json).isEmpty()) {
+      add(MISSED, 0, 0, json, null);
+    }
+  }
+
   void addRevocation() {
-    gates.revoked();
+    gates.revoked(relation -> !vouched.contains(relation));
+  }
+
+  void addVouched(Slice json) {
+    vouched.addAll(Payloads.ids(json));
   }
 
   void addRefusal(int relation, TableName name, String reason) {
@@ -155,12 +191,13 @@ final class TransactionBuffer implements AutoCloseable {
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
   boolean deliver(LogListener listener, long pos, long txid, long commitMicros) {
     ungranted =
-        shutOut.isEmpty() && arrived.isEmpty() ? gates.commit() : new TreeMap<>(gates.commit());
+        shutOut.isEmpty() && arrived.isEmpty() && withheld.isEmpty()
+            ? gates.commit()
+            : new TreeMap<>(gates.commit());
     arrived.forEach((relation, last) -> {
-      if (!last.published() && !last.parents().isEmpty()) {
+      if ((!last.published() || withheld.contains(relation)) && !last.parents().isEmpty()) {
         // It may be part of an excluded table, outside which no commit has shown it.
-        String reason = last.name() + " is a partition that is not captured; run tidemark check";
-        ungranted.putIfAbsent(relation, new LogGates.Refusal(last.name(), reason, false));
+        ungranted.putIfAbsent(relation, leftOut(last.name()));
       }
     });
     arrived.clear();
@@ -177,6 +214,9 @@ final class TransactionBuffer implements AutoCloseable {
     replay(events.slice(), listener, pos, txid, commitMicros);
     events.setLength(0);
     shutOut.clear();
+    late.clear();
+    vouched.clear();
+    withheld.clear();
 
     if (begun) {
       listener.commit();
@@ -187,6 +227,11 @@ final class TransactionBuffer implements AutoCloseable {
   @Override
   public void close() {
     spill.close();
+  }
+
+  private static LogGates.Refusal leftOut(TableName partition) {
+    return new LogGates.Refusal(
+        partition, partition + " is a partition that is not captured; run tidemark check", false);
   }
 
   private void add(
@@ -240,12 +285,21 @@ final class TransactionBuffer implements AutoCloseable {
                     new Blob.Piece(whose.table(), whose.blob(), layout, requireNonNull(second)));
           }
         }
+        case WITHHOLDING ->
+            Payloads.names(requireNonNull(first))
+                .forEach((partition, name) -> {
+                  if (withheld.contains(partition)) {
+                    LogGates.Refusal why = ungranted.computeIfAbsent(partition, _ -> leftOut(name));
+                    listener.altered(partition, new Description.Refused(name, why.reason()), true);
+                  }
+                });
+        case MISSED -> listener.missed(Payloads.names(requireNonNull(first)));
         case TRUNCATE -> listener.truncate(relation);
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {
           for (DdlChange alteration : TriggerMessage.parse(requireNonNull(first)).alterations()) {
-
-            alteration.deliver(listener, passages.remove(), options);
+            (late.contains(alteration.relation()) ? alteration.late() : alteration)
+                .deliver(listener, passages.remove(), options);
             Definition now = alteration.definition();
             if (now != null && now.closed() && shutOut.contains(alteration.relation())) {
               // Its changes up to here are owed, and those that follow are not the role's to read.

@@ -1,162 +1,47 @@
--- A table that takes a name which the patterns select is announced in that very transaction, and is
--- logged from there on if Tidemark's role may read it. The command has its exclusive lock, so no
--- other transaction can have written to it unlogged and commit later. If the table cannot be
--- announced, the log says that some table is unaccounted for, which is a gap. If it cannot even say
--- that, the command fails.
+-- Finds the tables that take a name which the patterns select. Each is announced in that very
+-- transaction, and taken in by intake.sql. If it cannot be announced, the log says that some table is
+-- unaccounted for, which is a gap. If it cannot even say that, the command fails.
 
--- Whether this transaction has taken in a hundred new tables. To end a subtransaction, PostgreSQL goes
--- through all of its files, locks and relations, so the triggers then catch no more errors. Only other
--- encodings have names that cannot be logged. A user who forges the note can only fail their own command.
-CREATE OR REPLACE FUNCTION @name@.in_bulk() RETURNS boolean LANGUAGE sql AS $$
-  SELECT length(concat(current_setting('@name@.made', true))) >= 200 AND getdatabaseencoding() = 'UTF8' $$;
-
--- Whether the patterns select it, and it is a table of the user's.
-CREATE OR REPLACE FUNCTION @name@.wanted(relation oid) RETURNS boolean
-LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+CREATE OR REPLACE FUNCTION @name@.emit_ids(kind text, relations oid[]) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF @name@.selection_is_aside() AND @name@.selection() IS NULL THEN
-    RAISE 'it lacks the patterns of source.include until a node connects';
-  END IF;
-  RETURN EXISTS (SELECT @user_tables@ AND c.oid = relation AND c.relkind = 'r')
-    AND @name@.has_secret() AND @name@.selected(relation);
+  PERFORM @name@.emit(kind, convert_to(to_json(relations::bigint[])::text, 'UTF8'))
+  WHERE relations <> '{}' AND @name@.has_secret();
 END $$;
 
--- A vacuum can leave a table that had rows with no page, but then it has counted them.
-CREATE OR REPLACE FUNCTION @name@.never_written(relation oid) RETURNS boolean
+-- Logs these tables with the names that the snapshot shows.
+CREATE OR REPLACE FUNCTION @name@.emit_names(kind text, relations oid[]) RETURNS void
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
-  RETURN (SELECT relfilenode = oid AND reltuples < 0 AND pg_relation_size(oid) = 0
-          FROM pg_class WHERE oid = relation);
+  PERFORM @name@.emit(kind, @name@.in_utf8(json_build_object(
+    'tables', json_object_agg(c.oid, json_build_object('schema', nspname, 'table', relname)))::text))
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (relations)
+  HAVING count(*) > 0 AND @name@.has_secret();
 END $$;
 
--- Whether a lock on it can hold up no work: this transaction has made or renamed it, or nobody has used it.
-CREATE OR REPLACE FUNCTION @name@.unused(relation oid) RETURNS boolean
-LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
-BEGIN
-  RETURN (SELECT CASE WHEN @name@.mine(t.xmin) THEN true ELSE @name@.never_written(relation) END
-          FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = relation);
-END $$;
-
--- What the set-up script would run for it, under a lock that is not waited for. Null if nothing is
--- to be done. Only a partition is given a grant, as the operator has decided that for its table.
--- One that is freed and has the full identity has been taken in before, so its grant was revoked.
-CREATE OR REPLACE FUNCTION @name@.preparation(relation regclass, reason text) RETURNS text
-LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
-BEGIN
-  IF @name@.published(relation) IS NOT NULL
-     OR NOT (@name@.capturable(relation) AND @name@.shows_every_row(relation)) THEN
-    RETURN NULL;
-  END IF;
-  RETURN (SELECT concat(
-      format('LOCK TABLE ONLY %s IN %s MODE NOWAIT;', relation,
-             CASE relreplident WHEN 'f' THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END),
-      CASE WHEN relispartition AND (reason <> 'freed' OR relreplident <> 'f') THEN @name@.grants_for(relation) END,
-      CASE WHEN relreplident <> 'f' THEN format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', relation) END)
-    FROM pg_class WHERE oid = relation);
-END $$;
-
--- Has the table logged if it can be, and returns the cause with which to announce it. "reason" is
--- "new", "renamed", "attached", "granted", or "freed" from a table above it. Null if there is nothing to tell.
-CREATE OR REPLACE FUNCTION @name@.take_in(relation regclass, reason text) RETURNS text
-LANGUAGE plpgsql AS $$
+-- For tables that the command drops or renames. One that its snapshot shows as selected, yet with the
+-- default identity, may never have been announced: EXPLAIN ANALYZE makes a table and fires no trigger.
+CREATE OR REPLACE FUNCTION @name@.announce_missed(relations oid[]) RETURNS void
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-  id CONSTANT text := relation::oid;
-  steps text;
+  missed CONSTANT oid[] := ARRAY(
+    SELECT c.oid @user_tables@ AND c.oid = ANY (relations) AND CASE
+      WHEN relkind = 'r' AND relpersistence = 'p' AND relreplident = 'd' AND NOT (relispartition OR relrowsecurity)
+      THEN @name@.selected(c.oid) END);
 BEGIN
-  -- These two keep their names, so a node knows of them already, and takes over where this gives up.
-  IF reason = 'granted' AND NOT @name@.latest('@name@.unused(%s)', id)::boolean
-     OR reason = 'attached' AND @name@.latest('@name@.grants_for(%s)', id) IS NULL THEN
-    RETURN NULL;
+  IF missed <> '{}' THEN
+    BEGIN
+      PERFORM @name@.emit_names('N', missed);
+    EXCEPTION WHEN lock_not_available THEN
+      -- A command on a table that is not captured is not refused for a secret that is locked.
+      NULL;
+    END;
   END IF;
-  steps := @name@.latest('@name@.preparation(%s, %L)', id, reason);
-  IF steps IS NOT NULL THEN
-    PERFORM @name@.run(steps);
-    -- Asked again, as the lock may be new.
-    IF @name@.latest('@name@.may_read(@name@.capture_role(), %1$s) AND @name@.publishable(%1$s)
-                      AND @name@.published(%1$s) IS NULL', id)::boolean THEN
-      PERFORM @name@.publish_new(relation);
-    END IF;
-    PERFORM @name@.note('made', '{1}') WHERE reason = 'new' AND NOT @name@.in_bulk();
-  ELSIF reason IN ('granted', 'attached') THEN
-    RETURN NULL;
-  END IF;
-  RETURN CASE WHEN reason = 'renamed' THEN 'RENAMED'
-              WHEN @name@.latest('@name@.never_written(%s)', id)::boolean THEN 'CREATED'
-              ELSE 'ATTACHED' END;
-END $$;
-
--- The same for any table. One that cannot be logged is announced all the same.
-CREATE OR REPLACE FUNCTION @name@.adopt(relation regclass, reason text) RETURNS text
-LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
-BEGIN
-  IF NOT @name@.latest('@name@.wanted(%s)', relation::oid::text)::boolean THEN
-    RETURN NULL;
-  ELSIF reason = 'new' AND @name@.in_bulk() THEN
-    -- To give up here fails the migration, so it must outlast a slow extension of a catalog's file.
-    SET LOCAL lock_timeout = '5s';
-    RETURN @name@.take_in(relation, reason);
-  END IF;
-  BEGIN
-    RETURN @name@.take_in(relation, reason);
-  EXCEPTION WHEN OTHERS THEN
-    IF reason = 'granted' THEN
-      RETURN NULL;
-    END IF;
-    RAISE WARNING 'Tidemark could not capture % (%); run tidemark check', relation, SQLERRM;
-    RETURN 'ATTACHED';
-  END;
-END $$;
-
--- True if any was announced.
-CREATE OR REPLACE FUNCTION @name@.adopt_all(relations oid[], reason text) RETURNS boolean
-LANGUAGE plpgsql AS $$
-DECLARE
-  causes CONSTANT text[] := ARRAY(SELECT @name@.adopt(relation, reason) FROM unnest(relations) relation);
-BEGIN
-  PERFORM @name@.latest('@name@.announce(%L, %L)', array_agg(relation)::text, cause)
-  FROM unnest(relations, causes) adopted (relation, cause) WHERE cause IS NOT NULL GROUP BY cause;
-  RETURN FOUND;
 END $$;
 
 -- For tables whose arrival is not their first. One that the relay does not know was made in a gap.
 CREATE OR REPLACE FUNCTION @name@.announce_known(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.emit('K', convert_to(to_json(relations::bigint[])::text, 'UTF8'))
-  WHERE relations <> '{}' AND @name@.has_secret();
-END $$;
-
--- Of the 500 relations with the highest ids up to this one: the lowest id, and then the tables that
--- lack nothing but to be published, and whose grants this transaction may have changed.
-CREATE OR REPLACE FUNCTION @name@.waiting(highest oid) RETURNS oid[]
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
-SET enable_seqscan = off SET enable_sort = off SET enable_hashjoin = off SET enable_mergejoin = off AS $$
-DECLARE
-  reader CONSTANT oid := @name@.capture_role();
-  lowest oid;
-  tables oid[];
-BEGIN
-  SELECT min(oid), array_agg(oid) FILTER (WHERE relkind = 'r' AND relreplident = 'f') INTO lowest, tables
-  FROM (SELECT oid, relkind, relreplident FROM pg_class WHERE oid <= highest ORDER BY oid DESC LIMIT 500) latest;
-  tables := ARRAY(
-    SELECT id FROM (SELECT unnest(tables) EXCEPT SELECT unnest(@name@.followed(tables))) rest (id)
-    WHERE has_any_column_privilege(reader, id, 'SELECT'));
-  RETURN lowest || ARRAY(
-    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid = ANY (tables) AND has_schema_privilege(reader, n.oid, 'USAGE')
-      AND (@name@.mine(c.xmin) OR @name@.mine(n.xmin) OR c.oid = ANY ((SELECT @name@.touched(tables))::oid[])));
-END $$;
-
--- GRANT does not say which tables it was for, and a look at all would cost more than the command.
--- So this goes back from the newest, for as long as it finds any.
-CREATE OR REPLACE FUNCTION @name@.adopt_granted() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  found oid[] := ARRAY[coalesce(@name@.next_oid(), 4294967295)::oid];
-BEGIN
-  LOOP
-    found := @name@.latest('@name@.waiting(%L)', found[1]::text);
-    PERFORM @name@.announce_known(found[2:]);
-    EXIT WHEN NOT @name@.adopt_all(found[2:], 'granted');
-  END LOOP;
+  PERFORM @name@.emit_ids('K', relations);
 END $$;
 
 -- Those that hold rows, and are not published. Unless "parents" is null, only the partitions of those.
@@ -204,12 +89,13 @@ BEGIN
   ELSIF created || renamed <> '{}' THEN
     PERFORM @name@.latest('@name@.watch_schemas_of(%L)', (created || renamed)::text);
   END IF;
+  PERFORM @name@.announce_missed(renamed) WHERE renamed <> '{}';
   IF moved <> '{}' THEN
     attached := @name@.latest('@name@.unpublished(%L, %L)', moved::text, altered::text);
   END IF;
   -- A partition is selected only while no table above it is excluded.
   IF moved || renamed <> '{}' THEN
-    PERFORM @name@.latest('@name@.withdraw_partitions(%L)', (moved || renamed)::text);
+    PERFORM @name@.latest('@name@.withhold_partitions(%L)', (moved || renamed)::text);
     freed := ARRAY(
       SELECT unnest(@name@.latest('@name@.unpublished(@name@.family(%L) || %L::oid[], NULL)',
                                   renamed::text, moved::text)::oid[])
@@ -221,8 +107,7 @@ BEGIN
   PERFORM @name@.adopt_all(created || logged, 'new') WHERE created || logged <> '{}';
   PERFORM @name@.adopt_all(renamed, 'renamed') WHERE renamed <> '{}';
   PERFORM @name@.adopt_all(attached, 'attached') WHERE attached <> '{}';
-  PERFORM @name@.emit('F', convert_to(to_json(freed::bigint[])::text, 'UTF8'))
-  WHERE freed <> '{}' AND @name@.has_secret();
+  PERFORM @name@.emit_ids('F', freed);
   PERFORM @name@.adopt_all(freed, 'freed') WHERE freed <> '{}';
   -- Row-level security comes just after CREATE TABLE, and shows that the grant was not meant.
   PERFORM @name@.latest('@name@.unpublish_all(%L)', ARRAY[relation]::text) FROM unnest(hidden) relation
@@ -282,4 +167,5 @@ END $$;
 DROP FUNCTION IF EXISTS @name@.on_partition() CASCADE;
 DROP FUNCTION IF EXISTS @name@.adopt(regclass), @name@.new_partitions(), @name@.publish_partition(regclass),
   @name@.add_to_spare(regclass), @name@.follow_arrivals(oid[], oid[], oid[]), @name@.tables_in(oid[]),
-  @name@.loose_partitions(oid[]), @name@.preparation(regclass);
+  @name@.loose_partitions(oid[]), @name@.preparation(regclass), @name@.waiting(oid), @name@.publish_new(regclass),
+  @name@.adopt(regclass, text), @name@.take_in(regclass, text);

@@ -5,16 +5,42 @@ BEGIN
   RETURN @lenders@;
 END $$;
 
--- All DDL but that of the installing transaction goes through this.
-CREATE OR REPLACE FUNCTION @name@.run(statement text) RETURNS void
+-- All DDL but that of the installing transaction goes through this. If "muted", it fires no event
+-- trigger that can be kept from firing.
+CREATE OR REPLACE FUNCTION @name@.run(statement text, muted boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   usual CONSTANT text := current_setting('session_replication_role');
   lenders CONSTANT jsonb := @name@.latest('@name@.lenders()');
 BEGIN
+  IF muted THEN
+    BEGIN
+      EXECUTE 'SET LOCAL session_replication_role = ' || CASE usual WHEN 'replica' THEN 'origin' ELSE 'replica' END;
+    EXCEPTION WHEN insufficient_privilege THEN
+      NULL;
+    END;
+  END IF;
   @mute@
   EXECUTE statement;
   IF current_setting('session_replication_role') <> usual THEN
     EXECUTE format('SET LOCAL session_replication_role = %L', usual);
   END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.run(statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.run(statement, false);
+END $$;
+
+-- Another's event trigger that fails may keep a table out of a publication, but not in it.
+CREATE OR REPLACE FUNCTION @name@.drop_from(publication name, members regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statement CONSTANT text :=
+    format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication, array_to_string(members, ', ONLY '));
+BEGIN
+  PERFORM @name@.run(statement);
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+  RAISE;
+WHEN OTHERS THEN
+  PERFORM @name@.run(statement, true);
 END $$;

@@ -1,8 +1,6 @@
 -- A command such as ALTER TYPE ... ADD VALUE locks no table, so others may alter a table that uses the
 -- type before it commits. It changes no row either, so the tables are described only at the commit.
 -- Grants are told then too, as a transaction may add a column first and grant it afterwards.
-CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_types (catalog oid, id oid)
-WITH (vacuum_truncate = false);
 
 -- Those that this transaction may have closed to the role.
 CREATE OR REPLACE FUNCTION @name@.closed_schemas(reader oid) RETURNS oid[]
@@ -49,38 +47,9 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.on_commit() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
+CREATE OR REPLACE FUNCTION @name@.announce_at_commit(catalog oid, id oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.follow('commit', format('%s, %s', NEW.catalog, NEW.id))
-  -- A transaction that has turned read-only could act on nothing that it found in a schema.
-  WHERE NEW.catalog <> 'pg_class'::regclass OR NOT current_setting('transaction_read_only')::boolean;
-  RETURN NULL;
-END $$;
-
--- A trigger fires for a row that has been deleted since. Migrations often make all constraints immediate.
-CREATE OR REPLACE FUNCTION @name@.announce_at_commit(catalog oid, id oid) RETURNS void
-LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
-DECLARE
-  place tid;
-BEGIN
-  IF to_regclass('@name@.tidemark_scratch_types') IS NOT NULL THEN
-    SET CONSTRAINTS @name@.on_commit DEFERRED;
-    INSERT INTO @name@.tidemark_scratch_types VALUES (catalog, id) RETURNING ctid INTO place;
-    DELETE FROM @name@.tidemark_scratch_types WHERE ctid = place;
-  END IF;
-EXCEPTION WHEN insufficient_privilege THEN
-  -- Nothing may be deferred from a function that a materialized view or an index calls.
-  PERFORM @name@.latest('@name@.announce_deferred(%s, %s)', catalog::text, id::text);
-END $$;
-
--- A table cannot be altered while its trigger waits, so a loop over all tables has it fire now.
-CREATE OR REPLACE FUNCTION @name@.fire_before(command text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF strpos(command, 'tidemark_scratch_types') > 0
-     AND EXISTS (SELECT FROM pg_trigger WHERE tgfoid = '@name@.on_commit'::regproc) THEN
-    SET CONSTRAINTS @name@.on_commit IMMEDIATE;
-  END IF;
+  PERFORM @name@.at_commit('announce', ARRAY[catalog, id]);
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.note_grants(ungranted oid[]) RETURNS void LANGUAGE plpgsql AS $$
@@ -104,13 +73,15 @@ BEGIN
   PERFORM @name@.note('revoked', '{1}'), @name@.note_grants('{}');
 END $$;
 
-DO $$
+-- After a revocation, names those of these dropped tables that the role could read whole all along.
+CREATE OR REPLACE FUNCTION @name@.vouch_for(dropped oid[]) RETURNS void
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = '@name@.on_commit'::regproc) THEN
-    CREATE CONSTRAINT TRIGGER on_commit AFTER INSERT ON @name@.tidemark_scratch_types
-    INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION @name@.on_commit();
-  END IF;
-  IF EXISTS (SELECT FROM pg_trigger WHERE tgfoid = '@name@.on_commit'::regproc AND tgenabled <> 'A') THEN
-    ALTER TABLE @name@.tidemark_scratch_types ENABLE ALWAYS TRIGGER on_commit;
+  IF @name@.notes('revoked') <> '{}' THEN
+    PERFORM @name@.emit_ids('V', ARRAY(
+      SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, @name@.capture_role() reader
+      WHERE c.oid = ANY (dropped) GROUP BY c.oid
+      HAVING bool_and(@name@.allows(relacl, reader, 'SELECT') AND @name@.allows(nspacl, reader, 'USAGE')
+                      AND NOT @name@.mine(c.xmin) AND NOT @name@.mine(n.xmin))));
   END IF;
 END $$;

@@ -66,7 +66,18 @@ BEGIN
         -- A part of the same table, or one whose first leaf would be granted anyway, counts by its other leaves.
         ELSE EXISTS (SELECT FROM pg_class leaf WHERE leaf.oid = ANY (@name@.family(ARRAY[c.oid]))
                        AND leaf.relkind <> 'p' AND leaf.oid <> relation) END)
-  THEN statements || format('GRANT USAGE ON SCHEMA %s TO %s;', namespace, reader) END;
+  THEN statements || format('SELECT @name@.open_schema(%s, %s);', namespace::oid, reader::oid) END;
+END $$;
+
+-- Another transaction may be granting the same. If it takes long over that, a note says so.
+CREATE OR REPLACE FUNCTION @name@.open_schema(namespace oid, reader oid) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
+DECLARE
+  step CONSTANT text := format('GRANT USAGE ON SCHEMA %s TO %s', namespace::regnamespace, reader::regrole);
+BEGIN
+  PERFORM @name@.run(step);
+EXCEPTION WHEN lock_not_available OR internal_error THEN
+  PERFORM @name@.note('unopened', '{1}') WHERE NOT @name@.insist(format('SELECT @name@.run(%L)', step));
 END $$;
 
 -- Those for Tidemark's role, or null if there is no grant to copy. During a change of role,
@@ -88,22 +99,36 @@ BEGIN
       SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = '@name@.note_capture_role'::regproc) others);
 END $$;
 
--- Unpublishes the leaves below these tables that now have an excluded table above them. If that fails,
--- the command must not commit.
+-- The published leaves below these tables that have an excluded table above them.
+CREATE OR REPLACE FUNCTION @name@.held_leaves(relations oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT id FROM unnest(@name@.followed(@name@.family(relations))) id WHERE @name@.held_back(id));
+END $$;
+
+-- The transaction may yet free them. So they stay published, and the relay withholds their changes from here on.
+CREATE OR REPLACE FUNCTION @name@.withhold_partitions(relations oid[]) RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  leaves CONSTANT oid[] := @name@.held_leaves(relations);
+BEGIN
+  IF leaves <> '{}' THEN
+    PERFORM @name@.emit_names('W', leaves);
+    -- This keeps the next row behind that message, as in announce_group().
+    PERFORM pg_logical_emit_message(true, '@name@', ''::text);
+    PERFORM @name@.at_commit('withdraw', leaves);
+  END IF;
+END $$;
+
+-- Unpublishes those that it has not freed, and lets the others' changes pass. If that fails, it must not commit.
 CREATE OR REPLACE FUNCTION @name@.withdraw_partitions(relations oid[]) RETURNS void
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  leaves CONSTANT oid[] :=
-    ARRAY(SELECT id FROM unnest(@name@.followed(@name@.family(relations))) id WHERE @name@.held_back(id));
+  leaves CONSTANT oid[] := @name@.held_leaves(relations);
 BEGIN
-  IF leaves <> '{}' THEN
-    BEGIN
-      PERFORM @name@.oust_autovacuum(id::regclass::text) FROM unnest(leaves) id;
-      PERFORM @name@.unpublish_all(leaves);
-    EXCEPTION WHEN OTHERS THEN
-      RAISE object_in_use USING HINT = 'Try again.', MESSAGE = format(
-        'Tidemark must take %s out of its publication, as it is now part of an excluded table, but that gave an error: %s',
-        leaves[1]::regclass, SQLERRM);
-    END;
-  END IF;
+  PERFORM @name@.emit_ids('R', ARRAY(SELECT id FROM unnest(@name@.followed(relations)) id WHERE @name@.selected(id)));
+  PERFORM @name@.oust_autovacuum(id::regclass::text) FROM unnest(leaves) id;
+  PERFORM @name@.unpublish_all(leaves);
+EXCEPTION WHEN OTHERS THEN
+  RAISE object_in_use USING HINT = 'Try again.', MESSAGE = format(
+    'Tidemark must take %s out of its publication, as it is now part of an excluded table, but that gave an error: %s',
+    leaves[1]::regclass, SQLERRM);
 END $$;

@@ -73,6 +73,10 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.confirm_clearance(schema_name name, namespace oid, stamp bigint) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  IF pg_is_in_recovery() THEN
+    -- Planning this locks the view's index until the read ends. See await_standbys().
+    EXECUTE 'SELECT FROM @name@.tidemark_upgrade LIMIT 0';
+  END IF;
   IF to_regnamespace(quote_ident(schema_name)) IS DISTINCT FROM namespace
      OR (SELECT last_value FROM @name@.code_stamp) <> stamp THEN
     RAISE serialization_failure USING MESSAGE = 'an index or a schema was changed just as the read began';
@@ -116,6 +120,17 @@ BEGIN
               ELSE ARRAY(SELECT DISTINCT relnamespace FROM pg_class WHERE oid = ANY (tables)) END;
 END $$;
 
+-- Advisory locks do not reach a standby, but a moment's exclusive lock on a relation does. So it replays
+-- no further until the reads that have seen the old stamp are over. An index serves, as pg_dump locks none.
+CREATE OR REPLACE FUNCTION @name@.await_standbys() RETURNS void LANGUAGE plpgsql SET client_min_messages = error AS $$
+BEGIN
+  PERFORM @name@.run(format('ALTER INDEX %s OWNER TO CURRENT_USER', indexrelid::regclass), true)
+  FROM pg_index WHERE indrelid = to_regclass('@name@.tidemark_upgrade');
+  RAISE 'the lock is given up';
+EXCEPTION WHEN raise_exception OR object_not_in_prerequisite_state THEN
+  NULL;
+END $$;
+
 -- An index may have taken hours to build, so the wait has no limit of Tidemark's.
 CREATE OR REPLACE FUNCTION @name@.on_code() RETURNS event_trigger
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -130,5 +145,6 @@ BEGIN
     PERFORM pg_advisory_xact_lock_shared(@name@.code_key(id)) FROM unnest(places) id;
     PERFORM setval(to_regclass('@name@.code_stamp'), hashtextextended(gen_random_uuid()::text, 0));
     PERFORM @name@.is_free(@name@.plan_key(id), true) FROM unnest(places) id;
+    PERFORM @name@.await_standbys() WHERE pg_sequence_last_value(to_regclass('@name@.stamp_pos')) IS NOT NULL;
   END IF;
 END $$;

@@ -160,9 +160,31 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.on_clash() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
+-- A command that finds Tidemark's publications in order and leaves them so, as OWNER TO does, has kept
+-- nothing out of the log. Its own snapshot shows the former guard, unless others have changed a part since.
+CREATE OR REPLACE FUNCTION @name@.keep_guard() RETURNS void LANGUAGE plpgsql STABLE SET jit = off AS $$
+DECLARE
+  former CONSTANT text := @name@.guard();
+  comment CONSTANT text := 'COMMENT ON FUNCTION @name@.guarded_parts IS %L';
 BEGIN
+  IF former <> @name@.latest('@name@.guard()')
+     AND NOT EXISTS (SELECT FROM (SELECT xmax FROM pg_publication UNION ALL SELECT xmax FROM pg_event_trigger) parts
+                     WHERE NOT @name@.stands(xmax))
+     AND @name@.latest($sql$SELECT bool_and(NOT pubviaroot AND (rolsuper OR rolname = current_user)
+                                            AND pg_has_role(pubowner, 'USAGE'))
+       FROM pg_publication JOIN pg_roles r ON r.oid = pubowner WHERE pubname = ANY ('{@publications@}')$sql$)::boolean THEN
+    PERFORM @name@.run(format(comment, NULL));
+    PERFORM @name@.run(format(comment, json_build_object(@name@.latest('@name@.guard()'), former)));
+  END IF;
+EXCEPTION WHEN OTHERS THEN
+  -- The command goes through, and costs a gap.
+  NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.on_clash() RETURNS event_trigger
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
+BEGIN
+  PERFORM @name@.keep_guard() FROM pg_event_trigger_ddl_commands() WHERE object_type = 'publication';
   PERFORM @name@.publish_generated_columns();
   PERFORM @name@.latest('@name@.settle_clashes()');
 END $$;

@@ -40,7 +40,7 @@ DECLARE
 BEGIN
   FOREACH holder IN ARRAY @name@.latest('@name@.holders(%s)', relation::text)::name[] LOOP
     BEGIN
-      PERFORM @name@.run(format('ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, relation::regclass));
+      PERFORM @name@.drop_from(holder, ARRAY[relation::regclass]);
     EXCEPTION WHEN undefined_object THEN
       -- Another's event trigger can give this error too.
       IF holder = ANY (@name@.latest('@name@.holders(%s)', relation::text)::name[]) THEN
@@ -67,6 +67,7 @@ BEGIN
     PERFORM set_config('lock_timeout', (least(setting::int, 2000) + 200)::text, true)
     FROM pg_settings WHERE name = 'deadlock_timeout';
   END IF;
+  PERFORM @name@.pay_identity(relation) WHERE wanted;
   wanted := wanted AND coalesce(has_any_column_privilege(session_user, relation, 'SELECT'), false);
   IF @name@.published(relation)
      IS NOT DISTINCT FROM nullif(wanted AND @name@.publishable(relation), false) THEN

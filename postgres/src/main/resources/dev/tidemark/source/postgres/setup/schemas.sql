@@ -27,9 +27,8 @@ DECLARE
   reader CONSTANT oid := @name@.capture_role();
   closed CONSTANT oid[] := @name@.latest('@name@.closed_schemas(@name@.capture_role())');
 BEGIN
-  PERFORM @name@.watch_schema(oid, nspname) FROM pg_namespace WHERE oid = ANY (closed) AND EXISTS (
-    SELECT FROM aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
-    WHERE CASE grantee WHEN 0 THEN true ELSE pg_has_role(reader, grantee, 'USAGE') END);
+  PERFORM @name@.watch_schema(oid, nspname) FROM pg_namespace WHERE oid = ANY (closed)
+    AND @name@.allows(coalesce(nspacl, acldefault('n', nspowner)), reader, 'USAGE');
 END $$;
 
 -- Keeps the two commits apart. Any user can take an advisory lock, so a commit goes on without it.

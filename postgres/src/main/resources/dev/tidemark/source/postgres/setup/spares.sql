@@ -27,34 +27,36 @@ BEGIN
 END $$;
 
 -- Publishes a table in the first spare that is free, or else in the main publication. Writers may be
--- queued behind this transaction, so it waits only briefly, and gives up if all are busy. A
+-- queued behind this transaction, so it waits only briefly, and returns false if all are busy. A
 -- transaction with many tables keeps to the one that it holds, by a note that any user can write.
-CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass) RETURNS void
+CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass, again boolean) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 DECLARE
   held CONSTANT text := current_setting('@name@.spare', true);
   usable CONSTANT text[] := CASE WHEN @name@.spares_readable() THEN '{@publications@}' ELSE ARRAY['@name@'] END;
+  given_up CONSTANT text := CASE WHEN again THEN 'still none' ELSE 'none' END;
   publication text;
 BEGIN
-  IF held = 'none' THEN
-    RETURN;
+  IF held = given_up THEN
+    RETURN false;
   ELSIF held = ANY (usable) THEN
     -- No transaction can be in its way, but it takes turns with others to extend the catalog's files.
     SET LOCAL lock_timeout = '5s';
     PERFORM @name@.add_to(held, relation);
-    RETURN;
+    RETURN true;
   END IF;
   FOR publication IN SELECT one FROM unnest(usable) one ORDER BY one = '@name@', random() LOOP
     BEGIN
       PERFORM set_config('lock_timeout', '200ms', true) WHERE publication = '@name@';
       PERFORM @name@.add_to(publication, relation);
-      RETURN;
+      RETURN true;
     EXCEPTION WHEN lock_not_available THEN
       NULL;
     END;
   END LOOP;
   -- The transaction's other tables need not wait in turn.
-  PERFORM set_config('@name@.spare', 'none', true);
+  PERFORM set_config('@name@.spare', given_up, true);
+  RETURN false;
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.add_to(publication text, relation regclass) RETURNS void

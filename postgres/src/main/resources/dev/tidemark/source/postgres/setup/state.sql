@@ -133,10 +133,10 @@ RETURNS TABLE (name text, event text, tags text, handler text) LANGUAGE sql IMMU
   ('@name@_code', 'ddl_command_end', 'CREATE INDEX, CREATE STATISTICS, CREATE CAST, ALTER TABLE, '
      'ALTER FOREIGN TABLE, ALTER TYPE, ALTER SCHEMA', 'on_code'),
   ('@name@_path', 'ddl_command_start', 'ALTER TABLE', 'note_path'),
-  ('@name@_unlogged', 'ddl_command_start', 'ALTER TABLE', 'make_way') $$;
+  ('@name@_unlogged', 'ddl_command_start', 'ALTER TABLE, ALTER PUBLICATION', 'make_way') $$;
 
 -- A positive number that changes whenever an event trigger or a publication is touched, and whether
--- all of them are in order.
+-- all of them are in order. After a harmless change, the comment maps the new number to the former.
 CREATE OR REPLACE FUNCTION @name@.guarded_parts(OUT hash text, OUT whole boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -153,6 +153,7 @@ BEGIN
       WHERE pubname = ANY ('{@publications@}')
         AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubgencols = 's') ours) parts
   HAVING @name@.has_secret();
+  hash := coalesce(obj_description(to_regproc('@name@.guarded_parts'), 'pg_proc')::jsonb ->> hash, hash);
 END $$;
 
 -- Null while one is out of order.

@@ -75,8 +75,7 @@ BEGIN
     FROM unnest(relations) relation, unnest(@name@.holders(relation)) publication GROUP BY publication
   LOOP
     BEGIN
-      PERFORM @name@.run(format(
-        'ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, array_to_string(members, ', ONLY ')));
+      PERFORM @name@.drop_from(holder, members);
     EXCEPTION WHEN undefined_object THEN
       PERFORM @name@.unpublish(relation) FROM unnest(members) relation;
     END;
@@ -123,7 +122,8 @@ DECLARE
   undefaulted oid[];
   unconstrained boolean;
 BEGIN
-  SELECT array_agg(relation) FILTER (WHERE unpublished AND relation IS NOT NULL),
+  SELECT array_agg(relation) FILTER (WHERE unpublished AND relation IS NOT NULL
+                                       AND relation <> ALL ((SELECT @name@.returning_tables())::oid[])),
     array_agg(relation) FILTER (WHERE lost_column),
     array_agg(relation) FILTER (WHERE lost_default AND NOT gone AND relation IS NOT NULL),
     bool_or(lost_constraint AND NOT gone)
@@ -169,6 +169,9 @@ BEGIN
     PERFORM set_config('@name@.own_labels', @name@.latest('@name@.own_labels()'), true)
     WHERE tag = 'ALTER TYPE';
   WHEN 'sql_drop' THEN
+    PERFORM @name@.announce_missed(array_agg(objid)), @name@.vouch_for(array_agg(objid))
+    FROM pg_event_trigger_dropped_objects()
+    WHERE object_type = 'table' AND NOT is_temporary HAVING count(*) > 0;
     -- ALTER TABLE fires one more trigger, which takes the notes.
     IF @name@.latest('@name@.follow_drops()')::boolean AND tag <> 'ALTER TABLE' THEN
       PERFORM @name@.spread(tag, NULL::oid[], NULL::oid[]);

@@ -64,6 +64,10 @@ BEGIN
     RETURN;
   END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF TG_TAG = 'ALTER PUBLICATION' THEN
+    PERFORM @name@.make_room() WHERE strpos(stack, E'\n') = 0;
+    RETURN;
+  END IF;
   PERFORM @name@.fire_before(concat(stack, current_query()));
   IF strpos(lower(concat(stack, current_query()) COLLATE "C"), 'unlogged') = 0 THEN
     RETURN;

@@ -1,0 +1,233 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Arrival;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.testing.PostgresServer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables that arrive by a command which does not lock them, or beside another's locks. */
+class UnlockedArrivalsIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final String role = database.name + "_capture";
+  private TestDatabase.Client application;
+  private TestDatabase.Client other;
+  private Session session;
+  private LogRecorder log;
+
+  @BeforeEach
+  void setUpBeforeTheApplicationsRoleOwnsAnything() {
+    String owner = database.name + "_owner";
+    database.execute("CREATE ROLE %s LOGIN REPLICATION".formatted(role));
+    Source source =
+        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+    database.execute(source.admin().setUpScript(), "CREATE ROLE %s SUPERUSER".formatted(owner));
+    session = database.closeLater(source.connect("test"));
+    log = database.closeLater(new LogRecorder(source.tail("relay")));
+    database.execute(
+        Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{hidden.*}')"));
+    application = database.client().execute("SET ROLE " + owner);
+    other = database.client().execute("SET ROLE " + owner, "SET lock_timeout = '1s'");
+  }
+
+  @Test
+  void aGrantOnItsParentOpensAnEmptyPartition() {
+    run("CREATE TABLE t (n int) PARTITION BY LIST (n)", "CREATE TABLE p PARTITION OF t DEFAULT");
+    run("GRANT SELECT ON t TO @");
+
+    assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
+  void aGrantOpensAnEmptyTableThatWasRewritten() {
+    run("CREATE TABLE t (n int)", "ALTER TABLE t ADD id serial", "GRANT SELECT ON t TO @");
+
+    assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
+  void aNewColumnMayGetItsGrantAfterImmediateConstraints() {
+    run("CREATE TABLE t (n int)", "GRANT SELECT (n) ON t TO @");
+    log.events(session);
+    database.route(session);
+    run("BEGIN", "ALTER TABLE t ADD m int", "SET CONSTRAINTS ALL IMMEDIATE");
+    run("GRANT SELECT (m) ON t TO @", "COMMIT");
+
+    assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
+  void aSchemaMayBeSwappedInWhileOneOfItsTablesIsRead() {
+    run("CREATE SCHEMA hidden CREATE TABLE t (n int)");
+    run("GRANT USAGE ON SCHEMA hidden TO @", "GRANT SELECT ON hidden.t TO @");
+    other.execute("BEGIN", "TABLE hidden.t");
+    run("BEGIN", "ALTER SCHEMA hidden RENAME TO shown");
+    other.execute("COMMIT");
+    run("COMMIT");
+
+    assertThatAnInsertIsLogged("shown.t");
+  }
+
+  @Test
+  void anUncommittedGrantHoldsNoWriterUp() {
+    run("CREATE TABLE t (n int)", "BEGIN", "GRANT SELECT ON t TO @");
+
+    assertThatNoException().isThrownBy(() -> other.execute("INSERT INTO t VALUES (1)"));
+    run("COMMIT");
+
+    assertThatAnInsertIsLogged("t");
+    assertThat(log.arrivals().getLast().past()).isEqualTo(Arrival.Past.UNLOGGED);
+  }
+
+  @Test
+  void aGrantOpensATableThatIsNotAmongTheNewest() {
+    run("CREATE TABLE t (n int)");
+    run(
+        "DO $$ BEGIN FOR n IN 1..600 LOOP EXECUTE 'CREATE TYPE c' || n || ' AS ()'; END LOOP; END $$");
+    run("GRANT SELECT ON t TO @");
+
+    assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
+  void anotherRolesGrantOnItsParentGivesAPartitionNoRevokedGrantBack() {
+    run("CREATE TABLE t (n int) PARTITION BY LIST (n)", "GRANT SELECT ON t TO @");
+    run("CREATE TABLE p PARTITION OF t DEFAULT", "REVOKE SELECT ON p FROM @");
+    session.release(List.of(new TableName("public", "p")));
+
+    run("GRANT SELECT ON t TO pg_monitor");
+
+    assertThat(database.query("SELECT has_table_privilege('%s', 'p', 'SELECT')".formatted(role)))
+        .isEqualTo("f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
+  void anUncommittedSwapHoldsNoWriterUpAndLogsItsOwnWholeRows(String level) {
+    makeAHiddenTable();
+    run("BEGIN ISOLATION LEVEL " + level, "ALTER SCHEMA hidden RENAME TO shown");
+    run("SET CONSTRAINTS ALL IMMEDIATE", "DELETE FROM shown.t WHERE n = 0");
+
+    other.execute("INSERT INTO hidden.t VALUES (2, 'other')");
+    run("COMMIT");
+    other.execute("DELETE FROM shown.t");
+
+    assertThat(log.events(session))
+        .filteredOn(LogRecorder.Changed.class::isInstance)
+        .extracting(event -> ((LogRecorder.Changed) event).before().text())
+        .satisfiesExactly(
+            own -> assertThat(own).contains("own"), next -> assertThat(next).contains("other"));
+    assertThat(log.arrivals().getLast().past()).isEqualTo(Arrival.Past.ELSEWHERE);
+  }
+
+  @Test
+  void aReaderMayOutlastTheSwap() {
+    makeAHiddenTable();
+    other.execute("BEGIN", "TABLE hidden.t");
+
+    run("ALTER SCHEMA hidden RENAME TO shown");
+
+    assertThatAnInsertIsLogged("shown.t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM hidden.t", "ANALYZE hidden.t"})
+  void aNodeTakesTheTableInAfterAnyOtherUserThatDoes(String use) {
+    makeAHiddenTable();
+    other.execute("BEGIN", use);
+    List<TableName> table = List.of(new TableName("shown", "t"));
+
+    run("ALTER SCHEMA hidden RENAME TO shown");
+
+    assertThat(session.capture(table)).singleElement().isInstanceOf(Description.Refused.class);
+    other.execute("COMMIT");
+    assertThat(session.capture(table)).singleElement().isInstanceOf(Description.Usable.class);
+    assertThatAnInsertIsLogged("shown.t");
+    assertThat(log.arrivals().getLast().past()).isEqualTo(Arrival.Past.UNLOGGED);
+  }
+
+  /** The sleep aims the commit's wait at the moment when the writer looks for a deadlock. */
+  @Test
+  void aWriterThatWaitsForTheMigrationIsInNoDeadlockWithIt() {
+    makeAHiddenTable();
+    run("BEGIN", "SELECT pg_advisory_xact_lock(1)", "ALTER SCHEMA hidden RENAME TO shown");
+    other.execute("RESET lock_timeout", "BEGIN", "DELETE FROM hidden.t");
+    var writer =
+        CompletableFuture.runAsync(
+            () -> other.execute("SELECT pg_advisory_xact_lock(1)", "COMMIT"));
+    database.await("bool_or(NOT granted) FROM pg_locks");
+
+    run("SELECT pg_sleep(0.7)", "COMMIT");
+
+    assertThatNoException().isThrownBy(writer::join);
+  }
+
+  @Test
+  void twoTransactionsMayMakeTheFirstPartitionsInASchema() {
+    run(
+        "CREATE TABLE a (n int) PARTITION BY LIST (n)",
+        "CREATE TABLE b (LIKE a) PARTITION BY LIST (n)");
+    run("GRANT SELECT ON a, b TO @", "CREATE SCHEMA s");
+    other.execute("BEGIN", "CREATE TABLE s.a PARTITION OF a DEFAULT");
+    run("BEGIN", "CREATE TABLE s.b PARTITION OF b DEFAULT");
+    other.execute("COMMIT");
+    run("COMMIT");
+
+    assertThatAnInsertIsLogged("b");
+    assertThat(log.arrivals().getLast().past()).isEqualTo(Arrival.Past.NONE);
+  }
+
+  @Test
+  void aRevokeCostsAnotherTableThatIsDroppedNoEvent() {
+    run("CREATE TABLE t (n int)", "CREATE TABLE u (n int)", "GRANT SELECT ON t, u TO @");
+
+    run("BEGIN", "INSERT INTO t VALUES (1)", "REVOKE SELECT ON u FROM @", "DROP TABLE t", "COMMIT");
+
+    assertThat(log.events(session)).filteredOn(LogRecorder.Changed.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void aRestoreMayAddATableToThePublicationThatHasIt() {
+    run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
+    String holder = database.query("SELECT quote_ident(pubname) FROM pg_publication_tables");
+    log.events(session);
+
+    run(
+        "ALTER PUBLICATION %s ADD TABLE ONLY public.t;\n\n".formatted(holder),
+        "INSERT INTO t VALUES (1)");
+
+    assertThat(log.events(session)).singleElement().isInstanceOf(LogRecorder.Changed.class);
+  }
+
+  private void makeAHiddenTable() {
+    run("CREATE SCHEMA hidden CREATE TABLE t (n int PRIMARY KEY, note text)");
+    run("INSERT INTO hidden.t VALUES (0, 'own')");
+    run("GRANT USAGE ON SCHEMA hidden TO @", "GRANT SELECT ON hidden.t TO @");
+  }
+
+  private void assertThatAnInsertIsLogged(String table) {
+    run("INSERT INTO " + table + " VALUES (1)");
+    assertThat(log.events(session)).filteredOn(LogRecorder.Changed.class::isInstance).hasSize(1);
+  }
+
+  private void run(String... statements) {
+    for (String statement : statements) {
+      application.execute(statement.replace("@", role));
+    }
+  }
+}
