@@ -35,6 +35,11 @@ public record TopicNaming(
         .anyMatch(template -> !template.text().contains("{table}"));
   }
 
+  /** Whether some table may have another topic as a partition than by itself. */
+  public boolean dependsOnParents() {
+    return fallback.namesRoot() || !templates.values().isEmpty();
+  }
+
   /** The section that gives a table its topic while it is no partition. */
   public Optional<String> sectionOf(TableName table) {
     return templates.section(table, List.of());

@@ -11,6 +11,7 @@ public interface TopicReader {
    * One Kafka record. A header that is missing or no number gives null or -1.
    *
    * @param lastSeq of the last row in the record
+   * @param placement the version of its table's placement
    */
   record Stored(
       long offset,
@@ -18,7 +19,19 @@ public interface TopicReader {
       long lastSeq,
       long pos,
       @Nullable Slice value,
-      @Nullable Slice key) {
+      @Nullable Slice key,
+      long placement) {
+    /** Of a table that has not moved. */
+    public Stored(
+        long offset,
+        @Nullable Slice table,
+        long lastSeq,
+        long pos,
+        @Nullable Slice value,
+        @Nullable Slice key) {
+      this(offset, table, lastSeq, pos, value, key, 0);
+    }
+
     /** Without its key, which only a compacted topic's reader needs. */
     public Stored(
         long offset, @Nullable Slice table, long lastSeq, long pos, @Nullable Slice value) {

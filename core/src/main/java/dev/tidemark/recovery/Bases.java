@@ -25,7 +25,7 @@ public final class Bases {
   private static final long SEQS_PER_MILLI = 4000;
 
   /** More than a lane sends between two commits. */
-  private static final long TAIL_SEQS = 250 * SEQS_PER_MILLI;
+  static final long TAIL_SEQS = 250 * SEQS_PER_MILLI;
 
   /** Longer than the clock stays near a stored seq, where a base adds only a part of the time. */
   private static final long NEAR_MILLIS = 2000;

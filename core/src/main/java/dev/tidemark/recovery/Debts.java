@@ -123,9 +123,15 @@ record Debts(
     // Only a report can show that the topic of a started table is whole.
     boolean doubted =
         wentBack || (last == null ? epoch == 0 && record.admission() != null : last.doubted());
-    // Nothing says where the rows of a table that has retired begin.
+    // Only a report that counts rows says where they begin, and an earlier table may be back.
+    boolean isLocated =
+        last != null
+            && last.digest().rows() > 0
+            && (hasLeft
+                || !present.contains(name)
+                || name.equals(doubts.names().get(last.relation())));
     Abandoned owed =
-        undone || (verdict == Verdict.VANISHED && (present.contains(name) || hasLeft || retired))
+        verdict == Verdict.VANISHED && (present.contains(name) || hasLeft || retired) && !isLocated
             ? new Abandoned(hasLeft ? table.baseSeq() + 1 : 1, null, false, 0)
             : owed(
                 last,

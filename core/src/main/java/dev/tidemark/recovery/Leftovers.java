@@ -18,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,21 +31,40 @@ import java.util.stream.Stream;
 record Leftovers(Doubts doubts, int epoch, Map<TableName, TableRecord> records) {
   private record Owner(String topic, int partition, long relation) {}
 
+  private record Find(LaneProgress lane, LeftRows rows) {
+    /** A debt is paid with no relation in the reports, or with that of a namesake. */
+    boolean mayBePaidBy(LaneProgress later) {
+      return later.settings() != null
+          && later.slot().equals(lane.slot())
+          && (lane.state() != TableState.RETIRED
+              || (later.state() == TableState.RETIRED && later.relation() == 0));
+    }
+  }
+
   /** {@code endings} are the shard's, in order. */
   List<LeftRows> among(List<ShardProgress> endings, List<Debt> debts) {
     Map<TableName, Long> relations = new HashMap<>();
     doubts.names().forEach((relation, name) -> relations.put(name, relation));
-    Map<Owner, LeftRows> found = new LinkedHashMap<>();
+    Map<Owner, Find> found = new LinkedHashMap<>();
+    Map<Placement.Slot, Owner> owners = new HashMap<>();
     for (ShardProgress ending : endings) {
       for (LaneProgress lane : ending.lanes()) {
+        found.computeIfPresent(
+            owners.get(lane.slot()), (_, one) -> one.mayBePaidBy(lane) ? null : one);
         identify(ending.epoch(), lane, relations)
-            .ifPresent(rows ->
-                found.compute(
-                    new Owner(rows.topic(), rows.partition(), rows.relation()),
-                    (_, _) -> hasLeftRows(lane, debts) ? rows : null));
+            .filter(_ -> !awaitsItsReturn(lane))
+            .ifPresent(rows -> {
+              Owner owner = new Owner(rows.topic(), rows.partition(), rows.relation());
+              owners.put(lane.slot(), owner);
+              found.compute(owner, (_, _) -> hasLeftRows(lane) ? new Find(lane, rows) : null);
+            });
       }
     }
-    return List.copyOf(found.values());
+    Set<Placement.Id> owing =
+        debts.stream().map(debt -> debt.capture().placement().id()).collect(Collectors.toSet());
+    return found.values().stream()
+        .map(one -> one.rows().owed(owing.contains(one.lane().placement().id())))
+        .toList();
   }
 
   /**
@@ -91,19 +112,24 @@ record Leftovers(Doubts doubts, int epoch, Map<TableName, TableRecord> records) 
     return record != null && record.placement().version() > table.version();
   }
 
-  private static boolean hasLeftRows(LaneProgress lane, List<Debt> debts) {
+  /** Until its copy is stored, a table that is back has taken none of its old rows away. */
+  private static boolean awaitsItsReturn(LaneProgress lane) {
+    return lane.disowned() && lane.seq() < lane.firstSeq();
+  }
+
+  /** One that a loss has cut off leaves them if it never starts again. */
+  private static boolean hasLeftRows(LaneProgress lane) {
     Settings settings = lane.settings();
-    return lane.state() == TableState.RETIRED
+    return (lane.state() == TableState.RETIRED || (lane.keepsOnDrop() && !lane.disowned()))
         && lane.digest().rows() > 0
         && settings != null
-        && !settings.format().hasTruncate()
-        && debts.stream()
-            .noneMatch(debt -> debt.capture().placement().id().equals(lane.placement().id()));
+        && !settings.format().hasTruncate();
   }
 
   private static LeftRows rows(LaneProgress lane, long relation, Verdict verdict) {
     Placement table = lane.placement();
-    Stretch records = new Stretch(table.table(), lane.firstSeq(), lane.seq(), 0);
-    return new LeftRows(table.topic(), table.partition(lane.lane()), relation, records, verdict, 0);
+    long unreported = Endings.ERROR.equals(lane.error()) ? Bases.TAIL_SEQS : 0;
+    Stretch records = new Stretch(table.table(), lane.firstSeq(), lane.seq() + unreported, 0);
+    return new LeftRows(table, lane.lane(), relation, records, verdict);
   }
 }

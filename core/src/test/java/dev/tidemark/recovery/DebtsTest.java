@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.merge.merger.Verdict;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -12,12 +15,15 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Session.Relayed;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -107,6 +113,23 @@ class DebtsTest {
             new Doubts(true, Map.of(), Relayed.NOTHING, Set.of()));
 
     assertThat(debts.of(REPORT)).extracting(Debt::verdict).containsExactly(verdict);
+  }
+
+  @Test
+  void thatQuestionIsNotAboutTheRowsOfAnEarlierNamesake(@TempDir Path spills) {
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(new Mark.Revive(Tombstone.of(KEPT.placement(), List.of()).raised(0, 27, 0, true)));
+    shard.mark(shard.startOf(KEPT));
+    shard.cover();
+    shard.insert(KEPT);
+    LaneProgress dropped = shard.lane().cutOff(200, TableState.RETIRED, "", false);
+    Doubts restored = new Doubts(false, Map.of(), Relayed.NOTHING, Set.of());
+    Debts debts =
+        new Debts(config("public.*", "keep"), Map.of(), Set.of(), Map.of(), false, restored);
+
+    assertThat(debts.of(ShardProgress.ending(0, 1, 200, 0, dropped)))
+        .extracting(debt -> debt.records().fromSeq())
+        .containsExactly(28L);
   }
 
   @Test

@@ -62,6 +62,9 @@ final class FamilyOracle implements Judge {
   /** Whether a history was lost, across which a root's new name looks like a detach. */
   boolean hasLost;
 
+  /** The placements whose rows an operator has had deleted. */
+  final Set<Placement.Id> deletedOnRequest = new HashSet<>();
+
   final Edges edges = new Edges();
   final LeftRowsOracle leftRows;
 
@@ -160,14 +163,21 @@ final class FamilyOracle implements Judge {
 
   private void noteRemoval(Held was, Oracle.Sent by) {
     if (by.row().origin() == Change.Origin.REPAIR && by.row().after() == null) {
-      leftRows.takenBack(was, relations.applyAsLong(by), by.row());
+      if (!deletedOnRequest.contains(by.placement().id())) {
+        leftRows.takenBack(was, relations.applyAsLong(by), by.row());
+      }
     } else if (by.row().before() == null && by.row().after() != null) {
       leftRows.overwritten(was, relations.applyAsLong(by));
     }
   }
 
   private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
-    edges.check(sent, setup.keepsOnDrop() ? removed : List.of(), hasLost);
+    edges.check(
+        sent,
+        setup.keepsOnDrop() && !deletedOnRequest.contains(sent.placement().id())
+            ? removed
+            : List.of(),
+        hasLost);
   }
 
   @Override

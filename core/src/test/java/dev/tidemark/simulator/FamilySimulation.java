@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One seed's run with {@link PartitionTrees}, whose DDL goes on while nodes fail. In the calm that
@@ -84,6 +85,7 @@ final class FamilySimulation {
     repeat(world.pick(List.of(400, 1500, 20_000)), this::fail);
     repeat(world.pick(List.of(300, 20_000)), this::holdUp);
     repeat(2000, this::lose);
+    repeat(1500, this::deleteRows);
     if (setup.grows()) {
       world.after(
           world.random.nextInt(2000),
@@ -171,12 +173,27 @@ final class FamilySimulation {
     world.after(world.random.nextInt(6000), () -> mark(new Mark.Pause(table, false)));
   }
 
+  /** Answers a question while the keys that it is about pass between other leaves. */
+  private void deleteRows() {
+    questions()
+        .findFirst()
+        .ifPresent(lane -> {
+          oracle.deletedOnRequest.add(lane.placement().id());
+          world.count("leaf's rows deleted on request");
+          mark(new Mark.Resnapshot(lane.placement(), false, lane.generation()));
+        });
+  }
+
+  private Stream<LaneProgress> questions() {
+    return broker.shards.stream()
+        .flatMap(shard -> shard.lanes.values().stream())
+        .filter(FamilyOracle::asksAboutKeptRows);
+  }
+
   /** It repeats, as a gap can swallow a mark. */
   private void resume() {
     mark(new Mark.PauseAll(false));
-    broker.shards.stream()
-        .flatMap(shard -> shard.lanes.values().stream())
-        .filter(FamilyOracle::asksAboutKeptRows)
+    questions()
         .forEach(lane -> mark(new Mark.Resnapshot(lane.placement(), true, lane.generation())));
     world.after(5000, this::resume);
   }

@@ -62,7 +62,7 @@ final class LeftRowsOracle {
   /** The placements that have said that their rows may be out of date. */
   private final Set<Placement.Id> doubted = new HashSet<>();
 
-  /** Where each last asked. The operator always has the rows stay, whatever has happened. */
+  /** Where each last asked. The operator may have the rows stay, whatever has happened. */
   private final Map<Placement.Id, Long> askedAt = new HashMap<>();
 
   /** The same by name and topic, for the question whether a table is back after a lost history. */

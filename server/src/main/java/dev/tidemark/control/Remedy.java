@@ -62,6 +62,6 @@ public enum Remedy {
   }
 
   private static boolean asksFor(List<LaneProgress> lanes, String option) {
-    return lanes.stream().anyMatch(lane -> lane.error() != null && lane.error().endsWith(option));
+    return lanes.stream().anyMatch(lane -> lane.asksFor(option));
   }
 }

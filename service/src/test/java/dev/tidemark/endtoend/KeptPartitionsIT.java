@@ -36,8 +36,6 @@ class KeptPartitionsIT {
     server.execute(
         "CREATE TABLE kept_d PARTITION OF kept FOR VALUES IN (5)",
         "INSERT INTO kept VALUES (5, 'd')");
-    // A coordinator that first lists it after its detach places it as a plain table.
-    awaitInStatus("kept_d", 1);
     server.execute("ALTER TABLE kept DETACH PARTITION kept_d");
     awaitInStatus("--keep-rows", 1);
 

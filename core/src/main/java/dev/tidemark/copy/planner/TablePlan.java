@@ -327,7 +327,7 @@ final class TablePlan {
     return new Generation(table.epoch(), generation, table.retracting())
         .repair(placement, progress)
         .filter(repair -> settled.allows(repair, placement, progress))
-        .map(repair -> table.abandoned().map(repair::of).orElse(repair));
+        .map(repair -> table.abandoned().map(repair::of).orElse(repair.keeping(table.keptSeq())));
   }
 
   private boolean overtaken(IssuedTask issued) {

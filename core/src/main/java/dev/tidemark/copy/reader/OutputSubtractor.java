@@ -68,7 +68,12 @@ final class OutputSubtractor {
         context
             .ports()
             .emitted()
-            .read(lane, next.firstSeq(), next.lastSeq(), Long.MAX_VALUE, this::subtract);
+            .read(
+                lane,
+                next.firstSeq(),
+                next.lastSeq(),
+                Long.MAX_VALUE,
+                row -> subtract(row, next.keeps(row.seq())));
     if (reached < next.lastSeq()) {
       missing = retryMillis.isPresent() && reached < next.firstSeq();
       retryMillis = OptionalLong.of(nowMillis + PATIENCE_MILLIS);
@@ -85,17 +90,17 @@ final class OutputSubtractor {
     return missing ? null : digest;
   }
 
-  private void subtract(OutputRow outputRow) {
-    subtract(outputRow.before(), -outputRow.count());
-    subtract(outputRow.after(), outputRow.count());
-    beat();
+  /** A kept row that a later record has removed is left with a positive count, which means none. */
+  private void subtract(OutputRow outputRow, boolean isKept) {
+    subtract(outputRow.before(), -outputRow.count(), false);
+    subtract(outputRow.after(), outputRow.count(), isKept);
   }
 
   /** Holes are usual here, so only the digest can show that a row is missing. */
   private void subtractLatest(Lane lane, Repair.Records wanted) {
     OutputReader emitted = context.ports().emitted();
     try (OwnedRows rows =
-        new OwnedRows(lane.capture(), context.limits(), wanted, abandoned, this::subtractOwn)) {
+        new OwnedRows(lane.capture(), context.limits(), wanted, abandoned, this::subtract)) {
       emitted.scan(
           lane,
           record -> {
@@ -106,15 +111,6 @@ final class OutputSubtractor {
     }
   }
 
-  private void subtractOwn(Slice image, long count, boolean taken) {
-    if (taken) {
-      digest = digest.plus(image, count);
-    } else {
-      subtract(image, count);
-    }
-    beat();
-  }
-
   private void beat() {
     if (++records % 1024 == 0) {
       context.localTask().checkCancelled();
@@ -122,10 +118,13 @@ final class OutputSubtractor {
     }
   }
 
-  private void subtract(@Nullable Slice image, long count) {
+  private void subtract(@Nullable Slice image, long count, boolean stays) {
     if (image != null) {
-      multiset.add(image, -count);
+      if (!stays) {
+        multiset.add(image, -count);
+      }
       digest = digest.plus(image, count);
+      beat();
     }
   }
 }

@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * In any other, consumers keep the tables apart, as unrelated ones have equal keys.
  */
 final class OwnedRows implements AutoCloseable {
-  /** Takes the rows. One is {@code taken} if its key now holds a sibling's row. */
+  /** Takes the rows. One {@code stays} if it is kept, or its key now holds a sibling's row. */
   interface Sink {
-    void accept(Slice image, long count, boolean taken);
+    void accept(Slice image, long count, boolean stays);
   }
 
   private record Earlier(Slice table, Repair.Stretch records, Consumer<Slice> decoder) {
@@ -67,6 +67,7 @@ final class OwnedRows implements AutoCloseable {
 
   private @Nullable OutputRow decoded;
   private long oldestSeq = Long.MAX_VALUE;
+  private long keptOffset = Long.MAX_VALUE;
   private boolean hasUnknownRows;
   private boolean hasReportedSeq;
 
@@ -113,10 +114,10 @@ final class OwnedRows implements AutoCloseable {
       oldestSeq = Math.min(oldestSeq, record.lastSeq());
       hasReportedSeq |= abandoned != null && record.lastSeq() == abandoned.reportedSeq();
     }
-    if (isEarlier
-        || (hasName
-            && wanted.firstSeq() <= record.lastSeq()
-            && record.lastSeq() <= wanted.lastSeq())) {
+    if (isEarlier || (hasName && isWanted(record))) {
+      if (wanted.keeps(record.lastSeq())) {
+        keptOffset = Math.min(keptOffset, record.offset());
+      }
       if (key != null) {
         hashes.set(bit(slot(key)));
         latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value, decoder));
@@ -138,7 +139,7 @@ final class OwnedRows implements AutoCloseable {
   boolean finish(BooleanSupplier hasExpired) {
     latest.forEach(key -> {
       if (key.row() != null) {
-        sink.accept(key.row(), 1, key.taken());
+        sink.accept(key.row(), 1, key.taken() || key.rank() >= keptOffset);
       }
     });
     if (abandoned == null || hasUnknownRows) {
@@ -166,6 +167,14 @@ final class OwnedRows implements AutoCloseable {
   @Override
   public void close() {
     latest.close();
+  }
+
+  /** After a lost history, the deletes of a former placement lie above this one's first seqs. */
+  private boolean isWanted(TopicReader.Stored record) {
+    Placement own = capture.placement();
+    return wanted.firstSeq() <= record.lastSeq()
+        && record.lastSeq() <= wanted.lastSeq()
+        && (record.placement() >= own.version() || wanted.firstSeq() <= own.baseSeq());
   }
 
   /** A sink does not tell keys apart by their schemas, though compaction does. */

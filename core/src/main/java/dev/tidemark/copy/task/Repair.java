@@ -81,10 +81,35 @@ public record Repair(
     return new Repair(all, digest, retracting, records);
   }
 
+  /** For one lane's retraction that spares some rows. */
+  public Repair keeping(long keptSeq) {
+    List<Records> all =
+        lanes.stream()
+            .map(own -> new Records(own.lane(), own.firstSeq(), own.lastSeq(), own.last(), keptSeq))
+            .toList();
+    return new Repair(all, digest, retracting, abandoned);
+  }
+
   /**
    * A lane's records, with both ends included. No others may follow those that are {@code last}.
+   *
+   * @param keptSeq the rows that records from this one on have brought are to stay; zero if none
+   *     are
    */
-  public record Records(int lane, long firstSeq, long lastSeq, boolean last) {
+  public record Records(
+      int lane,
+      long firstSeq,
+      long lastSeq,
+      boolean last,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keptSeq) {
+    public Records(int lane, long firstSeq, long lastSeq, boolean last) {
+      this(lane, firstSeq, lastSeq, last, 0);
+    }
+
+    public boolean keeps(long seq) {
+      return keptSeq != 0 && seq >= keptSeq;
+    }
+
     /** One of {@code parts} runs of seq that together make up these records. */
     public Records part(int part, int parts) {
       long count = lastSeq - firstSeq + 1;

@@ -67,6 +67,11 @@ public interface CopyView {
     return Optional.empty();
   }
 
+  /** For a retraction, as in {@link Repair.Records}. */
+  default long keptSeq() {
+    return 0;
+  }
+
   /** The open windows: each read's id, and its range. */
   Map<Long, Range> windows();
 

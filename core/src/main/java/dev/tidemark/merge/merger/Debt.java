@@ -36,7 +36,7 @@ public record Debt(
     return SavedLane.blank(
         capture.placement(),
         index,
-        new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture, false, null),
+        new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture, false, null, 0),
         verdict);
   }
 }

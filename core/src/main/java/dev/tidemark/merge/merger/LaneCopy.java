@@ -345,6 +345,11 @@ final class LaneCopy implements CopyView, AutoCloseable {
   }
 
   @Override
+  public long keptSeq() {
+    return retracting() ? lane.output.keptSeq() : 0;
+  }
+
+  @Override
   public long estimatedBytes() {
     return estimatedBytes;
   }

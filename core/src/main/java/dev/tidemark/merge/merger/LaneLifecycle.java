@@ -202,6 +202,9 @@ final class LaneLifecycle {
       if (!lane.nextWork().awaitsOperator() && !(lane.work() instanceof Work.Pending)) {
         lane.move(Work.Step.REOPEN);
       }
+      if (lane.verdict() == Verdict.DETACHED && LaneRetirer.isWhole(lane, false)) {
+        lane.setVerdict(Verdict.SETTLED);
+      }
       lane.follow(created.capture(), new Events.Birth(relation, created.late(), created.renamed()));
       lane.setVerdict(
           lane.verdict()

@@ -15,6 +15,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -230,7 +231,7 @@ final class LaneMerger {
             : null;
     copy.reconcile(
         high,
-        rows.get(),
+        copy.keptSeq() == 0 ? rows.get() : deletesOf(rows.get(), copy.hasher),
         segment -> {
           if (segment.hasNegativeCounts() && !high.repair()) {
             throw new TableException(
@@ -272,6 +273,20 @@ final class LaneMerger {
     return rows;
   }
 
+  private static List<Segment> deletesOf(List<Segment> rows, RowHasher hasher) {
+    List<Segment> deletes = new ArrayList<>();
+    Segment.Builder builder = new Segment.Builder(deletes::add);
+    for (Segment segment : rows) {
+      segment.forEach((image, count) -> {
+        if (count < 0) {
+          builder.add(hasher.hash(image), image, count);
+        }
+      });
+    }
+    builder.flush();
+    return deletes;
+  }
+
   private static void covered(LaneState lane, LaneCopy copy) {
     if (copy.retracting()) {
       lane.endRetraction();
@@ -283,7 +298,7 @@ final class LaneMerger {
     } else if (!copy.isCutOff()) {
       lane.complete();
     } else {
-      copy.cutOff().ifPresent(lane.output::reached);
+      copy.cutOff().map(CutOff::rows).ifPresent(lane.output::reached);
       lane.endCopy();
     }
   }

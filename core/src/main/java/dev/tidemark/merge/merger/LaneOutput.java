@@ -48,6 +48,7 @@ final class LaneOutput {
    * @param freshSeq where it last began to count afresh, with earlier rows left standing; or zero
    * @param inherited the capture of its {@link Debt}, until that is paid or forgiven
    * @param first whether no row precedes its fresh seq after all
+   * @param keptSeq the first since its rows were disowned, until they are gone or repaired; or zero
    */
   record Saved(
       @Nullable Capture capture,
@@ -57,9 +58,11 @@ final class LaneOutput {
       LaneEmitter.Saved emitter,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capture inherited,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean first,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Paid paid) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Paid paid,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keptSeq) {
     static final Saved NEW =
-        new Saved(null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null, false, null);
+        new Saved(
+            null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null, false, null, 0);
   }
 
   /**
@@ -78,6 +81,7 @@ final class LaneOutput {
   private long freshSeq;
   private boolean isFirst;
   private @Nullable Paid paid;
+  private long keptSeq;
 
   LaneOutput(ShardContext shard, int index, Saved saved) {
     this.index = index;
@@ -89,6 +93,7 @@ final class LaneOutput {
     freshSeq = saved.freshSeq();
     isFirst = saved.first();
     paid = saved.paid();
+    keptSeq = saved.keptSeq();
     Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
   }
 
@@ -101,7 +106,8 @@ final class LaneOutput {
         emitter.save(),
         inherited,
         isFirst,
-        paid);
+        paid,
+        keptSeq);
   }
 
   /** Until then it may not own its topic. */
@@ -133,7 +139,13 @@ final class LaneOutput {
 
   /** The rows of its debt are to stay, as those of a dropped table. */
   void forgive(boolean hasNamesake) {
+    if (isStarted() && hasTruncate()) {
+      // The debt stands, as only its truncate takes the lane beyond the lost history's seqs.
+      rows = Rows.DROPPED_IN_DOUBT;
+      return;
+    }
     if (count instanceof Count.GivenUp given && !isStarted()) {
+      returns.forgive(requireNonNull(inherited).placement(), index, emitter.save().seq());
       if (hasNamesake) {
         // The debt has kept it from the base that its creation brought.
         emitter.raiseSeq(given.seqBase());
@@ -176,6 +188,7 @@ final class LaneOutput {
         new Count.GivenUp(
             count instanceof Count.GivenUp given ? given.seqBase() : 0, counted().and(left));
     inherited = isStarted() ? capture() : table;
+    keptSeq = 0;
   }
 
   /** Below this position no other leaf has been started in the range of the keys that it owes. */
@@ -245,15 +258,31 @@ final class LaneOutput {
   }
 
   void note(Rows.Fact fact) {
-    rows = rows.after(fact);
+    boolean goes = fact == Rows.Fact.DROP || fact == Rows.Fact.DROP_WHILE_LIVE;
+    boolean isMended = keptSeq != 0 && keptSeq <= emitter.save().seq() && keepsOnDrop();
+    rows = goes && isMended ? Rows.DROPPED_IN_DOUBT : rows.after(fact);
+    if (fact == Rows.Fact.DISOWNED) {
+      keptSeq = rows == Rows.OWED && count instanceof Count.Exact ? emitter.save().seq() + 1 : 0;
+    }
   }
 
-  /** It now equals its table as that was at the cut-off. */
-  void reached(CutOff cut) {
-    rows = cut.rows();
+  /**
+   * Zero unless its table has gone in a repair of disowned rows. Then only those from here on stay.
+   */
+  long keptSeq() {
+    return rows.dropped() ? keptSeq : 0;
+  }
+
+  /** It equals its table as that was at the end of its copy, and this has become of the rows. */
+  void reached(Rows since) {
+    rows = since;
+    keptSeq = 0;
   }
 
   void note(Count.Fact fact) {
+    // Only records that add up tell disowned rows from later ones.
+    rows = keptSeq == 0 ? rows : Rows.OWED;
+    keptSeq = 0;
     count = count.after(fact);
   }
 
@@ -339,6 +368,7 @@ final class LaneOutput {
     if (!mayGo(cause)) {
       throw new TableException(UNGUARDED);
     }
+    keptSeq = 0;
     boolean clear = rows == Rows.NONE && count instanceof Count.Exact;
     Capture next =
         switch (cause) {
@@ -425,6 +455,8 @@ final class LaneOutput {
       leave();
     } else if (emitter.save().digest().equals(Digest.EMPTY)) {
       cleared();
+    } else if (keptSeq() != 0) {
+      keptSeq = 0;
     } else {
       // Siblings have taken some of its keys, which a consumer of this table alone must drop.
       leave();
@@ -486,6 +518,7 @@ final class LaneOutput {
 
   private void cleared() {
     inherited = null;
+    keptSeq = 0;
     emitter.countAfresh();
     rows = Rows.NONE;
     count = new Count.Exact();

@@ -26,12 +26,14 @@ final class LaneRetirer {
       lane.endCopy();
     }
 
+    boolean handsOver = retire.moves() && handsOver(lane);
     if (!retired) {
       lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
     }
     if (keepsItsDebt(lane, retire)) {
       boolean leavesRows =
-          retire.listedAfter() != null || (retire.moves() && lane.placement.isTiedLeaf());
+          retire.listedAfter() != null
+              || (retire.moves() && (lane.placement.isTiedLeaf() || lane.output.keepsOnDrop()));
       if ((leavesRows || retire.moves()) && asks(lane, retire)) {
         return;
       }
@@ -40,7 +42,7 @@ final class LaneRetirer {
       }
       lane.move(new Work.Retired(leavesRows));
     } else {
-      settle(lane, retire);
+      settle(lane, retire, handsOver);
     }
   }
 
@@ -55,7 +57,7 @@ final class LaneRetirer {
             || (output.keepsOnDrop() && !output.isStarted() && !retire.moves()));
   }
 
-  private static void settle(LaneState lane, Mark.Retire retire) {
+  private static void settle(LaneState lane, Mark.Retire retire, boolean handsOver) {
     LaneOutput output = lane.output;
     // Another lane may have missed the answer, and this one would then owe deletes at every mark.
     LaneLifecycle.agreeOnRows(lane, retire.written() && lane.verdict() != Verdict.DELETE);
@@ -77,10 +79,7 @@ final class LaneRetirer {
     if (leavesRows) {
       output.note(lane.isLive() && !retire.rejoins() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
     }
-    boolean whole =
-        output.rows() == Rows.DROPPED
-            && !(output.count() instanceof Count.GivenUp)
-            && isOfItsTable(lane);
+    boolean whole = isWhole(lane, handsOver);
     boolean empties = disowned || lane.owesDeletes();
     if (leavesRows && !whole && !empties && asks(lane, retire)) {
       return;
@@ -88,7 +87,7 @@ final class LaneRetirer {
     Optional<String> obstacle = output.obstacle().filter(_ -> empties);
     if (obstacle.isPresent()) {
       lane.stop(obstacle.get());
-    } else if (empties && !emptyForGood(lane)) {
+    } else if (empties && (output.keptSeq() != 0 || !emptyForGood(lane))) {
       lane.dropCopies();
       lane.beginRetraction();
     } else {
@@ -106,6 +105,25 @@ final class LaneRetirer {
       }
       lane.move(new Work.Retired(leavesRows && !whole));
     }
+  }
+
+  /** Whether the rows equal their table as it went, and it answers for no later table's. */
+  static boolean isWhole(LaneState lane, boolean handsOver) {
+    return lane.output.rows() == Rows.DROPPED
+        && !(lane.output.count() instanceof Count.GivenUp)
+        && (handsOver || isOfItsTable(lane));
+  }
+
+  /**
+   * Whether the table that it follows has never left the root, so a move loses none of its rows.
+   */
+  private static boolean handsOver(LaneState lane) {
+    return lane.events().following()
+        && lane.output.isStarted()
+        && lane.verdict().question().isEmpty()
+        && !lane.hasLostRows()
+        && (lane.passedParents().isEmpty()
+            || !lane.output.capture().endsAt(lane.table().capture().shape()));
   }
 
   /** For rows that are not known to equal their table. Returns whether the lane has stopped. */

@@ -101,6 +101,11 @@ final class LaneStarter {
     if (output.isStarted()
         ? output.rows().dropped() && mayLeaveRows(lane, start)
         : output.rows() != Rows.NONE) {
+      if (output.keptSeq() != 0) {
+        output.describe(next);
+        lane.beginRetraction();
+        return;
+      }
       output.remember(0);
       output.leave();
     }

@@ -65,6 +65,7 @@ final class LaneState {
   private long alteredBy;
   private long attachedTo;
   private long debutPos;
+  private long stoppedPos;
   private boolean overwritten;
   private boolean lostRows;
   private Verdict verdict;
@@ -85,6 +86,7 @@ final class LaneState {
     alteredBy = saved.alteredBy();
     attachedTo = saved.attachedTo();
     debutPos = saved.debutPos();
+    stoppedPos = firstStop(saved.stoppedPos());
     overwritten = saved.overwritten();
     verdict = requireNonNullElse(saved.verdict(), Verdict.OPEN);
     passedParents = saved.passedParents();
@@ -120,7 +122,8 @@ final class LaneState {
         passedParents,
         lostRows,
         slot.rank(),
-        debutPos);
+        debutPos,
+        stoppedPos);
   }
 
   Work work() {
@@ -156,12 +159,21 @@ final class LaneState {
     }
     work = nextWork();
     if (move != Work.Step.FREEZE || work.active() || work instanceof Work.Pending) {
+
       work = work.after(move);
+
       verdict = work instanceof Work.Retired ? Verdict.SETTLED : verdict;
       lostRows &= !(work instanceof Work.Retired || isLive());
       generation = shard.pos();
+      stoppedPos = work.active() ? 0 : firstStop(stoppedPos);
       dropCopies();
     }
+  }
+
+  private long firstStop(long known) {
+    return known == 0 && (work.awaitsOperator() || work instanceof Work.Retired)
+        ? generation
+        : known;
   }
 
   void freeze() {
@@ -185,7 +197,7 @@ final class LaneState {
 
   /** The last chunk is out. The generation stays, as nothing has cast doubt on it. */
   void complete() {
-    output.note(Rows.Fact.CONFIRMED);
+    output.reached(Rows.STANDING);
     work = work.after(Work.Step.COMPLETE);
     lostRows = false;
     dropCopies();
@@ -297,6 +309,10 @@ final class LaneState {
     note(new Events.Break(pos));
     watch = null;
     freeze();
+  }
+
+  /** The source itself may have lost what came after {@code pos}, as in a failover. */
+  void mayBeUndone(long pos) {
     boolean mayKeepRows =
         work instanceof Work.Retired ? output.rows().dropped() : output.rows() != Rows.NONE;
     // Rows that only a tombstone tells of are an earlier table's, and no answer could delete them.
@@ -411,9 +427,14 @@ final class LaneState {
     return retraction;
   }
 
-  /** Whether it is deleting keys from before a lost history, which may lie in any leaf's range. */
-  boolean isPayingItsDebt() {
-    return retraction != null && output.isInherited();
+  /** Whether it is deleting keys that other leaves may have been started with. */
+  boolean isDeletingLate() {
+    return retraction != null && (output.isInherited() || stoppedPos != 0);
+  }
+
+  /** Below this position no other leaf has been started in the range of those keys. */
+  long leftPos() {
+    return output.isInherited() ? output.debtPos() : stoppedPos;
   }
 
   /** Whether kept rows have begun to go for a copy, which has yet to end. */
@@ -508,7 +529,8 @@ final class LaneState {
 
   /** Whether its rows must go before it may retire. One that was stopped keeps them as they are. */
   boolean owesDeletes() {
-    return output.rows() == Rows.OWED && (!work.awaitsOperator() || output.obstacle().isPresent());
+    return (output.rows() == Rows.OWED || output.keptSeq() != 0)
+        && (!work.awaitsOperator() || output.obstacle().isPresent());
   }
 
   /** Throws if the parts of the lane contradict each other. */

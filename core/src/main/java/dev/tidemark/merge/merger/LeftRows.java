@@ -10,6 +10,7 @@ import dev.tidemark.model.table.Placement;
  *
  * @param verdict what to ask first, if a lost history hides whether they are of this relation
  * @param droppedMicros when the relation was seen to be dropped, by the source's clock; or zero
+ * @param owed whether they are still a lane's debt, and so not their table's to take back
  */
 public record LeftRows(
     String topic,
@@ -17,7 +18,16 @@ public record LeftRows(
     long relation,
     Stretch records,
     Verdict verdict,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedMicros) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedMicros,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owed) {
+  /** Those that this lane has left. */
+  public LeftRows(Placement table, int lane, long relation, Stretch records, Verdict verdict) {
+    this(table.topic(), table.partition(lane), relation, records, verdict, 0, false);
+  }
+
+  public LeftRows owed(boolean still) {
+    return new LeftRows(topic, partition, relation, records, verdict, droppedMicros, still);
+  }
 
   boolean areOf(long table, Placement placement, int lane) {
     return relation == table
@@ -26,6 +36,6 @@ public record LeftRows(
   }
 
   LeftRows droppedAt(long micros) {
-    return new LeftRows(topic, partition, relation, records, verdict, micros);
+    return new LeftRows(topic, partition, relation, records, verdict, micros, owed);
   }
 }

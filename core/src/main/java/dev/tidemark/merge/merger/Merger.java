@@ -146,6 +146,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     for (LaneState lane : lanes.all()) {
       touch(lane);
       lane.interrupt(from);
+      lane.mayBeUndone(from);
       lane.announceGap(from, to);
     }
     gap.open(from);
@@ -464,7 +465,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     if (lane.placement.family() && swapping && !lane.isSwapping()) {
       siblings.resumeDeletes(lane);
     }
-    if (lane.placement.family() && lane.isPayingItsDebt() && retraction != lane.retraction()) {
+    if (lane.placement.family() && lane.isDeletingLate() && retraction != lane.retraction()) {
       siblings.freezeSiblings(lane);
     }
   }

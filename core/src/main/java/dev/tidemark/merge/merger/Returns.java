@@ -31,16 +31,10 @@ final class Returns {
 
   /** The lane with this capture ceases to count these records. */
   void note(Capture capture, int lane, List<Stretch> records) {
-    Placement table = capture.placement();
     for (Stretch stretch : records) {
       left.add(
           new LeftRows(
-              table.topic(),
-              table.partition(lane),
-              capture.shape().relation(),
-              stretch,
-              Verdict.OPEN,
-              0));
+              capture.placement(), lane, capture.shape().relation(), stretch, Verdict.OPEN));
     }
     while (left.size() > MOST) {
       left.remove(
@@ -49,6 +43,17 @@ final class Returns {
               .findFirst()
               .orElse(left.getFirst()));
     }
+  }
+
+  /** The lane will never delete the rows that it has owed, up to this seq. */
+  void forgive(Placement table, int lane, long seq) {
+    left.replaceAll(rows ->
+        rows.areOf(rows.relation(), table, lane)
+                && rows.records().table().equals(table.table())
+                && table.baseSeq() < rows.records().firstSeq()
+                && rows.records().firstSeq() <= seq
+            ? rows.owed(false)
+            : rows);
   }
 
   /** For a retired lane whose table is starting under another name. */
@@ -71,6 +76,7 @@ final class Returns {
     List<LeftRows> own = new ArrayList<>(left);
     own.removeIf(rows -> !rows.areOf(next.shape().relation(), lane.placement, lane.index));
     left.removeAll(own);
+    own.removeIf(LeftRows::owed);
     if (output.isStarted() || output.isInherited()) {
       // An answer would be taken for one about the rows that it has itself.
       own.removeIf(rows -> rows.verdict() != Verdict.OPEN);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostRows as {@link LaneState#hasLostRows}
  * @param rank as in its {@link Placement.Slot}
  * @param debutPos as {@link LaneState#debutPos}
+ * @param stoppedPos where it first failed or retired since its last copy began; or zero
  */
 record SavedLane(
     Placement placement,
@@ -45,7 +46,8 @@ record SavedLane(
         List<TableName> passedParents,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostRows,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rank,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long debutPos) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long debutPos,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stoppedPos) {
 
   static SavedLane blank(Placement placement, int index) {
     return blank(placement, index, LaneOutput.Saved.NEW, Verdict.OPEN);
@@ -74,6 +76,7 @@ record SavedLane(
         List.of(),
         false,
         placement.slot(index).rank(),
+        0,
         0);
   }
 }

@@ -14,7 +14,10 @@ record Siblings(Lanes lanes, BiConsumer<LaneState, Consumer<LaneState>> steps) {
     lanes.heirsOf(leaf).forEach(heir -> steps.accept(heir, LaneState::freeze));
   }
 
-  /** A leaf that pays a debt looks only once whose its keys are, so no other may emit meanwhile. */
+  /**
+   * A leaf whose deletes are late looks only once whose its keys are, so no other may emit
+   * meanwhile.
+   */
   void freezeSiblings(LaneState leaf) {
     lanes
         .siblingsOf(leaf)
@@ -23,7 +26,7 @@ record Siblings(Lanes lanes, BiConsumer<LaneState, Consumer<LaneState>> steps) {
                 ? leaf.isSwapping()
                 : !lane.output.isInherited() && lane.retraction() == null)
         .filter(lane ->
-            lane.generation() >= leaf.output.debtPos()
+            lane.generation() >= leaf.leftPos()
                 || !lane.hasTable()
                 || lane.table().capture().inheritsKeys())
         .toList()

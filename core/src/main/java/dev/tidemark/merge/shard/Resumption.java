@@ -15,10 +15,16 @@ record Resumption(
   /**
    * @throws JournalLostException if there is no such place
    */
-  static Resumption of(ShardLog log, Optional<Binding> binding) {
+  static Resumption of(int shard, ShardLog log, Optional<Binding> binding) {
     Optional<ShardLog.Saved> saved = log.recover();
     if (saved.isEmpty()) {
-      if (log.lastReport().isPresent()) {
+      // A shard that is being added has a checkpoint before its first report.
+      boolean isAdded =
+          binding
+              .map(bound -> bound.history().shards())
+              .filter(shards -> shard >= shards.placed())
+              .isPresent();
+      if (isAdded || log.lastReport().isPresent()) {
         throw new JournalLostException("Kafka has lost the checkpoints");
       }
       Checkpoint.Place start = new Checkpoint.Place(JournalPosition.START, 0);

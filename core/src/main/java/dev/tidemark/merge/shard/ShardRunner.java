@@ -111,7 +111,7 @@ public final class ShardRunner implements AutoCloseable {
     this.planning = planning;
     this.onLoss = onLoss;
     try {
-      Resumption from = Resumption.of(log, binding);
+      Resumption from = Resumption.of(shard, log, binding);
       hasState = from.isSaved();
       merger =
           new Merger(

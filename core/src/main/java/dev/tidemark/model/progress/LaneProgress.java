@@ -221,6 +221,11 @@ public record LaneProgress(
         debut);
   }
 
+  /** A failed lane's error ends with the option of {@code resnapshot} that it needs. */
+  public boolean asksFor(String option) {
+    return error != null && error.endsWith(option);
+  }
+
   /** Whether it is known to have failed for this relation, and not for a namesake. */
   public boolean hasFailedFor(long table) {
     return state == TableState.FAILED && (relation == table || refusedRelation == table);

@@ -104,6 +104,30 @@ class OwnedRowsTest {
   }
 
   @Test
+  void aPlacementDoesNotOweWhatTheLastOneHasEmittedSinceALoss() {
+    Capture former = table("t", true);
+    insert(former, "1", "a");
+    TopicReader.Stored record = topic.removeFirst();
+    topic.add(new TopicReader.Stored(1, record.table(), 5001, 1, record.value()));
+    Capture next =
+        new Capture(
+            former.shape(), former.placement().withVersion(1, 1000), former.settings(), List.of());
+
+    assertThat(scan(next, new Repair.Abandoned(1001, Repair.Abandoned.UNREPORTED, false, 0)))
+        .isTrue();
+    assertThat(owned).isEmpty();
+  }
+
+  @Test
+  void aKeyWithARecordThatIsKeptStays() {
+    Capture table = table("t", true, 0);
+    List.of("1", "2", "2", "3").forEach(id -> insert(table, id, "a"));
+
+    assertThat(scan(table, new Repair.Records(0, 1, 4, true, 3), null)).isTrue();
+    assertThat(owned).containsExactly(Image.of(List.of("1", "a")));
+  }
+
+  @Test
   void aTopicThatLacksItsLastReportedRecordIsDoubted() {
     Capture table = table("t", false, 0);
     insert(table, "1", "a");
@@ -147,8 +171,12 @@ class OwnedRowsTest {
   }
 
   private boolean scan(Capture capture, Repair.Abandoned abandoned) {
+    long firstSeq = capture.placement().baseSeq() + 1;
+    return scan(capture, new Repair.Records(0, firstSeq, Long.MAX_VALUE, true), abandoned);
+  }
+
+  private boolean scan(Capture capture, Repair.Records all, Repair.Abandoned abandoned) {
     owned.clear();
-    Repair.Records all = new Repair.Records(0, 1, Long.MAX_VALUE, true);
     Limits limits = new Limits(1 << 20, 1 << 20, spills);
     try (OwnedRows rows =
         new OwnedRows(

@@ -73,6 +73,29 @@ class KeptDebtTest {
     assertThat(shard.records).isEmpty();
   }
 
+  /** Records may have run ahead of the last report, which only a lane with no format admits. */
+  @Test
+  void itThenVouchesForNoSeqOfTheLostHistory() {
+    start(false);
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    assertRetiresWithAnError();
+    LaneProgress retired = shard.lane();
+    shard.mark(new Mark.Created(namesake(), false, false, false, null));
+
+    assertThat(List.of(retired, shard.lane()))
+        .allMatch(lane -> lane.settings() == null || lane.seq() >= 5000);
+  }
+
+  @Test
+  void aPlainTableWhoseNameMovesOnSaysThatItsRowsAreInDoubt() {
+    Capture plain = Samples.capture(Samples.placement("p", "t", 0), format).keepingOnDrop();
+    Debt debt = new Debt(plain, Samples.live(plain, 5), new Abandoned(1, null, false, 0));
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
+    shard.mark(Mark.Retire.ofAbandoned(plain.placement(), true));
+
+    assertThat(shard.lane().error()).contains("while it was not live");
+  }
+
   @Test
   void anOperatorCanHaveThemDeleted() {
     start(false);

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -73,6 +76,27 @@ class KeptRowsGuardTest {
   }
 
   @Test
+  void aDropInTheRepairOfATruncateLeavesThoseThatHaveComeSince() {
+    Slice old = Samples.image(String.valueOf(shard.pos - 1));
+    shard.merger.gap(shard.pos, shard.pos += 50);
+    shard.commit(new Entry.Truncate(1, kept.shape().relation()));
+    shard.mark(shard.startOf(kept));
+    shard.coverNearlyAll();
+    shard.insert(kept);
+    shard.commit(new Entry.Altered(1, kept.shape().relation(), new Description.Dropped(), false));
+    retire();
+    shard.reopen();
+
+    assertThat(shard.merger.copies()).singleElement().returns(2L, CopyView::keptSeq);
+    shard.retract(old);
+    retire();
+    assertThat(shard.lane())
+        .returns(TableState.RETIRED, LaneProgress::state)
+        .returns(1L, lane -> lane.digest().rows());
+    assertThat(shard.lane().error()).startsWith("it was dropped while it was not live");
+  }
+
+  @Test
   void aTableThatIsBackWithOtherColumnsWaitsForItsCopy() {
     shard.commit(new Entry.Altered(1, kept.shape().relation(), new Description.Dropped(), false));
     shard.merger.gap(shard.pos - 1, shard.pos += 50);
@@ -88,5 +112,10 @@ class KeptRowsGuardTest {
         .returns(true, LaneProgress::replacing)
         .returns(false, LaneProgress::retracting);
     assertThat(shard.records).containsExactly("change 1");
+  }
+
+  private void retire() {
+    Token list = new Token(shard.pos + 1, List.of());
+    shard.mark(new Mark.Retire(kept.placement(), shard.pos, true, false, list));
   }
 }

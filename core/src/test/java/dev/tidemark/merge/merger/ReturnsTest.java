@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
@@ -58,6 +59,23 @@ class ReturnsTest {
   }
 
   @Test
+  void soDoesOneWhoseDebtAnOperatorHasForgiven() {
+    Debt debt = new Debt(LEAF, 0, shard.lane(), new Abandoned(1, 1L, false, 2), Verdict.UNWATCHED);
+    LeftRows owed =
+        new LeftRows(LEAF.placement(), 0, 7, new Stretch(LEAF.name(), 1, 2, 0), Verdict.OPEN)
+            .owed(true);
+    shard =
+        new ScriptedMerger(
+            spills, MergerState.blank(0, false, List.of(debt), 1000).with(List.of(owed)));
+    detach();
+    shard.mark(new Mark.Resnapshot(LEAF.placement(), true));
+    detach();
+    forget(List.of());
+
+    assertReplacesThem(leaf("leaf", 2, 7));
+  }
+
+  @Test
   void soDoesOneWhoseDropIsUndone() {
     drop();
     shard.merger.gap(shard.pos - 3, shard.pos += 50);
@@ -71,6 +89,24 @@ class ReturnsTest {
     forget(List.of());
     shard = new ScriptedMerger(spills, shard.reopen().with(List.of()));
     assertReplacesThem(leaf("leaf", 2, 7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nothingIsAskedIfANewLeafTakesItsNameAtOnceAndStays(boolean stays) {
+    Capture newer = leaf("leaf", 0, 8);
+    logDetach(LEAF);
+    logDetach(leaf("archived", 0, 7));
+    shard.mark(new Mark.Created(newer, false, false, false, null));
+    shard.insert(newer);
+    if (!stays) {
+      logDetach(newer);
+    }
+    detach();
+
+    assertThat(shard.lane())
+        .returns(stays ? TableState.RETIRED : TableState.FAILED, LaneProgress::state)
+        .returns(stays, lane -> lane.error() == null);
   }
 
   @Test
@@ -98,7 +134,7 @@ class ReturnsTest {
   @ValueSource(booleans = {true, false})
   void itAsksIfALostHistoryHidesWhoseTheyAre(boolean keeps) {
     Stretch records = new Stretch(LEAF.name(), 1, 2, 0);
-    LeftRows doubted = new LeftRows(LEAF.placement().topic(), 0, 7, records, Verdict.VANISHED, 0);
+    LeftRows doubted = new LeftRows(LEAF.placement(), 0, 7, records, Verdict.VANISHED);
     shard = new ScriptedMerger(spills, MergerState.EMPTY.with(List.of(doubted)));
     start(LEAF);
     assertThat(shard.lane().error()).endsWith("--keep-rows");
@@ -119,6 +155,21 @@ class ReturnsTest {
     forget(List.of());
     shard.mark(shard.startOf(leaf("younger", 0, 9)));
     assertReplacesThem(leaf("leaf", 2, 7));
+
+    assertThat(shard.merger.report(shard.pos, true).lanes())
+        .extracting(LaneProgress::state)
+        .containsExactly(TableState.REPAIRING, TableState.COPYING, TableState.PENDING);
+  }
+
+  @Test
+  void soAreThoseThatHaveStartedWhileALeafAskedIfItsRowsThenGo() {
+    shard.mark(shard.startOf(leaf("older", 0, 8)));
+    shard.mark(new Mark.Resnapshot(LEAF.placement()));
+    detach();
+    shard.mark(shard.startOf(leaf("younger", 0, 9)));
+    shard.mark(new Mark.Resnapshot(LEAF.placement(), false));
+    shard.reopen();
+    detach();
 
     assertThat(shard.merger.report(shard.pos, true).lanes())
         .extracting(LaneProgress::state)
@@ -154,6 +205,11 @@ class ReturnsTest {
     shard.mark(
         new Mark.Revive(Tombstone.of(table.placement(), List.of()).raised(0, base, 0, true)));
     shard.mark(shard.startOf(table));
+  }
+
+  private void logDetach(Capture table) {
+    Shape plain = table.shape().withAttachment(Attachment.NONE);
+    shard.commit(new Entry.Altered(1, plain.relation(), new Description.Usable(plain), false));
   }
 
   private void detach() {

@@ -61,7 +61,12 @@ public final class ScriptedMerger extends MutedOutput {
 
   /** Ends the present copy, repair or retraction with a chunk that has no rows. */
   public void cover() {
-    cover(Staged.NOTHING);
+    cover(Staged.NOTHING, Chunk.of(Range.ALL));
+  }
+
+  /** As that, but it leaves a sliver. */
+  void coverNearlyAll() {
+    cover(Staged.NOTHING, new Chunk(Range.ALL, 1, Chunk.of(Range.ALL).toHash()));
   }
 
   /** Ends a retraction with a chunk that deletes one row. */
@@ -71,11 +76,11 @@ public final class ScriptedMerger extends MutedOutput {
     builder.add(Segment.UNORDERED, row, -1);
     builder.flush();
     staged = Optional.of(segments);
-    cover(new Staged(0, 1));
+    cover(new Staged(0, 1), Chunk.of(Range.ALL));
     staged = Optional.empty();
   }
 
-  private void cover(Staged chunk) {
+  private void cover(Staged rows, Chunk chunk) {
     LaneProgress lane = lane();
     long generation = merger.copies().stream().mapToLong(CopyView::generation).sum();
     mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
@@ -91,8 +96,8 @@ public final class ScriptedMerger extends MutedOutput {
                 .map(Mark.Scanned::token)
                 .findFirst()
                 .orElse(new Token(pos + 1, List.of())),
-            Chunk.of(Range.ALL),
-            List.of(chunk),
+            chunk,
+            List.of(rows),
             lane.frozen() != null,
             true));
   }
@@ -124,9 +129,14 @@ public final class ScriptedMerger extends MutedOutput {
             true));
   }
 
-  void insert(Capture capture) {
+  public void insert(Capture capture) {
     Slice row = Samples.image(String.valueOf(pos));
     commit(new Entry.Row(1, capture.shape().relation(), capture.shape().layout(), null, row));
+  }
+
+  public void gapTo(long end) {
+    merger.gap(pos, end);
+    pos = end;
   }
 
   public void mark(Mark mark) {

@@ -73,6 +73,15 @@ class UndoneTableTest {
   }
 
   @Test
+  void givingUpParkedRecordsUndoesNothing() {
+    drop();
+    shard.mark(new Mark.FreshCopy(TABLE, 9000, false, List.of(), debutPos - 1));
+    retire();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  @Test
   void itsTombstoneSaysWhereItCame() {
     drop();
     retire();

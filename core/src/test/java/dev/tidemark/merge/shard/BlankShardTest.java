@@ -1,11 +1,13 @@
 package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
@@ -13,6 +15,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +54,15 @@ class BlankShardTest {
 
     assertThat(pausedTables()).containsExactly(PAUSED.table());
     assertThat(shard.lastReport().orElseThrow().pausedTables()).containsExactly(PAUSED.table());
+  }
+
+  /** To begin at the start of its journal would make that seem to have gone back. */
+  @Test
+  void aNewShardWithNoCheckpointHasLostIt() {
+    Catalog.Binding growing = BINDING.with(BINDING.history().withShards(new Shards(1, 2, 2)));
+
+    assertThatThrownBy(() -> Resumption.of(1, shard, Optional.of(growing)))
+        .hasMessage("Kafka has lost the checkpoints");
   }
 
   private List<TableName> pausedTables() {

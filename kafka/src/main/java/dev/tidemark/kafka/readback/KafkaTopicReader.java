@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaTopicReader implements TopicReader {
   private static final String TABLE = Headers.TABLE.text();
   private static final String SEQ = Headers.SEQ.text();
+  private static final String PLACEMENT = Headers.PLACEMENT.text();
   private static final String POS = Headers.POS.text();
   private static final String LAST_SEQ = RecordSink.LAST_SEQ.text();
 
@@ -78,7 +79,8 @@ public final class KafkaTopicReader implements TopicReader {
         number(lastSeq != null ? lastSeq : Headers.find(record, SEQ)),
         number(Headers.find(record, POS)),
         record.value() == null ? null : Slice.of(record.value()),
-        record.key() == null ? null : Slice.of(record.key()));
+        record.key() == null ? null : Slice.of(record.key()),
+        Math.max(0, number(Headers.find(record, PLACEMENT))));
   }
 
   private static long number(@Nullable Slice text) {

@@ -55,7 +55,7 @@ final class Departures {
       seen.put(leaf.id(), pos);
       if (leaf.shards().stream().anyMatch(shard -> progress.pos(shard) < pos)) {
         unreported.add(leaf.id());
-      } else if (progress.lanes(leaf).stream().anyMatch(Departures::mayDelete)) {
+      } else if (progress.lanes(leaf).stream().anyMatch(Departures::holdsUpHeirs)) {
         owing.add(leaf.topic());
         if (progress.lanes(leaf).stream().anyMatch(Departures::missedItsDeparture)) {
           unlogged.add(leaf.topic());
@@ -135,6 +135,15 @@ final class Departures {
     return isEmitting(lane)
         || lane.parked() != null
         || (lane.state() != TableState.RETIRED && (lane.digest().rows() != 0 || lane.disowned()));
+  }
+
+  /**
+   * One that asks whether its rows stay holds up no other. Any deletes will freeze its heirs, and
+   * spare their keys.
+   */
+  static boolean holdsUpHeirs(LaneProgress lane) {
+    return mayDelete(lane)
+        && (!lane.asksFor("--keep-rows") || lane.disowned() || mayHitTakenKeys(lane));
   }
 
   /** Then a catch-all that stands still now may have taken its keys before. */

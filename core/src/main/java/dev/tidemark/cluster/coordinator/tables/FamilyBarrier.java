@@ -132,7 +132,9 @@ final class FamilyBarrier {
     List<LaneProgress> owing = lanes.stream().filter(Departures::mayDelete).toList();
 
     return new Debts(
-        sight.isBehind(lanes) || owing.stream().anyMatch(lane -> leaves(lane.placement())),
+        sight.isBehind(lanes)
+            || owing.stream()
+                .anyMatch(lane -> Departures.holdsUpHeirs(lane) && leaves(lane.placement())),
         owing.stream()
             .anyMatch(lane -> lane.state() != TableState.FAILED && leaves(lane.placement())),
         names(
@@ -156,7 +158,7 @@ final class FamilyBarrier {
     return lane.state() != TableState.LIVE
         && lane.state() != TableState.COPYING
         && (lane.digest().rows() != 0
-            || lane.disowned()
+            || lane.owesOldKeys()
             || lane.finishing()
             || lane.parked() != null);
   }

@@ -39,7 +39,7 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     // A table that was only renamed emits its rows again under the new name, so it keeps none.
     boolean renamed =
         !lanes.stream().allMatch(lane -> hasGone(record, existing.get(lane.relation())));
-    boolean empties = gone && (renamed || !keeps(config, record, lanes));
+    boolean empties = gone && (renamed || isDisownedInPart(lanes) || !keeps(config, record, lanes));
     return Optional.of(
         new Mark.Retire(
             placement,
@@ -67,6 +67,9 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
    */
   Leaving ofMove(TableRecord record, Placement old, List<LaneProgress> lanes) {
     Leaving recorded = requireNonNullElse(record.leaving(), Leaving.DELETE);
+    if (isDisownedInPart(lanes)) {
+      return Leaving.DELETE;
+    }
     if (recorded != Leaving.DELETE
         || !PendingTable.written(lanes)
         || !keeps(config, record, lanes)) {
@@ -101,6 +104,24 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     return byParents
         ? asPartition
         : config.keepOnDrop().of(record.name(), List.of()).orElse(asPartition);
+  }
+
+  /** Whether a gap has hidden from one lane the truncate or rename that another has seen. */
+  private static boolean isDisownedInPart(List<LaneProgress> lanes) {
+    List<LaneProgress> frozen =
+        lanes.stream()
+            .filter(lane -> lane.state() == TableState.PENDING && lane.relation() != 0)
+            .toList();
+    return frozen.stream()
+        .filter(lane -> lane.disowned() && (!lane.owesOldKeys() || lane.digest().rows() > 0))
+        .anyMatch(seer ->
+            frozen.stream()
+                .anyMatch(lane ->
+                    !lane.disowned()
+                        && lane.gap() != null
+                        && lane.digest().rows() > 0
+                        && lane.relation() == seer.relation()
+                        && lane.generation() == seer.generation()));
   }
 
   private static @Nullable Attachment lastListed(TableRecord record) {

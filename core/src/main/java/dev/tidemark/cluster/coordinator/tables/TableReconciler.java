@@ -146,12 +146,18 @@ public final class TableReconciler implements AutoCloseable {
         included.put(table.name(), table);
       }
     }
+    sightings.listed(included);
     // A pipeline that began with no table is running by the time that one comes.
-    placements.place(included.values(), config, placements.isNew() && !hasListed, this::isTrusted);
+    boolean first = placements.isNew() && !hasListed;
+    placements.place(
+        included.values().stream().filter(table -> first || mayBePlaced(table)).toList(),
+        config,
+        first,
+        this::isTrusted);
     hasListed = true;
     placements.exhume(progress);
     UpgradedLeaves.confirm(included.values(), placements, session);
-    sightings.listed(included);
+
     gateKeeper.step(listed, placements::isRouted, this::mayBeJudged, this::firstNames);
     move(listed, seqBase, nowMillis);
     retire(nowMillis);
@@ -161,6 +167,14 @@ public final class TableReconciler implements AutoCloseable {
     hear(inOrder(pending), binding, sight, betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
     droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
+  }
+
+  /** The relay comes first, as it knows the parents that a table was made with. */
+  private boolean mayBePlaced(Listing table) {
+    return placements.of(table.name()) == null
+        && (!config.topics().dependsOnParents()
+            || IntStream.range(0, shards)
+                .anyMatch(shard -> sightings.isReported(table, List.of(shard))));
   }
 
   /** Whether a new table's rows may reach the journal before anybody has looked at it. */

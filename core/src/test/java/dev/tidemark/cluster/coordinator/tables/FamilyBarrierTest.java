@@ -40,6 +40,8 @@ class FamilyBarrierTest {
   private static final Attachment REST = new Attachment(100, "a", true, true);
   private static final Attachment NEW = new Attachment(100, "b", false, true);
 
+  private static final Settings KEPT =
+      new Settings(Format.DEBEZIUM, false, false, false, false, false, true, "n", false, false);
   private static final Config CONFIG =
       Config.parse(
           """
@@ -80,6 +82,25 @@ class FamilyBarrierTest {
     assertThat(starts(renamed, new Attachment(200, "b", false, true))).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itWaitsForADetachedLeafUnlessThatAsksWhetherItsRowsStay(
+      boolean answered, @TempDir Path spills) {
+    Capture older = new Capture(leaf("older").shape(), leaf("older").placement(), KEPT, List.of());
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(older));
+    shard.cover();
+    shard.commit(new Entry.Row(1, 7, older.shape().layout(), null, Samples.image("1", "a", "t")));
+    shard.mark(new Mark.Resnapshot(older.placement()));
+    shard.mark(Mark.Retire.ofMove(older.placement(), true, false));
+    if (answered) {
+      shard.mark(new Mark.Resnapshot(older.placement(), false));
+    }
+
+    assertThat(starts(older, List.of(), Attachment.NONE, shard.lane(), NEW, 7, List.of()))
+        .isEqualTo(!answered);
+  }
+
   @Test
   void itWaitsForACatchAllThatIsBeingRepaired() {
     assertThat(starts(ROOT, REST, TableState.REPAIRING, 3, NEW)).isFalse();
@@ -101,6 +122,17 @@ class FamilyBarrierTest {
   @Test
   void butNotForOneWithNoRows() {
     assertThat(starts(ROOT, REST, TableState.REPAIRING, 0, NEW)).isTrue();
+  }
+
+  @Test
+  void notEvenIfThatHasBeenTruncated(@TempDir Path spills) {
+    Capture rest = leaf("older");
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(rest));
+    shard.cover();
+    shard.commit(new Entry.Truncate(1, 7));
+
+    assertThat(starts(rest, List.of(ROOT), REST, shard.lane(), NEW, 7, List.of())).isTrue();
   }
 
   /** A lost history has given its next placement a debt, and the last one is still live. */
@@ -129,9 +161,8 @@ class FamilyBarrierTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void onlyADropThatTheLogLacksExposesAKeptCatchAll(boolean logged, @TempDir Path spills) {
-    Settings kept =
-        new Settings(Format.DEBEZIUM, false, false, false, false, false, true, "n", false, false);
-    Capture gone = new Capture(leaf("gone").shape(), leaf("gone").placement(), kept, List.of());
+
+    Capture gone = new Capture(leaf("gone").shape(), leaf("gone").placement(), KEPT, List.of());
     Capture rest = leaf("rest").keepingOnDrop();
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.mark(shard.startOf(gone));
@@ -190,6 +221,19 @@ class FamilyBarrierTest {
       Attachment attachment,
       long listedRelation,
       List<LaneProgress> own) {
+    LaneProgress reported =
+        FakeWorld.with(FakeWorld.lane(older, 0, TableState.LIVE, 1), state, rows, 0);
+    return starts(older, parentsOfOlder, ofOlder, reported, attachment, listedRelation, own);
+  }
+
+  private static boolean starts(
+      Capture older,
+      List<TableName> parentsOfOlder,
+      Attachment ofOlder,
+      LaneProgress reported,
+      Attachment attachment,
+      long listedRelation,
+      List<LaneProgress> own) {
     Capture newer = leaf("orders_1");
     TableRecord record =
         TableRecord.of(newer.placement(), false)
@@ -198,8 +242,7 @@ class FamilyBarrierTest {
     FakeWorld world = new FakeWorld();
     world.reports = true;
     world.write(List.of(admitted(older, ofOlder), record.withVersion(1)));
-    LaneProgress live = FakeWorld.lane(older, 0, TableState.LIVE, 1);
-    world.lanes.put(older.name(), List.of(FakeWorld.with(live, state, rows, 0)));
+    world.lanes.put(older.name(), List.of(reported));
     Listing stayer =
         new Listing(older.name(), listedRelation, 1, 1, 0, false, parentsOfOlder, ofOlder);
     Listing comer = new Listing(newer.name(), 8, 1, 1, 0, false, List.of(ROOT), attachment);

@@ -23,6 +23,7 @@ import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Listing;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +152,30 @@ class RetirementsTest {
             new Retirements(config(""), Map.of(), new Token(1, List.of()))
                 .ofMove(moving, DAY.placement(), List.of(blank, other)))
         .isEqualTo(fate);
+  }
+
+  @Test
+  void aTruncateThatAGapHidesFromOneLaneTakesItsRowsToo(@TempDir Path spills) {
+    Capture kept = Samples.capture(DAY.placement(), Format.DEBEZIUM).keepingOnDrop();
+    List<LaneProgress> lanes = new ArrayList<>();
+    for (boolean sees : List.of(true, false)) {
+      ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+      shard.mark(shard.startOf(kept));
+      shard.cover();
+      shard.insert(kept);
+      if (sees) {
+        shard.commit(new Entry.Truncate(1, kept.shape().relation()));
+      }
+      shard.gapTo(200);
+      lanes.add(shard.lane());
+    }
+    Retirements retirements = new Retirements(config(""), Map.of(), new Token(1, List.of()));
+    TableRecord record = TableRecord.of(DAY.placement(), false);
+    TableRecord moving = record.movedTo(DAY.placement(), TableRecord.Leaving.KEEP, 1000);
+
+    assertThat(retirements.choose(record, lanes).orElseThrow().empties()).isTrue();
+    assertThat(retirements.ofMove(moving, DAY.placement(), lanes))
+        .isEqualTo(TableRecord.Leaving.DELETE);
   }
 
   private static Mark.Retire dropBetweenTwoLists(Path spills, Attachment... logged) {

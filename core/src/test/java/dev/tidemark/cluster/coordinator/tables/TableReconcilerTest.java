@@ -190,6 +190,18 @@ class TableReconcilerTest {
   }
 
   @Test
+  void aLaterTableIsLeftToTheRelayWhichKnowsItsFirstParents() {
+    keeper = keeper("[output]\ntopic = 'n.{root}'");
+    settle();
+    TableName detached = world.create("detached", 1);
+    step();
+    step();
+    assertThat(world.tables()).isEmpty();
+
+    assertThat(only(Mark.Start.class).placement().table()).isEqualTo(detached);
+  }
+
+  @Test
   void theNamesakeOfAFirstTableIsLate() {
     TableName name = world.create("first", 1);
     Mark.Start first = only(Mark.Start.class);
