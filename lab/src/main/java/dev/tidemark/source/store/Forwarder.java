@@ -10,9 +10,8 @@ import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.source.gate.Passage;
 import dev.tidemark.store.client.LogHandler;
 import dev.tidemark.store.protocol.TableDefinition;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Passes the store's log through the gates, and on to a listener. A transaction is passed on only
  * if it holds something for this pipeline.
  */
-final class Forwarder implements LogHandler {
+final class Forwarder implements LogHandler, AutoCloseable {
   private record Rows(Projection projection, @Nullable String refusal) {}
 
   private final String pipeline;
@@ -29,7 +28,7 @@ final class Forwarder implements LogHandler {
   private final Map<Long, Rows> byVersion = new HashMap<>();
 
   /** What follows a definition waits for the commit, at which the gates are stored. */
-  private final List<Consumer<LogListener>> held = new ArrayList<>();
+  private final HeldEntries held;
 
   private @Nullable LogListener listener;
   private long revision;
@@ -39,7 +38,8 @@ final class Forwarder implements LogHandler {
   private boolean begun;
   private boolean defined;
 
-  Forwarder(String pipeline, LogGates gates) {
+  Forwarder(String pipeline, LogGates gates, Path spillDirectory) {
+    held = new HeldEntries(spillDirectory);
     this.pipeline = pipeline;
     this.gates = gates;
   }
@@ -65,8 +65,8 @@ final class Forwarder implements LogHandler {
       pass(next -> next.altered(table.relation(), refused, true));
       return;
     }
-    Slice oldRow = before == null ? null : kept(rows.projection.apply(before));
-    Slice newRow = after == null ? null : kept(rows.projection.apply(after));
+    Slice oldRow = before == null ? null : rows.projection.apply(before);
+    Slice newRow = after == null ? null : rows.projection.apply(after);
     pass(next -> next.change(table.relation(), rows.projection.shape().layout(), oldRow, newRow));
   }
 
@@ -87,8 +87,8 @@ final class Forwarder implements LogHandler {
   @Override
   public void message(String channel, Slice content) {
     if (channel.equals(pipeline)) {
-      Slice mark = kept(content);
-      pass(next -> next.mark(mark));
+
+      pass(next -> next.mark(content));
     } else if (channel.equals(LoggedEdit.channel(pipeline))) {
       LoggedEdit logged = LoggedEdit.decode(content);
       alter(logged.table(), logged.edit(), false);
@@ -100,12 +100,16 @@ final class Forwarder implements LogHandler {
     // The store has no grants, so no change is refused.
     var _ = gates.commit();
     defined = false;
-    held.forEach(this::pass);
-    held.clear();
+    held.drain(this::pass);
     if (begun) {
       pass(LogListener::commit);
       begun = false;
     }
+  }
+
+  @Override
+  public void close() {
+    held.close();
   }
 
   private void alter(TableDefinition table, Occasion occasion, boolean rewritten) {
@@ -137,14 +141,9 @@ final class Forwarder implements LogHandler {
     return rows;
   }
 
-  /** A slice is valid only during its call. */
-  private Slice kept(Slice slice) {
-    return defined ? Slice.of(slice.toArray()) : slice;
-  }
-
   private void pass(Consumer<LogListener> entry) {
     if (defined) {
-      held.add(entry);
+      entry.accept(held);
       return;
     }
     LogListener next = requireNonNull(listener);

@@ -27,7 +27,7 @@ final class StoreTail implements LogTail {
     end = client.status().logEnd();
     boot = StoreSession.boot(client);
     gates = options.gates().inLog(boot);
-    forwarder = new Forwarder(options.pipeline(), gates);
+    forwarder = new Forwarder(options.pipeline(), gates, options.spillDirectory());
     reader = client.log(start);
   }
 
@@ -74,5 +74,6 @@ final class StoreTail implements LogTail {
   @Override
   public void close() {
     client.close();
+    forwarder.close();
   }
 }

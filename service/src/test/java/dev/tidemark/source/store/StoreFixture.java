@@ -62,8 +62,7 @@ final class StoreFixture implements SourceFixture {
             pipeline,
             _ -> true,
             new ColumnLists(_ -> Optional.of(excluded), excluded),
-            Set.of(),
-            directory,
+            Set.of(), directory.resolve("spill"),
             16));
   }
 

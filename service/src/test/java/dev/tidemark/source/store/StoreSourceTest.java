@@ -1,4 +1,8 @@
 package dev.tidemark.source.store;
+import dev.tidemark.store.protocol.ColumnType;
+import dev.tidemark.store.protocol.ColumnSpec;
+import dev.tidemark.bytes.Slice;
+import java.util.stream.IntStream;
 
 import static dev.tidemark.store.EmbeddedStore.row;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,6 +62,30 @@ class StoreSourceTest {
           assertThat(EmbeddedStore.count(images -> snapshot.read(List.of(0), range, images)))
               .containsOnlyKeys(row(7));
         }
+      }
+    }
+  }
+
+  @Test
+  void theRowsOfAMigrationWaitOnDisk() {
+    try (StoreFixture database = new StoreFixture(directory, 0)) {
+      long table = database.store().create(EmbeddedStore.keyedSpec("orders"));
+      Source source = database.source();
+      try (Session session = source.connect("node");
+          LogRecorder log = new LogRecorder(source.tail("node"))) {
+        ColumnSpec column = new ColumnSpec("more", ColumnType.TEXT, true);
+        Transaction migration = new Transaction().define(new Operation.AddColumn(table, column, null));
+        List<Slice> rows = IntStream.range(0, 5000).mapToObj(id -> row(id, 7, "x".repeat(1000))).toList();
+        rows.forEach(row -> migration.insert(table, row));
+        database.store().commit(migration.truncate(table));
+
+        List<LogRecorder.Event> events = log.events(session);
+        assertThat(events.getFirst()).isInstanceOf(LogRecorder.Altered.class);
+        assertThat(events.subList(1, events.size() - 1))
+            .map(event -> ((LogRecorder.Changed) event).after())
+            .isEqualTo(rows);
+        assertThat(events.getLast()).isEqualTo(new LogRecorder.Truncated(table));
+        assertThat(directory.resolve("spill")).exists();
       }
     }
   }
