@@ -2,6 +2,7 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
@@ -21,7 +22,6 @@ import dev.tidemark.output.Op;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
-import dev.tidemark.output.TopicReader.Stored;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -94,7 +94,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   }
 
   @Override
-  public List<Stored> poll(int waitMillis) {
+  public List<Journaled> poll(int waitMillis) {
     sender.check();
     Partition<byte[]> journal = topics.journal;
     broker.journaled.await(() -> journal.end() != Math.max(offset, 0), waitMillis);
@@ -103,11 +103,11 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
     if (offset < journal.start() || offset > journal.end()) {
       throw new JournalLostException("offset " + offset + " is out of range");
     }
-    List<Stored> batches = new ArrayList<>();
+    List<Journaled> batches = new ArrayList<>();
     for (int left = 1 + broker.world.random.nextInt(12);
         left > 0 && offset < journal.end();
         left--) {
-      batches.add(new Stored(offset, Slice.of(journal.get(offset++).orElseThrow())));
+      batches.add(new Journaled(offset, Slice.of(journal.get(offset++).orElseThrow())));
     }
     return batches;
   }

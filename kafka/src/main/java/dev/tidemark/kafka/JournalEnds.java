@@ -4,6 +4,7 @@ import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.shard.NewestBatches;
 import dev.tidemark.kafka.topics.Topics;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -13,12 +14,10 @@ import org.apache.kafka.common.TopicPartition;
 record JournalEnds(BrokerClientPool brokerClients, Topics topics) {
   boolean hasOneOf(long boot) {
     return exists()
-        && any((fetches, partition) ->
-            fetches
-                .last(partition)
-                .flatMap(last -> BatchParser.parseIfIntact(last.value()))
-                .filter(batch -> batch.lineage().boot() == boot)
-                .isPresent());
+        && IntStream.range(0, topics.shards())
+            .mapToObj(shard -> new NewestBatches(brokerClients, topics).of(shard).findFirst())
+            .flatMap(last -> last.flatMap(BatchParser::parseIfIntact).stream())
+            .anyMatch(batch -> batch.lineage().boot() == boot);
   }
 
   /**

@@ -55,7 +55,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -75,7 +74,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   private final KafkaOptions options;
   private final Clients clients;
   private final Topics topics;
-  private final AtomicBoolean journalRefusedSize = new AtomicBoolean();
+
   private final TopicNames names;
   private final CommittedReads reads;
   private final KafkaStaging staging;
@@ -258,7 +257,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   public JournalWriter journalWriter() {
-    return new KafkaJournalWriter(clients, topics, journalRefusedSize);
+    return new KafkaJournalWriter(clients, topics);
   }
 
   /** Fences the shard's earlier owners. */

@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import static dev.tidemark.kafka.Observe.await;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
@@ -55,7 +56,7 @@ class DivergedReplicaIT {
       }
       try (ShardLog log = open(pipeline)) {
         log.seek(-1);
-        List<ShardLog.Stored> read = new ArrayList<>();
+        List<Journaled> read = new ArrayList<>();
         await(() -> read.addAll(log.poll(50)) && read.size() > 2 * BATCH_RECORDS);
         log.trim(BATCH_RECORDS + BATCH_RECORDS / 2, Map.of());
         Observe.commit(pipeline, log, 1);

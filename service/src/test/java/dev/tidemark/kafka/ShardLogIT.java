@@ -16,6 +16,7 @@ import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.merge.shard.JournalLostException;
@@ -107,7 +108,7 @@ class ShardLogIT extends OnOneBroker {
       log.seek(-1);
       List<Long> offsets = new ArrayList<>();
       await(() -> {
-        List<ShardLog.Stored> polled = log.poll(50);
+        List<Journaled> polled = log.poll(50);
         assertThat(polled.size()).isLessThanOrEqualTo(4);
         polled.forEach(batch -> offsets.add(batch.offset()));
         return offsets.size() >= 200;

@@ -1,9 +1,9 @@
 package dev.tidemark.kafka;
 
+import static dev.tidemark.follow.journal.BatchParts.PART_BYTES;
 import static dev.tidemark.kafka.Observe.await;
 import static dev.tidemark.output.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
@@ -75,17 +75,17 @@ class SizeLimitsIT {
   }
 
   @Test
-  void afterARefusalTheRelayIsToldWhatTheBrokerTakes() {
+  void theJournalTakesABatchOverTheBrokersLimit() {
     try (Pipeline pipeline = Observe.create(broker.bootstrap(), "broker", Map.of())) {
-      assertLimitIsLearnt(pipeline, REQUEST_BYTES);
+      assertAnyBatchIsStored(pipeline);
     }
   }
 
   @Test
-  void afterARefusalTheRelayIsToldWhatTheJournalTakes() {
+  void andOneOverItsOwn() {
     try (Pipeline pipeline = Observe.create(broker.bootstrap(), "journal", Map.of())) {
       set("journal._journal", "max.message.bytes", 850_000);
-      assertLimitIsLearnt(pipeline, 850_000);
+      assertAnyBatchIsStored(pipeline);
     }
   }
 
@@ -123,20 +123,18 @@ class SizeLimitsIT {
     }
   }
 
-  private void assertLimitIsLearnt(Pipeline pipeline, int limitBytes) {
+  private void assertAnyBatchIsStored(Pipeline pipeline) {
     try (JournalWriter writer = pipeline.journalWriter()) {
-      assertThat(writer.maxBatchBytes()).isGreaterThan(limitBytes);
-      assertThatThrownBy(() -> store(writer, limitBytes + 1)).hasMessageContaining("too large");
+      for (int bytes : List.of(PART_BYTES, PART_BYTES + 1, 2 * PART_BYTES, 5_000_000)) {
+        byte[] batch = noise(bytes);
+        writer.append(0, noise(10));
+        writer.append(0, batch);
+        writer.awaitDurable();
+        assertThat(writer.last(0).orElseThrow().toArray()).isEqualTo(batch);
+      }
+      assertThat(writer.durable()).isEqualTo(8);
+      assertThat(writer.newestFirst(0)).hasSize(8);
     }
-    try (JournalWriter writer = pipeline.journalWriter()) {
-      assertThat(writer.maxBatchBytes()).isBetween(limitBytes - 10_000L, (long) limitBytes);
-      store(writer, (int) writer.maxBatchBytes());
-    }
-  }
-
-  private void store(JournalWriter writer, int bytes) {
-    writer.append(0, noise(bytes));
-    await(() -> writer.durable() == 1);
   }
 
   private byte[] noise(int bytes) {

@@ -15,12 +15,7 @@ public interface JournalWriter extends AutoCloseable {
     return newestFirst(shard).findFirst();
   }
 
-  /** The largest batch that it takes. */
-  default long maxBatchBytes() {
-    return Long.MAX_VALUE;
-  }
-
-  /** Appends in order. Blocks only while too many bytes are on their way. */
+  /** Appends in order, at any size. Blocks only while too many bytes are on their way. */
   void append(int shard, byte[] batch);
 
   /** Whether enough is on its way to keep a partition busy. If not, an append will not block. */

@@ -100,15 +100,12 @@ public final class Relay implements AutoCloseable {
               });
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
-      // A batch may be nearly full when a change is added.
-      long maxChangeBytes = journal.maxBatchBytes() - splitBytes * 5L / 4;
+
       // Until a shard has gone beyond what earlier relays wrote, it may compare their batches with
       // ours.
       long headPos = lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow();
       Deals deals = new Deals(progress, epoch, Math.max(start, headPos + 1));
-      router =
-          new Router(
-              batcher, tail.gates()::passes, journal.shards(), routes, deals, maxChangeBytes);
+      router = new Router(batcher, tail.gates()::passes, journal.shards(), routes, deals);
       listener =
           new NewTables(
               router,

@@ -20,20 +20,15 @@ final class Router implements LogListener {
   private final Routes routes = new Routes();
   private final Deals deals;
   private final int[] allShards;
-  private final long maxChangeBytes;
+
   private long pos;
   private long number;
   private boolean starts;
 
   Router(
-      Batcher batcher,
-      Predicate<Mark> gates,
-      int shards,
-      List<Catalog.Route> known,
-      Deals deals,
-      long maxChangeBytes) {
+      Batcher batcher, Predicate<Mark> gates, int shards, List<Catalog.Route> known, Deals deals) {
     this.deals = deals;
-    this.maxChangeBytes = maxChangeBytes;
+
     this.batcher = batcher;
     this.gates = gates;
 
@@ -57,22 +52,16 @@ final class Router implements LogListener {
   public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
 
     number++;
-    boolean fits =
-        (before == null ? 0L : before.length()) + (after == null ? 0 : after.length())
-            <= maxChangeBytes;
+
     Deal deal = deals.of(relation);
-    deal = deal != null && fits && deal.holdsFor(layout) ? deal : null;
+    deal = deal != null && deal.holdsFor(layout) ? deal : null;
     int from = deal == null ? -1 : deal.ownerOf(before);
     int to = deal == null ? -1 : deal.ownerOf(after);
     for (int shard : routes.of(relation)) {
       if (deal != null && shard != from && shard != to && !deal.needsAll(shard)) {
         batcher.spare(shard);
-      } else if (fits) {
-        batcher.builder(shard, number).row(number, relation, layout, before, after);
       } else {
-        // A merger takes a change in a layout that it does not know for a gap, and repairs the
-        // table.
-        batcher.builder(shard, number).row(number, relation, ~layout, null, null);
+        batcher.builder(shard, number).row(number, relation, layout, before, after);
       }
     }
   }

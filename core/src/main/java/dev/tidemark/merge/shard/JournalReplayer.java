@@ -4,6 +4,7 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.Merger;
@@ -31,7 +32,7 @@ final class JournalReplayer implements AutoCloseable {
     EMIT
   }
 
-  private record Parsed(long offset, Batch batch, boolean hasChunks) {}
+  private record Parsed(long offset, long nextOffset, Batch batch, boolean hasChunks) {}
 
   private final Merger merger;
   private final Deque<Parsed> waiting = new ArrayDeque<>();
@@ -156,7 +157,7 @@ final class JournalReplayer implements AutoCloseable {
       if (!sequencer.cursor().betweenTransactions()) {
         merger.parkHeldChanges();
       }
-      offset = next.offset() + 1;
+      offset = next.nextOffset();
       for (Entry entry : next.batch().entries().reversed()) {
         if (entry instanceof Entry.Begin begin) {
           commitMillis = begin.commitMicros() / 1000;
@@ -173,7 +174,7 @@ final class JournalReplayer implements AutoCloseable {
   }
 
   private void fetch(int waitMillis) {
-    List<ShardLog.Stored> fetched = log.poll(waitMillis);
+    List<Journaled> fetched = log.poll(waitMillis);
     if (here().equals(JournalPosition.START)
         && !fetched.isEmpty()
         && fetched.getFirst().offset() > 0) {
@@ -186,11 +187,11 @@ final class JournalReplayer implements AutoCloseable {
       bookmarks.clear();
       bookmarks.add(here());
     }
-    for (ShardLog.Stored stored : fetched) {
+    for (Journaled stored : fetched) {
       try {
         Batch batch = BatchParser.parse(stored.batch());
         archiving.read(stored.batch().length());
-        waiting.add(new Parsed(stored.offset(), batch, announceChunks(batch)));
+        waiting.add(new Parsed(stored.offset(), stored.nextOffset(), batch, announceChunks(batch)));
       } catch (DamagedDataException e) {
         if (waiting.isEmpty()) {
           throw JournalLostException.ofDamage();

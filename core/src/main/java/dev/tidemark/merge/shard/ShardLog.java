@@ -2,6 +2,7 @@ package dev.tidemark.merge.shard;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.merger.WindowStore;
@@ -59,7 +60,7 @@ public interface ShardLog extends AutoCloseable {
    *
    * @throws JournalLostException if the offset to read is no longer, or not yet, in the journal
    */
-  List<Stored> poll(int waitMillis);
+  List<Journaled> poll(int waitMillis);
 
   /** Throws if another owner has taken over, whose trimming would look like a loss. */
   void checkOwner();
@@ -121,9 +122,6 @@ public interface ShardLog extends AutoCloseable {
 
   @Override
   void close();
-
-  /** A journal batch and where it is. */
-  record Stored(long offset, Slice batch) {}
 
   /** What {@link #commit} was last given. */
   record Saved(Slice state, Slice place) {}

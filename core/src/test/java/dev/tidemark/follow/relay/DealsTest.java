@@ -193,9 +193,7 @@ class DealsTest implements JournalWriter {
     var lineages = Collections.nCopies(shards(), Fixtures.lineage(0, boot, pos, 4, 5));
     batcher = new Batcher(new Outbox(this, spills), lineages, pos, 1 << 20, () -> {});
     List<Route> routes = List.of(new Route(RELATION, TABLE));
-    router =
-        new Router(
-            batcher, _ -> true, shards(), routes, new Deals(progress, 0, pos), Long.MAX_VALUE);
+    router = new Router(batcher, _ -> true, shards(), routes, new Deals(progress, 0, pos));
   }
 
   private void start(Capture capture, long basis) {

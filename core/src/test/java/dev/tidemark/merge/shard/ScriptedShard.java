@@ -7,6 +7,7 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.CopyView;
@@ -337,14 +338,14 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   }
 
   @Override
-  public List<Stored> poll(int waitMillis) {
+  public List<Journaled> poll(int waitMillis) {
     offset = offset < 0 ? start : offset;
     if (offset < start) {
       throw new JournalLostException("it is gone");
     }
-    List<Stored> batches = new ArrayList<>();
+    List<Journaled> batches = new ArrayList<>();
     for (; offset < Math.min(journal.size(), pollsUpTo); offset++) {
-      batches.add(new Stored(offset, Slice.of(journal.get((int) offset))));
+      batches.add(new Journaled(offset, Slice.of(journal.get((int) offset))));
       polledBytes += batches.getLast().batch().length();
     }
     return batches;

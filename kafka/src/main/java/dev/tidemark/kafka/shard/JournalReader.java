@@ -4,17 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.BatchParts;
 import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.FetchMemoryPool;
 import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.shard.JournalLostException;
-import dev.tidemark.merge.shard.ShardLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -45,6 +47,7 @@ final class JournalReader implements AutoCloseable {
   private long nextOffset = -1;
 
   private BatchStarts starts = new BatchStarts();
+  private BatchParts parts = new BatchParts();
   private long checkedNanos = System.nanoTime();
   private long leaderCheckedNanos = System.nanoTime();
   private @Nullable CompletableFuture<Boolean> check;
@@ -95,6 +98,7 @@ final class JournalReader implements AutoCloseable {
   }
 
   void seek(long offset) {
+    parts = new BatchParts();
     starts = new BatchStarts();
     if (offset < 0) {
       present = topics.id(partition.topic());
@@ -105,7 +109,7 @@ final class JournalReader implements AutoCloseable {
     seek(consumer, partition, offset);
   }
 
-  List<ShardLog.Stored> poll(int waitMillis) {
+  List<Journaled> poll(int waitMillis) {
     checkIdentity();
     try {
       leaveLostLeader();
@@ -128,22 +132,25 @@ final class JournalReader implements AutoCloseable {
   }
 
   /** A fetch is compressed, so it is opened one batch at a time, until there is enough to merge. */
-  private List<ShardLog.Stored> unpack(Duration wait) {
-    List<ShardLog.Stored> batches = new ArrayList<>();
-    boolean waited = false;
+  private List<Journaled> unpack(Duration wait) {
+    List<Journaled> batches = new ArrayList<>();
+    Duration patience = LARGE_BATCH_WAIT;
     for (long bytes = 0; bytes < FETCH_BYTES; ) {
       var records = consumer.poll(batches.isEmpty() ? wait : Duration.ZERO);
-      if (records.isEmpty() && LargeRowLock.isHeld() && !waited) {
+      if (records.isEmpty() && LargeRowLock.isHeld() && patience.isPositive()) {
         // A large batch may have begun to arrive, and must be merged while the lock is held.
-        waited = true;
-        records = consumer.poll(LARGE_BATCH_WAIT);
+        long startNanos = System.nanoTime();
+        records = consumer.poll(patience);
+        patience = patience.minusNanos(System.nanoTime() - startNanos);
       }
       if (records.isEmpty()) {
         break;
       }
       for (var record : records) {
-        batches.add(new ShardLog.Stored(record.offset(), Slice.of(record.value())));
-        bytes += record.value().length;
+        Slice key = record.key() == null ? null : Slice.of(record.key());
+        Optional<Journaled> whole = parts.join(record.offset(), key, Slice.of(record.value()));
+        whole.ifPresent(batches::add);
+        bytes += whole.map(one -> one.batch().length()).orElse(0);
         starts.saw(record);
         nextOffset = record.offset() + 1;
       }

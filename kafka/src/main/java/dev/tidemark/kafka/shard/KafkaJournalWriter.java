@@ -2,42 +2,35 @@ package dev.tidemark.kafka.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.BatchParts;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.ClientSettings;
 import dev.tidemark.kafka.protocol.connection.Clients;
-import dev.tidemark.kafka.protocol.connection.SizeLimits;
 import dev.tidemark.kafka.protocol.send.JournalWrites;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.Sender;
 import dev.tidemark.kafka.topics.Topics;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
 public final class KafkaJournalWriter implements JournalWriter {
-  /** A merger learns from the size of a fetch that it must acquire the {@link LargeRowLock}. */
-  private static final int PLAIN_ABOVE_BYTES = 1 << 20;
 
   /** One that is on its way, one that is being encoded, and one that gathers. */
   private static final int BACKLOG_BATCHES = 3;
 
-  /** Under a lower limit, a batch of ordinary changes has no room, so the relay must wait. */
-  private static final int SMALLEST_LIMIT_BYTES = 768 << 10;
-
-  private static final int BATCH_HEADER_BYTES = 1 << 10;
-
   private final Topics topics;
-  private final AtomicBoolean refusedSize;
+
   private final BrokerClientPool brokerClients;
   private final ClientSettings settings;
   private final Executor encoders;
@@ -50,9 +43,7 @@ public final class KafkaJournalWriter implements JournalWriter {
 
   private long appends;
 
-  /** {@code refusedSize} tells this process's later writers that a batch was too large. */
-  public KafkaJournalWriter(Clients clients, Topics topics, AtomicBoolean refusedSize) {
-    this.refusedSize = refusedSize;
+  public KafkaJournalWriter(Clients clients, Topics topics) {
     this.topics = topics;
     brokerClients = clients.brokerClients();
     settings = clients.settings();
@@ -63,11 +54,7 @@ public final class KafkaJournalWriter implements JournalWriter {
     sender =
         new Sender(
             "sender-journal",
-            new JournalWrites(
-                clients.brokerClient("relay"),
-                topics::createFixed,
-                () -> refusedSize.set(true),
-                batchBytes),
+            new JournalWrites(clients.brokerClient("relay"), topics::createFixed, batchBytes),
             clients.buffers());
   }
 
@@ -76,50 +63,19 @@ public final class KafkaJournalWriter implements JournalWriter {
     return shards;
   }
 
-  /**
-   * A change over the limit costs its table a gap, and one that compresses may pass a limit that it
-   * is over. So a lowered limit counts only once the journal has refused a batch.
-   */
-  @Override
-  public long maxBatchBytes() {
-    if (!refusedSize.get()) {
-      return topics.messageBytes();
-    }
-    String journal = topics.names().of(Topic.JOURNAL);
-    int bytes = brokerClients.use(client -> SizeLimits.batchBytes(client, journal));
-    return bytes < SMALLEST_LIMIT_BYTES
-        ? topics.messageBytes()
-        : Math.min(bytes - BATCH_HEADER_BYTES, topics.messageBytes());
-  }
-
   @Override
   public Stream<Slice> newestFirst(int shard) {
-    TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
-    return Stream.iterate(
-            brokerClients.fetch(fetches -> fetches.last(partition), topics::createFixed),
-            Optional::isPresent,
-            later ->
-                brokerClients.fetch(
-                    fetches -> fetches.before(partition, later.orElseThrow().offset()),
-                    topics::createFixed))
-        .map(batch -> batch.orElseThrow().value());
+    return new NewestBatches(brokerClients, topics).of(shard);
   }
 
   @Override
   public void append(int shard, byte[] batch) {
     TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
-    PendingBatch pendingBatch =
-        batch.length > PLAIN_ABOVE_BYTES
-            ? PendingBatch.uncompressed(partition, encoders)
-            : new PendingBatch(partition, settings.compression(), encoders);
-    pendingBatch.add(batch.length + 16L, true, builder -> builder.add(null, Slice.of(batch)));
-    long number = appends++;
-    unstored.add(number);
-    pendingBatch.whenStored(_ -> unstored.remove(number));
-    sender.awaitRoom();
-    sender.write(List.of(pendingBatch));
-    if (LargeRowLock.isLarge(batch.length)) {
-      sender.awaitRoom();
+    Append append = new Append(partition, Math.ceilDiv(batch.length, BatchParts.PART_BYTES));
+    if (batch.length > BatchParts.PART_BYTES) {
+      BatchParts.cut(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), batch, append::send);
+    } else {
+      append.send(null, Slice.of(batch));
     }
   }
 
@@ -143,5 +99,43 @@ public final class KafkaJournalWriter implements JournalWriter {
   @Override
   public void close() {
     sender.close();
+  }
+
+  /** One batch on its way. */
+  private final class Append {
+    private final long number = appends++;
+    private final TopicPartition partition;
+    private final int records;
+    private int stored;
+    private long lastOffset;
+
+    Append(TopicPartition partition, int records) {
+      this.partition = partition;
+      this.records = records;
+      unstored.add(number);
+    }
+
+    void send(@Nullable Slice key, Slice value) {
+      PendingBatch pendingBatch = new PendingBatch(partition, settings.compression(), encoders);
+      pendingBatch.add(value.length() + 64L, true, builder -> builder.add(key, value));
+      if (records > 1) {
+        pendingBatch.keepAlone();
+      }
+      pendingBatch.whenStored(this::stored);
+      sender.awaitRoom();
+      sender.write(List.of(pendingBatch));
+    }
+
+    /** To throw ends the sender, before any later batch of the shard can leave a hole. */
+    private void stored(long offset) {
+      if (stored > 0 && offset != lastOffset + 1) {
+        throw new PipelineException(
+            "another write to %s came between the parts of a large batch".formatted(partition));
+      }
+      lastOffset = offset;
+      if (++stored >= records) {
+        unstored.remove(number);
+      }
+    }
   }
 }

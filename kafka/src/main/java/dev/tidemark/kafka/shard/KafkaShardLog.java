@@ -4,6 +4,7 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
@@ -45,7 +46,6 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.SchemaJson;
-import dev.tidemark.output.TopicReader.Stored;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -312,7 +312,7 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public List<Stored> poll(int waitMillis) {
+  public List<Journaled> poll(int waitMillis) {
     sender.check();
     requireRecordsAheadToCome();
     staging.dropUnused();

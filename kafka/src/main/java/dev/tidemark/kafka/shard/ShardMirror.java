@@ -1,6 +1,7 @@
 package dev.tidemark.kafka.shard;
 
 import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
@@ -110,8 +111,8 @@ public final class ShardMirror implements ShardLog {
   }
 
   @Override
-  public List<Stored> poll(int waitMillis) {
-    List<Stored> batches = journal.poll(waitMillis);
+  public List<Journaled> poll(int waitMillis) {
+    List<Journaled> batches = journal.poll(waitMillis);
     batchesRead += batches.size();
     return batches;
   }

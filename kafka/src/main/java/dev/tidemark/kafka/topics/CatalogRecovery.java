@@ -2,6 +2,7 @@ package dev.tidemark.kafka.topics;
 
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.BatchParts;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.kafka.common.Topic;
@@ -84,11 +85,16 @@ public final class CatalogRecovery {
 
   private static Set<Placement> started(Topics topics) {
     Set<Placement> found = new LinkedHashSet<>();
+    BatchParts parts = new BatchParts();
     topics.readIntact(
         Topic.JOURNAL,
         record -> {
           for (Entry entry :
-              BatchParser.parseIfIntact(record.value()).map(Batch::entries).orElse(List.of())) {
+              parts
+                  .join(record.offset(), record.key(), record.value())
+                  .flatMap(whole -> BatchParser.parseIfIntact(whole.batch()))
+                  .map(Batch::entries)
+                  .orElse(List.of())) {
             if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
               found.add(start.placement());
             }

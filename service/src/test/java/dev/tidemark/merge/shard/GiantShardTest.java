@@ -8,6 +8,7 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.load.OrderRows;
 import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.WindowStore;
@@ -143,7 +144,7 @@ class GiantShardTest implements ShardLog {
         new Mark.High(placement, generation, at, token, Chunk.of(range), staged, false, true));
   }
 
-  private Stored batchAt(long at) {
+  private Journaled batchAt(long at) {
     BatchBuilder builder = new BatchBuilder();
     List<Mark> marks = marksAt(at);
     long pos = lastPos(at) - marks.size();
@@ -155,7 +156,7 @@ class GiantShardTest implements ShardLog {
     }
     Batch.Lineage lineage = Fixtures.lineage(1, 0, 0, 0, 0);
     Cursor from = Cursor.after(lastPos(at - 1));
-    return new Stored(at, Slice.of(builder.finish(lineage, 0, from, Cursor.after(pos), 0)));
+    return new Journaled(at, Slice.of(builder.finish(lineage, 0, from, Cursor.after(pos), 0)));
   }
 
   private static long lastPos(long at) {
@@ -213,8 +214,8 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
-  public List<Stored> poll(int waitMillis) {
-    List<Stored> batches = new ArrayList<>();
+  public List<Journaled> poll(int waitMillis) {
+    List<Journaled> batches = new ArrayList<>();
     while (offset < endOffset && batches.size() < 1000) {
       batches.add(batchAt(offset++));
     }

@@ -62,7 +62,8 @@ final class StoreFixture implements SourceFixture {
             pipeline,
             _ -> true,
             new ColumnLists(_ -> Optional.of(excluded), excluded),
-            Set.of(), directory.resolve("spill"),
+            Set.of(),
+            directory.resolve("spill"),
             16));
   }
 

@@ -1,13 +1,10 @@
 package dev.tidemark.source.store;
-import dev.tidemark.store.protocol.ColumnType;
-import dev.tidemark.store.protocol.ColumnSpec;
-import dev.tidemark.bytes.Slice;
-import java.util.stream.IntStream;
 
 import static dev.tidemark.store.EmbeddedStore.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
@@ -22,11 +19,14 @@ import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.store.EmbeddedStore;
+import dev.tidemark.store.protocol.ColumnSpec;
+import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.Transaction;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,8 +74,10 @@ class StoreSourceTest {
       try (Session session = source.connect("node");
           LogRecorder log = new LogRecorder(source.tail("node"))) {
         ColumnSpec column = new ColumnSpec("more", ColumnType.TEXT, true);
-        Transaction migration = new Transaction().define(new Operation.AddColumn(table, column, null));
-        List<Slice> rows = IntStream.range(0, 5000).mapToObj(id -> row(id, 7, "x".repeat(1000))).toList();
+        Transaction migration =
+            new Transaction().define(new Operation.AddColumn(table, column, null));
+        List<Slice> rows =
+            IntStream.range(0, 5000).mapToObj(id -> row(id, 7, "x".repeat(1000))).toList();
         rows.forEach(row -> migration.insert(table, row));
         database.store().commit(migration.truncate(table));
 

@@ -2,7 +2,6 @@ package dev.tidemark.kafka.protocol.send;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
@@ -21,17 +20,16 @@ import org.apache.kafka.common.TopicPartition;
 public final class JournalWrites implements Sender.Worker {
   private final BrokerClient brokerClient;
   private final Runnable recreateTopics;
-  private final Runnable ifTooLarge;
+
   private final long batchBytes;
   private final Map<TopicPartition, Deque<PendingBatch>> queues = new HashMap<>();
   private LongConsumer release = _ -> {};
 
   /** Takes over the client. */
-  public JournalWrites(
-      BrokerClient brokerClient, Runnable recreateTopics, Runnable ifTooLarge, long batchBytes) {
+  public JournalWrites(BrokerClient brokerClient, Runnable recreateTopics, long batchBytes) {
     this.brokerClient = brokerClient;
     this.recreateTopics = recreateTopics;
-    this.ifTooLarge = ifTooLarge;
+
     this.batchBytes = batchBytes;
   }
 
@@ -58,7 +56,8 @@ public final class JournalWrites implements Sender.Worker {
     queues.values().forEach(queue -> queue.forEach(this::encodeIfLarge));
     Map<TopicPartition, EncodedBatch> batches = new HashMap<>();
     heads.forEach(head -> batches.put(head.partition(), head.batch()));
-    Map<TopicPartition, Long> offsets = append(batches);
+    Map<TopicPartition, Long> offsets =
+        new Appends(brokerClient, null, recreateTopics).appendUnnumbered(batches);
     heads.forEach(head -> head.stored(requireNonNull(offsets.get(head.partition()))));
     release.accept(heads.stream().mapToLong(PendingBatch::bytes).sum());
   }
@@ -66,17 +65,6 @@ public final class JournalWrites implements Sender.Worker {
   @Override
   public void close() {
     brokerClient.close();
-  }
-
-  private Map<TopicPartition, Long> append(Map<TopicPartition, EncodedBatch> batches) {
-    try {
-      return new Appends(brokerClient, null, recreateTopics).appendUnnumbered(batches);
-    } catch (RefusedWriteException e) {
-      if (e.isTooLarge()) {
-        ifTooLarge.run();
-      }
-      throw e;
-    }
   }
 
   /** A smaller one stays open to those that follow, as each batch takes a round. */

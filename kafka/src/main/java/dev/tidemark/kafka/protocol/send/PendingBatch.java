@@ -33,6 +33,7 @@ public final class PendingBatch {
   private long bytes;
   private boolean compressible;
   private boolean isDeferred;
+  private boolean isAlone;
   private @Nullable CompletableFuture<EncodedBatch> encoding;
 
   public PendingBatch(TopicPartition partition, Compression compression, Executor encoders) {
@@ -68,6 +69,11 @@ public final class PendingBatch {
     offsetListeners.add(listener);
   }
 
+  /** Keeps it from being joined with others, so that its listeners learn its very offset. */
+  public void keepAlone() {
+    isAlone = true;
+  }
+
   /** Keeps it from being encoded before its sender turns to it. */
   public void defer() {
     isDeferred = true;
@@ -94,6 +100,8 @@ public final class PendingBatch {
   boolean absorb(PendingBatch next, long maxBytes) {
     if (encoding != null
         || next.encoding != null
+        || isAlone
+        || next.isAlone
         || bytes + next.bytes > maxBytes
         || !compression.equals(next.compression)) {
       return false;
