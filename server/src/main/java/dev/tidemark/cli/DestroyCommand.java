@@ -36,13 +36,12 @@ final class DestroyCommand implements Callable<Integer> {
     if (remove && LocalNodes.anyRuns(config)) {
       throw nodesAreRunning();
     }
-    boolean brokerIsDown = Checks.embeddedBrokerIsDown(config);
-    if (brokerIsDown) {
+    if (Checks.embeddedBrokerIsDown(config)) {
       terminal.say("Kafka is not running. Its topics are in the folder given to up: delete that.");
     } else {
       complete = report("Kafka", () -> destroyTopics(config));
     }
-    complete &= report("the source", () -> destroySource(config, brokerIsDown));
+    complete &= report("the source", () -> destroySource(config));
     if (!remove) {
       terminal.say("Nothing was changed. To remove these, add --yes.");
     }
@@ -65,9 +64,9 @@ final class DestroyCommand implements Callable<Integer> {
     }
   }
 
-  private List<String> destroySource(Config config, boolean brokerIsDown) {
+  private List<String> destroySource(Config config) {
     SourceAdmin source = Sources.open(config).admin();
-    if (remove && brokerIsDown && source.hasNodes()) {
+    if (remove && source.hasNodes()) {
       throw nodesAreRunning();
     }
     return source.destroy(remove);

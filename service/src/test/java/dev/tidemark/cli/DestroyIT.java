@@ -67,6 +67,23 @@ class DestroyIT {
   }
 
   @Test
+  void orThoughOnlyTheCommandCannotReachIt() throws IOException {
+    try (Rig rig = running();
+        Operator operator = new Operator(rig.directory())) {
+      operator.configure(
+          "name = '%s'\nkafka.bootstrap = '%s'\nsource.url = '%s'"
+              .formatted(
+                  Rig.NAME,
+                  Ports.freeAddress(),
+                  ((TestPostgres) rig.source()).server().url("postgres")));
+      var destroyed = operator.run("destroy", "--yes");
+
+      assertThat(destroyed.out()).doesNotContain("Removed from the source");
+      assertThat(destroyed.err()).contains("nodes are running");
+    }
+  }
+
+  @Test
   void itIsRefusedUnderALocalNodeThatHasNoConnectionLeft(@TempDir Path directory) throws Exception {
     try (PostgresServer server = PostgresServer.start();
         Operator operator = new Operator(directory)) {
