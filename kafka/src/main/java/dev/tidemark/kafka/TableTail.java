@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.TailedPartition.Item;
 import dev.tidemark.kafka.TailedPartition.Place;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.arrow.ArrowCodec;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,12 +19,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +40,7 @@ public final class TableTail {
   private final CommittedReads reads;
   private final Topics topics;
   private final ProgressView progress;
+  private final List<Placement> first;
   private final Map<TopicPartition, TailedPartition> partitions = new LinkedHashMap<>();
 
   private final Set<Placement.Id> known = new HashSet<>();
@@ -47,6 +53,7 @@ public final class TableTail {
     this.reads = reads;
     this.topics = topics;
     this.progress = progress;
+    first = placements;
 
     // One partition of a table may have no topic yet, or none any more.
     Predicate<Placement> hasTopic = placements.size() > 1 ? topics.hasTopic() : _ -> true;
@@ -85,9 +92,9 @@ public final class TableTail {
   /**
    * Extends it, and gives the records that no slower lane can put another before.
    *
-   * @param present where the tables are now, as they may have moved or got more partitions
+   * @param catalog is asked each time, as the tables may have moved or got more partitions
    */
-  public void follow(Supplier<List<Placement>> present, Consumer<String> lines) {
+  public void follow(Supplier<Map<TableName, TableRecord>> catalog, Consumer<String> lines) {
     Place reached =
         shards.stream()
             .map(shard ->
@@ -98,10 +105,14 @@ public final class TableTail {
             .min(Comparator.naturalOrder())
             .orElse(Place.END);
     Map<TailedPartition, Topics.Extent> extents = new HashMap<>();
-    partitions.forEach((partition, tailed) -> extents.put(tailed, topics.extent(partition)));
+    for (var one : List.copyOf(partitions.entrySet())) {
+      extent(one.getKey(), catalog)
+          .ifPresentOrElse(
+              extent -> extents.put(one.getValue(), extent), () -> partitions.remove(one.getKey()));
+    }
     // Asked last, so that no record within those extents is of a placement that it does not know.
     List<Placement> added =
-        present.get().stream()
+        placementsSince(catalog.get())
             .filter(one -> !known.contains(one.id()) && hasPartitions(one))
             .toList();
     if (added.isEmpty()) {
@@ -109,7 +120,35 @@ public final class TableTail {
       merge(reached, lines);
     } else {
       added.forEach(this::add);
-      follow(present, lines);
+      follow(catalog, lines);
+    }
+  }
+
+  private Stream<Placement> placementsSince(Map<TableName, TableRecord> catalog) {
+    return first.stream()
+        .flatMap(one ->
+            Stream.ofNullable(catalog.get(one.table()))
+                .flatMap(record ->
+                    Stream.concat(
+                        record.earlier().stream().filter(old -> old.version() > one.version()),
+                        Stream.of(record.placement()))));
+  }
+
+  /** Empty if the topic is gone, and its tables have moved on. */
+  private Optional<Topics.Extent> extent(
+      TopicPartition partition, Supplier<Map<TableName, TableRecord>> catalog) {
+    try {
+      return Optional.of(topics.extent(partition));
+    } catch (PipelineException e) {
+      Map<TableName, TableRecord> records = catalog.get();
+      boolean inUse =
+          first.stream()
+              .flatMap(one -> Stream.ofNullable(records.get(one.table())))
+              .anyMatch(record -> record.placement().topic().equals(partition.topic()));
+      if (inUse || topics.partitions(partition.topic()) > 0) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 

@@ -5,14 +5,10 @@ import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.TableChoice;
 import dev.tidemark.kafka.TableTail;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.status.StatusReader;
 import java.io.PrintWriter;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +56,7 @@ final class TailCommand implements Callable<Integer> {
       }
 
       while (follow) {
-        tail.follow(() -> present(reader, chosen), this::print);
+        tail.follow(reader.pipeline().catalog()::tables, this::print);
         flush();
         Thread.sleep(100);
       }
@@ -68,14 +64,6 @@ final class TailCommand implements Callable<Integer> {
       flush();
       return 0;
     }
-  }
-
-  private static List<Placement> present(StatusReader reader, List<Placement> tables) {
-    Map<TableName, TableRecord> records = reader.pipeline().catalog().tables();
-    return tables.stream()
-        .flatMap(one -> Stream.ofNullable(records.get(one.table())))
-        .map(TableRecord::placement)
-        .toList();
   }
 
   private void print(String line) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -30,7 +32,7 @@ class TableTailIT extends OnOneBroker {
         last.add(line);
         write.accept(5 + last.size());
       });
-      tail.follow(List::of, later::add);
+      tail.follow(Map::of, later::add);
 
       assertThat(last).containsExactly("{4}", "{5}");
       assertThat(later).containsExactly("{6}", "{7}");
@@ -40,19 +42,49 @@ class TableTailIT extends OnOneBroker {
   @Test
   void itFollowsATableToItsNextPlacement() {
     Placement table = lane("t", Format.JSON).capture().placement();
-    Placement moved =
-        table.withTopic(lane("u", Format.JSON).capture().placement().topic()).withVersion(1, 100);
+    TableRecord moved = moved(TableRecord.of(table, false), topicOf("u"));
     try (var producer = producer()) {
       TableTail tail = pipeline.tail(List.of(table));
       List<String> lines = new ArrayList<>();
 
       write(producer, table, 1);
-      tail.follow(() -> List.of(moved.withTopic("not-made-yet")), lines::add);
-      write(producer, moved, 2);
-      tail.follow(() -> List.of(moved), lines::add);
+      tail.follow(() -> Map.of(table.table(), moved.withTopic("not-made-yet")), lines::add);
+      write(producer, moved.placement(), 2);
+      tail.follow(() -> Map.of(table.table(), moved), lines::add);
 
       assertThat(lines).containsExactly("{1}", "{2}");
     }
+  }
+
+  @Test
+  void andThroughSeveralThoughTheFirstTopicIsDeleted() {
+    Placement table = lane("t", Format.JSON).capture().placement();
+    TableRecord once = moved(TableRecord.of(table, false), topicOf("u"));
+    TableRecord twice = moved(once, topicOf("v"));
+    try (var producer = producer()) {
+      TableTail tail = pipeline.tail(List.of(table));
+      List<String> lines = new ArrayList<>();
+
+      write(producer, table, 1);
+      tail.follow(Map::of, lines::add);
+      write(producer, once.placement(), 2);
+      write(producer, twice.placement(), 3);
+      tail.follow(() -> Map.of(table.table(), twice), lines::add);
+      assertThat(lines).containsExactlyInAnyOrder("{1}", "{2}", "{3}");
+
+      pipeline.topics().delete(List.of(table.topic()));
+      write(producer, twice.placement(), 4);
+      tail.follow(() -> Map.of(table.table(), twice), lines::add);
+      assertThat(lines).hasSize(4).endsWith("{4}");
+    }
+  }
+
+  private String topicOf(String table) {
+    return lane(table, Format.JSON).capture().placement().topic();
+  }
+
+  private static TableRecord moved(TableRecord table, String topic) {
+    return table.movedTo(table.placement().withTopic(topic), TableRecord.Leaving.DELETE, 100);
   }
 
   private KafkaProducer<String, String> producer() {
