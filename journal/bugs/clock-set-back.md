@@ -13,4 +13,4 @@ The library for consumers is unchanged: it runs on its user's version of Kafka's
 
 **Test.** `ClockSetBackIT`. CI now installs libfaketime for it.
 
-**Still open.** The library's `poll` hangs in the same way, as `OpenBugsOfConsumersIT` shows. Polling with no wait was weighed, but leaves Kafka's pauses before it reconnects.
+The library's `poll` [hung in the same way](consumers-clock-set-back.md).

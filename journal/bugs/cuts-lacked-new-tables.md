@@ -20,4 +20,4 @@ and stand still while there is no coordinator. Marks and reports have one more f
 
 **Tests.** `ExactCutTest`, `ConsumerFactsTest`, `NewTablesIT`.
 
-**Still open.** `OpenBugsOfConsumersIT` shows the table that leaves no trace, and is expected to fail. Publishing new tables from the trigger [was undone](new-table-has-no-events-at-first.md). Announcing such a table at its drop should work, and has not been tried.
+**Still open.** `IdlePipelineIT` shows the table that leaves no trace, and is expected to fail. Publishing new tables from the trigger [was undone](new-table-has-no-events-at-first.md). Announcing such a table at its drop should work, and has not been tried.

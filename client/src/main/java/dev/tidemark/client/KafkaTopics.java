@@ -35,7 +35,8 @@ final class KafkaTopics implements Topics {
   private final Map<TopicPartition, Long> positions = new HashMap<>();
   private KafkaConsumer<byte[], byte[]> consumer;
   private int partitionFetchBytes = ConsumerConfig.DEFAULT_MAX_PARTITION_FETCH_BYTES;
-  private final Admin admin;
+  private Admin admin;
+  private final WallClock clock = new WallClock();
   private final PollLimit pollLimit = new PollLimit();
 
   KafkaTopics(String pipeline, Map<String, Object> settings) {
@@ -78,6 +79,7 @@ final class KafkaTopics implements Topics {
   }
 
   private Optional<TopicDescription> describe(String topic) {
+    followClock();
     try {
       return Optional.ofNullable(
           await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
@@ -95,14 +97,28 @@ final class KafkaTopics implements Topics {
             LEAST_PARTITION_FETCH_BYTES,
             Integer.highestOneBit((int) (Feeds.BUFFER_BYTES / Math.max(1, positions.size()))));
     if (fitting < partitionFetchBytes) {
-      KafkaConsumer<byte[], byte[]> former = consumer;
-      consumer = newConsumer(fitting);
-      partitionFetchBytes = fitting;
-      seek(positions);
-      former.close();
+      replaceConsumer(fitting);
     } else {
       seek(offsets);
     }
+  }
+
+  /** The clients would put off every retry until the clock was where it had been. */
+  private void followClock() {
+    if (clock.wasSetBack()) {
+      replaceConsumer(partitionFetchBytes);
+      Admin former = admin;
+      admin = Admin.create(settings);
+      former.close(Duration.ZERO);
+    }
+  }
+
+  private void replaceConsumer(int fetchBytes) {
+    KafkaConsumer<byte[], byte[]> former = consumer;
+    consumer = newConsumer(fetchBytes);
+    partitionFetchBytes = fetchBytes;
+    seek(positions);
+    former.close();
   }
 
   private void seek(Map<TopicPartition, Long> offsets) {
@@ -118,6 +134,7 @@ final class KafkaTopics implements Topics {
 
   @Override
   public Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
+    followClock();
     return offsets(admin, partitions, OffsetSpec.latest());
   }
 
@@ -144,11 +161,12 @@ final class KafkaTopics implements Topics {
 
   @Override
   public void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver) {
+    followClock();
     consumer.resume(consumer.paused().stream().filter(one -> !paused.contains(one)).toList());
     consumer.pause(paused);
     pollLimit.renew();
     try {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+      ConsumerRecords<byte[], byte[]> records = WallClock.poll(consumer, timeout);
       records.nextOffsets().forEach((partition, next) -> positions.put(partition, next.offset()));
       records
           .nextOffsets()
@@ -166,8 +184,10 @@ final class KafkaTopics implements Topics {
 
   @Override
   public void close() {
-    try (admin) {
+    try {
       consumer.close();
+    } finally {
+      admin.close();
     }
   }
 

@@ -63,7 +63,7 @@ final class LastRecords {
       if (left.isEmpty()) {
         return Optional.of(last);
       }
-      for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
+      for (ConsumerRecord<byte[], byte[]> record : WallClock.poll(consumer, POLL)) {
         TopicPartition partition = new TopicPartition(record.topic(), record.partition());
         if (record.offset() < ends.getOrDefault(partition, 0L)) {
           last.put(partition, record.offset());

@@ -2,7 +2,6 @@ package dev.tidemark.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Cut;
 import dev.tidemark.client.Subscription;
 import dev.tidemark.local.JavaProcess;
@@ -21,8 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Known issues that the client shows. No node runs during the tests. */
-class OpenBugsOfConsumersIT {
+/** The client on a pipeline in which no node runs. */
+class IdlePipelineIT {
   private static Rig rig;
 
   @BeforeAll
@@ -58,7 +57,6 @@ class OpenBugsOfConsumersIT {
   }
 
   @Test
-  @KnownIssue("the client's waits go by the wall clock")
   void aPollEndsInTimeThoughTheClockIsSetBack() {
     Path clock = rig.directory().resolve("consumer/clock");
     try (JavaProcess poller =
