@@ -29,7 +29,6 @@ public record ForgottenMoves(Config config, Catalog catalog, ProgressView progre
     }
     Families families = new Families(config, shards, catalog.tables().values());
     MovePlanner planner = new MovePlanner(config, shards, families, progress, existing);
-    Widening widening = new Widening(config, shards, families, progress);
     catalog.update(
         keyed.keySet(),
         (name, record) -> {
@@ -38,7 +37,6 @@ public record ForgottenMoves(Config config, Catalog catalog, ProgressView progre
               ? record
               : planner
                   .destination(record, table, false)
-                  .or(() -> widening.destination(record, table))
                   .filter(next -> !next.topic().equals(record.placement().topic()))
                   .map(next -> planner.moved(record, table, next, leastSeq))
                   .orElse(record);

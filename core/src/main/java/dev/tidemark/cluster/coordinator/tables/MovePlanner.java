@@ -31,6 +31,12 @@ record MovePlanner(
 
   /** Empty if the table stays in its lanes. {@code exposed} is as in {@link Departures}. */
   Optional<Placement> destination(TableRecord record, Listing table, boolean exposed) {
+    return afterDdl(record, table, exposed)
+        .or(() -> new Widening(config, shards, families, progress).destination(record, table))
+        .filter(next -> !isSentBack(record, table, next));
+  }
+
+  private Optional<Placement> afterDdl(TableRecord record, Listing table, boolean exposed) {
     Placement placed = record.placement();
     if (table.parents().isEmpty() && families.shutsOut(placed)) {
       return Optional.of(families.place(table.name(), List.of(), ownShards(placed)));
@@ -62,7 +68,7 @@ record MovePlanner(
    * Whether the config alone sends it to a topic that it has left. Such moves delete no rows, so
    * its old ones may still be there.
    */
-  boolean isSentBack(TableRecord record, Listing table, Placement next) {
+  private boolean isSentBack(TableRecord record, Listing table, Placement next) {
     return isSentByConfig(record, table)
         && !next.topic().equals(record.placement().topic())
         && record.earlier().stream().anyMatch(old -> old.topic().equals(next.topic()));

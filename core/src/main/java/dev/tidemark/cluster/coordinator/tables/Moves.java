@@ -68,7 +68,7 @@ final class Moves {
    *
    * @param leastSeq what lanes count from in this epoch
    */
-  void plan(Collection<Listing> tables, MovePlanner planner, Widening widening, long leastSeq) {
+  void plan(Collection<Listing> tables, MovePlanner planner, long leastSeq) {
     due.clear();
     List<TableRecord> revised = new ArrayList<>();
     for (Listing table : tables) {
@@ -77,10 +77,7 @@ final class Moves {
         continue;
       }
       Optional<Placement> to =
-          planner
-              .destination(record, table, departures.isExposed(table.name()))
-              .or(() -> widening.destination(record, table))
-              .filter(next -> !planner.isSentBack(record, table, next));
+          planner.destination(record, table, departures.isExposed(table.name()));
       if (to.isEmpty()) {
         revised.add(MovePlanner.updated(record, table));
         continue;

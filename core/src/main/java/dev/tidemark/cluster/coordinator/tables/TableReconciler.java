@@ -210,8 +210,7 @@ public final class TableReconciler implements AutoCloseable {
     departures.look(listed);
     Families families = families();
     MovePlanner planner = new MovePlanner(config, shards, families, progress, existing);
-    moves.plan(
-        included.values(), planner, new Widening(config, shards, families, progress), seqBase);
+    moves.plan(included.values(), planner, seqBase);
     decisionWriter.publish(moves.finish(cooldowns), nowMillis);
   }
 

@@ -78,6 +78,26 @@ class MovePlannerTest {
   }
 
   @Test
+  void aNewEpochSendsNoneOfThemBackToATopicThatItHasAbandoned() {
+    Placement now = leaf("one", 1).inFamily(List.of(1), null);
+    TableRecord first = TableRecord.of(now.withTopic("fresh"), false).withRelation(7);
+    TableRecord one =
+        first
+            .movedTo(now, Leaving.ABANDON, 100)
+            .arrived()
+            .with(new Admission(7, ATTACHED, List.of()));
+    TableRecord other = started(leaf("other", 2).inFamily(List.of(2), null));
+    FakeWorld world = new FakeWorld();
+    world.write(List.of(one.withVersion(1), other.withVersion(1)));
+
+    new ForgottenMoves(config(NEW_TOPIC), world, world, SHARDS)
+        .record(List.of(listing(one), listing(other)), 0);
+
+    assertThat(world.tables().get(one.name()).placement().topic()).isEqualTo(TOPIC);
+    assertThat(world.tables().get(other.name()).placement().topic()).isEqualTo("fresh");
+  }
+
+  @Test
   void soDoesATableWhoseEqualNumbersAreInDifferentLanes() {
     LaneKey key = new LaneKey(List.of("id"), List.of("id"), true);
     TableRecord table = started(leaf("rates", 1).inFamily(List.of(1), key));
