@@ -71,6 +71,11 @@ public final class NewEpoch {
     return survey.halt();
   }
 
+  /** The binding, if some run has begun and not finished. Each of its steps changes that. */
+  Optional<Binding> underWay() {
+    return survey.unfinished();
+  }
+
   public Prospect prospect() {
     return prospect(KafkaFate.UNSAID);
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.recovery;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Halt;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -13,7 +14,12 @@ public final class Restarter {
   /** Shards find a common loss one by one, and are best started together. */
   private static final long INTERVAL_MILLIS = 2000;
 
+  /** A run that has taken no step for so long was cut short. */
+  private static final long PATIENCE_MILLIS = 60_000;
+
   private final Config config;
+  private Optional<Binding> underWay = Optional.empty();
+  private long movedMillis;
   private Optional<Halt> seen = Optional.empty();
   private long nextMillis = Long.MIN_VALUE;
 
@@ -39,7 +45,9 @@ public final class Restarter {
       if (!had) {
         LOG.warn("Only the catalog knew which excluded columns were renamed, so nothing restarts");
       }
-    } else if (seen.isPresent() && (seen.get().isOfAll() || seen.equals(before))) {
+    } else if (!isAnotherAtWork(epoch, nowMillis)
+        && seen.isPresent()
+        && (seen.get().isOfAll() || seen.equals(before))) {
       Prospect prospect = epoch.prospect();
 
       if (prospect.halt().isPresent() && !prospect.needsOperator()) {
@@ -48,5 +56,14 @@ public final class Restarter {
         epoch.begin(prospect);
       }
     }
+  }
+
+  private boolean isAnotherAtWork(NewEpoch epoch, long nowMillis) {
+    Optional<Binding> now = epoch.underWay();
+    if (!now.equals(underWay)) {
+      underWay = now;
+      movedMillis = nowMillis;
+    }
+    return now.isPresent() && nowMillis < movedMillis + PATIENCE_MILLIS;
   }
 }

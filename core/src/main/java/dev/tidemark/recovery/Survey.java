@@ -129,11 +129,14 @@ public record Survey(Config config, Remains remains, Session session) {
     return remains.isCatalogLost() ? Optional.empty() : remains.catalog().binding();
   }
 
+  Optional<Binding> unfinished() {
+    return binding().filter(bound -> bound.history().isNew() && bound.halt().isPresent());
+  }
+
   /** Only until the epoch has been raised. */
   Doubts doubts() {
     // Such a run has told the source of its epoch, perhaps before it recorded its questions.
-    boolean isCutShort =
-        binding().filter(bound -> bound.history().isNew() && bound.halt().isPresent()).isPresent();
+    boolean isCutShort = unfinished().isPresent();
     boolean hasItsSource = hasItsSource();
     return new Doubts(
         hasItsSource,

@@ -96,6 +96,30 @@ class LateCommandsTest {
     assertThat(broker.binding).isEqualTo(underWay);
   }
 
+  @Test
+  void norAnyOtherRunUntilThatHasStoodStillForAMinute() {
+    world.stormy = false;
+    Catalog.Binding underWay =
+        others.with(new History(0, true, Halt.ofAll("it is unfinished"), null));
+    Catalog.Binding further = underWay.with(underWay.history());
+    broker.binding = underWay;
+
+    world.spawn(
+        host,
+        () -> {
+          Restarter restarter = new Restarter(config);
+          restarter.step(command(world::wallMillis), 0);
+          assertThat(broker.binding).isEqualTo(underWay);
+          broker.binding = further;
+          restarter.step(command(world::wallMillis), 60_000);
+          assertThat(broker.binding).isEqualTo(further);
+          restarter.step(command(world::wallMillis), 120_000);
+        });
+    world.runUntil(() -> false, 10_000);
+
+    assertThat(broker.binding.halt()).isEmpty();
+  }
+
   /** Its debts would be of placements that the catalog no longer has. */
   @Test
   void aCommandUnderWhichKafkaIsRestoredBlanksNoShard() {
