@@ -34,7 +34,10 @@ An independent tester (a model) then found five more.
 
 **Cost.** A table with several partitions whose key is narrowed or replaced now needs an operator. So does one that gets `timestamptz` from `date`, or after an unrelated rewrite.
 
-**What remains.** There is no record before a coordinator's first audit of a table of 0.6.0, after the loss of both the catalog and a report of the table at work, and for a namesake with another key once the catalog has let go of the name.
+A key that changed in the stop for an upgrade still moved rows, as the first audit took the new key for the one that had dealt them out. A table with rows and no record now goes by the key in its last schema (`UnrecordedDealings`).
+That costs a read of the schemas topic, but only if a lane does not report the present key.
+
+**What remains.** There is no record after the loss of both the catalog and a report of the table at work, and for a namesake with another key once the catalog has let go of the name.
 Rows can move then, which `verify` finds.
 
 **Test.** `DealingsTest`, `NewKeysIT`, `JdbcSinkIT`.

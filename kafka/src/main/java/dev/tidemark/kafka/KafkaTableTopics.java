@@ -6,6 +6,7 @@ import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class KafkaTableTopics implements TableTopics, AutoCloseable {
   private static final long REVIEW_SECONDS = 5;
   private static final int MOST_SKIPPED_REVIEWS = 4;
 
+  private final Pipeline pipeline;
   private final Topics topics;
   private final TableTopicSet tables;
   private final ScheduledExecutorService thread =
@@ -39,6 +41,7 @@ public final class KafkaTableTopics implements TableTopics, AutoCloseable {
   private Map<TableName, Long> expectedBytes = Map.of();
 
   public KafkaTableTopics(Pipeline pipeline) {
+    this.pipeline = pipeline;
     topics = pipeline.topics();
     tables = pipeline.tables();
   }
@@ -83,6 +86,11 @@ public final class KafkaTableTopics implements TableTopics, AutoCloseable {
     // The next topics are asked for during the wait, or the brokers would idle between batches.
     return CompletableFuture.supplyAsync(() -> tables.create(placements, bytes), thread)
         .thenAcceptAsync(tables::awaitLeaders, waits);
+  }
+
+  @Override
+  public Map<TableName, Shape> lastShapes() {
+    return pipeline.lastShapes();
   }
 
   @Override

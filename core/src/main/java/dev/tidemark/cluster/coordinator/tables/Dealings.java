@@ -25,23 +25,30 @@ import java.util.stream.Stream;
 
 /**
  * Keeps each table's {@link Dealing} on record, ahead of the mark that goes by it. A coordinator
- * audits every table, so one that an earlier release began gets its record while it has that key.
+ * audits every table, so one that an earlier release began gets its record too.
  */
 final class Dealings {
   private final Config config;
   private final Placements placements;
   private final Session session;
   private final List<PendingTable> tables;
+  private final UnrecordedDealings unrecorded;
   private final Map<Long, Long> files;
   private final Map<TableName, TableRecord> revised = new LinkedHashMap<>();
   private final Map<String, Set<Dealing>> families = new HashMap<>();
 
   /** For one batch. Call it before the tables are described. */
-  Dealings(Config config, Placements placements, Session session, List<PendingTable> tables) {
+  Dealings(
+      Config config,
+      Placements placements,
+      Session session,
+      TableTopics topics,
+      List<PendingTable> tables) {
     this.config = config;
     this.placements = placements;
     this.session = session;
     this.tables = tables;
+    unrecorded = new UnrecordedDealings(topics);
     files = readFiles();
   }
 
@@ -96,7 +103,10 @@ final class Dealings {
   /** Leaves that had keys of their own may have dealt them out in several ways, which is none. */
   private Dealing choose(PendingTable table, Shape shape) {
     long file = fileOf(table, files);
-    Dealing own = table.record().dealing();
+    Dealing own =
+        Optional.ofNullable(table.record().dealing())
+            .or(() -> unrecorded.of(table, shape))
+            .orElse(null);
     Set<Dealing> siblings = siblings(table.placement(), shape);
     List<Dealing> earlier = Stream.concat(Stream.ofNullable(own), siblings.stream()).toList();
     List<Dealing> fitting =

@@ -348,7 +348,7 @@ public final class TableReconciler implements AutoCloseable {
 
   private List<Decision> choose(
       List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
-    Dealings dealings = new Dealings(config, placements, session, batch);
+    Dealings dealings = new Dealings(config, placements, session, topics, batch);
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
 

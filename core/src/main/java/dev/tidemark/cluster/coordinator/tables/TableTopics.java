@@ -2,8 +2,11 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +20,11 @@ public interface TableTopics {
 
   /** Begins to create the topics that are missing, after those asked for earlier. */
   CompletableFuture<Void> create(List<Placement> placements);
+
+  /** Each table's columns and key, as consumers were last told. It may take long. */
+  default Map<TableName, Shape> lastShapes() {
+    return Map.of();
+  }
 
   /** Why the table's topic could not be made, or must not be written to, when it was last seen. */
   default Optional<String> refusal(Placement table) {

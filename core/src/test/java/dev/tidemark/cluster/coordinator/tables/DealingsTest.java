@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
@@ -118,13 +117,18 @@ class DealingsTest {
     assertThat(world.tables().get(TABLE).hasOwnDealing()).isTrue();
   }
 
-  @Test
-  @KnownIssue("nothing is on record of a key that no coordinator has seen")
-  void norDoRowsMoveIfTheKeyChangesWhileThereIsNoRecord() {
-    List<Integer> before = lanes(define(NARROW), "#");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        NARROW + "| # |" + WIDE,
+        "1 a integer, 2 b integer | #,7 | 1 z integer, 2 b integer"
+      })
+  void norDoRowsMoveIfTheKeyChangesWhileThereIsNoRecord(String key, String row, String nextKey) {
+    List<Integer> before = lanes(define(key), row);
     forgetTheDealing();
 
-    assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
+    assertThat(lanes(define(nextKey), "#,7")).isEqualTo(before);
   }
 
   @Test

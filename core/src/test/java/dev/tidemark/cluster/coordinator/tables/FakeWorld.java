@@ -53,6 +53,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Map<TableName, Listing> tables = new TreeMap<>();
   final Map<TableName, String> refusals = new HashMap<>();
   final Map<TableName, Shape> shapes = new HashMap<>();
+  private final Map<TableName, Shape> told = new HashMap<>();
   final List<TableName> released = new ArrayList<>();
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
   final Set<String> forbiddenTopics = new HashSet<>();
@@ -113,8 +114,16 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
             });
       }
       lanes.put(mark.placement().table(), states);
+      if (mark instanceof Mark.Start start) {
+        told.put(start.capture().name(), start.capture().shape());
+      }
     }
     return marks;
+  }
+
+  @Override
+  public Map<TableName, Shape> lastShapes() {
+    return told;
   }
 
   static LaneProgress lane(Capture capture, int lane, TableState state, long generation) {
