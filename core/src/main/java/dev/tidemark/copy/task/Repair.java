@@ -56,6 +56,16 @@ public record Repair(
           Stream.concat(earlier.stream(), more.stream()).toList());
     }
 
+    public Abandoned notBelow(long seq) {
+      boolean needsLess = neededSeq != null && neededSeq != 0 && neededSeq < seq;
+      return new Abandoned(
+          Math.max(fromSeq, seq),
+          needsLess ? (Long) UNREPORTED : neededSeq,
+          partial,
+          reportedSeq < seq ? 0 : reportedSeq,
+          earlier);
+    }
+
     public Abandoned needingNone() {
       return new Abandoned(fromSeq, 0L, false, 0);
     }

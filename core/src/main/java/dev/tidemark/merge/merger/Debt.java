@@ -36,7 +36,8 @@ public record Debt(
     return SavedLane.blank(
         capture.placement(),
         index,
-        new LaneOutput.Saved(null, Rows.NONE, count, 0, emitted, capture, false, null, 0),
+        new LaneOutput.Saved(
+            null, Rows.NONE, count, 0, emitted, capture, false, null, 0, records.fromSeq()),
         verdict);
   }
 }

@@ -49,6 +49,7 @@ final class LaneOutput {
    * @param inherited the capture of its {@link Debt}, until that is paid or forgiven
    * @param first whether no row precedes its fresh seq after all
    * @param keptSeq the first since its rows were disowned, until they are gone or repaired; or zero
+   * @param ownSeq the rows of records below this were left by earlier tables; zero if not recorded
    */
   record Saved(
       @Nullable Capture capture,
@@ -59,10 +60,11 @@ final class LaneOutput {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capture inherited,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean first,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Paid paid,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keptSeq) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keptSeq,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq) {
     static final Saved NEW =
         new Saved(
-            null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null, false, null, 0);
+            null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null, false, null, 0, 1);
   }
 
   /**
@@ -82,6 +84,7 @@ final class LaneOutput {
   private boolean isFirst;
   private @Nullable Paid paid;
   private long keptSeq;
+  private long ownSeq;
 
   LaneOutput(ShardContext shard, int index, Saved saved) {
     this.index = index;
@@ -94,6 +97,8 @@ final class LaneOutput {
     isFirst = saved.first();
     paid = saved.paid();
     keptSeq = saved.keptSeq();
+    ownSeq =
+        saved.ownSeq() != 0 ? saved.ownSeq() : Math.max(1, Math.min(freshSeq, counted().fromSeq()));
     Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
   }
 
@@ -107,7 +112,8 @@ final class LaneOutput {
         inherited,
         isFirst,
         paid,
-        keptSeq);
+        keptSeq,
+        ownSeq);
   }
 
   /** Until then it may not own its topic. */
@@ -155,7 +161,7 @@ final class LaneOutput {
     } else if (count instanceof Count.GivenUp && !hasTruncate()) {
       // No later mark brings a base to a lane that knows its table.
       remember(0);
-      leave();
+      leaveForGood();
       describe(capture());
     }
     inherited = null;
@@ -316,7 +322,7 @@ final class LaneOutput {
           paid != null && delivered.firstSeq() <= paid.firstSeq()
               ? paid.records()
               : new Abandoned(fromSeq, neededSeq, false, 0);
-      count = new Count.GivenUp(base, owed.orPartial(counted.partial()));
+      count = new Count.GivenUp(base, owed.notBelow(ownSeq()).orPartial(counted.partial()));
     }
   }
 
@@ -351,7 +357,7 @@ final class LaneOutput {
 
   /** No consumer holds a row under its name, but its seq has jumped. */
   void beginAtBase() {
-    leave();
+    leaveForGood();
     isFirst = true;
   }
 
@@ -471,8 +477,20 @@ final class LaneOutput {
     }
   }
 
+  /** No debt reaches below this, as the kept rows of earlier tables lie there. Zero if none can. */
+  long ownSeq() {
+    return keepsOnDrop() && ownSeq > 1 ? ownSeq : 0;
+  }
+
+  /** As {@link #leave}, for rows whose table has gone. */
+  void leaveForGood() {
+    leave();
+    ownSeq = freshSeq;
+    paid = null;
+  }
+
   /** Counts from nothing again, and leaves what was emitted with its consumers. */
-  void leave() {
+  private void leave() {
     if (count instanceof Count.GivenUp given) {
       emitter.raiseSeq(given.seqBase());
     }

@@ -98,7 +98,7 @@ final class LaneRetirer {
           && given.seqBase() > output.emitter.save().seq()) {
         // Its tombstone, and its schemas, must lie above the seqs that were lost.
         output.remember(0);
-        output.leave();
+        output.leaveForGood();
         if (output.isStarted()) {
           output.describe(output.capture());
         }

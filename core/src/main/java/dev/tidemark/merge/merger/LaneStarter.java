@@ -107,7 +107,7 @@ final class LaneStarter {
         return;
       }
       output.remember(0);
-      output.leave();
+      output.leaveForGood();
     }
     lane.shard.returns.welcome(lane, next);
     if (lane.verdict().question().isPresent()) {

@@ -59,7 +59,7 @@ final class Returns {
   /** For a retired lane whose table is starting under another name. */
   static void takeOver(LaneState former) {
     former.output.remember(former.generation());
-    former.output.leave();
+    former.output.leaveForGood();
     former.output.describe(former.output.capture());
   }
 

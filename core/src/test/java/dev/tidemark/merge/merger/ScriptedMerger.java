@@ -14,12 +14,14 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,6 +134,24 @@ public final class ScriptedMerger extends MutedOutput {
   public void insert(Capture capture) {
     Slice row = Samples.image(String.valueOf(pos));
     commit(new Entry.Row(1, capture.shape().relation(), capture.shape().layout(), null, row));
+  }
+
+  public void goLiveWithARow(Capture table) {
+    mark(startOf(table));
+    cover();
+    insert(table);
+  }
+
+  /** Drops the table, and returns a namesake that is live with a row. */
+  public Capture replace(Capture table) {
+    Shape old = table.shape();
+    commit(new Entry.Altered(1, old.relation(), new Description.Dropped(), false));
+    Shape next =
+        new Shape(
+            old.name(), old.relation() + 1, old.layout(), old.columns(), old.key(), List.of());
+    Capture namesake = table.with(next, List.of());
+    goLiveWithARow(namesake);
+    return namesake;
   }
 
   public void gapTo(long end) {

@@ -1,0 +1,36 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.output.Samples;
+import dev.tidemark.recovery.Bases;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A kept debezium table has been dropped and made again. No debt may reach the old one's row. */
+class KeptNamesakeTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void notThatOfParkedRecordsWhichAreGivenUp(boolean isReported, @TempDir Path spills) {
+    Capture old = Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM).keepingOnDrop();
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(old);
+    LaneProgress delivered = isReported ? shard.lane() : null;
+    Capture table = shard.replace(old);
+    LaneProgress parked = shard.lane().parkedSince(delivered, shard.pos - 1, 1, "refused");
+
+    shard.reopen();
+    shard.mark(Bases.freshCopy(table.placement(), shard.pos, List.of(parked), 5000, false));
+    shard.mark(shard.startOf(table));
+
+    assertThat(shard.merger.copies().getFirst().abandoned())
+        .contains(new Abandoned(2, Abandoned.UNREPORTED, false, 0));
+  }
+}
