@@ -1,12 +1,22 @@
-# A row that grows as it is encoded can exhaust a small heap (open)
+# A row that grew as it was encoded exhausted a small heap
 
 **Found by** a reading of the manual's limits.
 
-**Seen.** The insert of a row of 15 MiB of control characters ends a node of 256 MB with `OutOfMemoryError`, again after each start, in `json` and in `debezium`.
-That is with the launcher's parallel collector; the test rig's node, on Java's default one, survived it. The same row is copied without harm. One of 20 MiB fails its table, as it would take over 94 MiB as JSON.
+**Seen.** The insert of a row of 15 MiB of control characters ended a node of 256 MB with `OutOfMemoryError`, again after each start, in `json` and in `debezium`.
+That was with the launcher's parallel collector. A `debezium` array of 30 MiB ended a node of 512 MB.
 
-**Cause.** Read, not traced: JSON needs six bytes for such a character, and a record is built whole in memory, beside the journal's batch that holds the row.
+**Cause.** JSON needs six bytes for such a character, and a record was built in one array, which was copied each time it grew.
+`debezium` also made several strings of an array or a `bytea`, and wrote each inexact value a second time to find out that it was.
 
-**Not fixed.** No attempt was made. Failing the table by the size of the heap would make a merger's output depend on its node.
+**Fix.** A codec says where its output so far is final, and the batch's builder takes each megabyte over and compresses it. Arrays and `bytea` are converted in steps. The records' bytes are as before.
 
-**Test.** `ResourcesIT`, expected to fail.
+| option | why not |
+|---|---|
+| Fail the table by the size of the heap | A merger's output would depend on its node. |
+| Measure first, and allocate once | An array of small decimals grows thirteenfold, which no heap of that size holds even once. |
+
+**Cost.** A value of over 1 MiB is compressed and opened once more.
+
+**What is left.** By reading, a repair, `verify` and parking still open such a record whole, and with no compression it is held whole on its way out.
+
+**Test.** `ResourcesIT.rowsWithinTheLimitEndNoNode`.

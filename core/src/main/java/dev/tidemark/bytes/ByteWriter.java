@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +17,19 @@ public final class ByteWriter {
   static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int SHED_BYTES = 1 << 20;
+
+  private final @Nullable Consumer<Slice> overflow;
   private byte[] array;
   private int length;
 
   public ByteWriter(int capacityBytes) {
+    this(capacityBytes, null);
+  }
+
+  /** {@code overflow} is given what it {@linkplain #shed sheds}, valid only during the call. */
+  public ByteWriter(int capacityBytes, @Nullable Consumer<Slice> overflow) {
+    this.overflow = overflow;
     LargeRowLock.acquireIfLarge(capacityBytes);
     array = new byte[capacityBytes];
   }
@@ -36,6 +46,14 @@ public final class ByteWriter {
   /** Cuts the content, or takes in bytes written straight to {@link #reserve reserved} room. */
   public void setLength(int newLength) {
     length = newLength;
+  }
+
+  /** Says that the content so far is final. If it is long, any overflow takes it over. */
+  public void shed() {
+    if (length >= SHED_BYTES && overflow != null) {
+      overflow.accept(slice());
+      length = 0;
+    }
   }
 
   /** Makes room for more bytes and returns the backing array. */

@@ -15,6 +15,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Settings and rows that the manual allows, and that ask much of one small node. */
 class ResourcesIT {
@@ -35,10 +37,19 @@ class ResourcesIT {
   }
 
   /** In JSON, each control character takes six bytes, so these rows stay just within the limit. */
-  @Test
-  @KnownIssue("a row that grows as it is encoded can exhaust a small heap")
-  void rowsWithinTheLimitEndNoNode() {
-    try (Rig rig = withRows(small(), "SELECT 0 AS id, ''::text AS note")) {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "json | text | repeat(chr(1), 15 << 20)",
+        "debezium | text | repeat(chr(1), 15 << 20)",
+        "debezium | int[] | array_fill(7, ARRAY[15 << 20])",
+        "debezium | bytea | repeat(chr(120), 15 << 20)::bytea"
+      })
+  void rowsWithinTheLimitEndNoNode(String format, String type, String value) {
+    try (Rig rig =
+        withRows(
+            small().set("output.format", format), "SELECT 0 AS id, NULL::" + type + " AS note")) {
       // The launcher's collector, which has less room for large arrays than the rig's.
       String options = "-XX:+UseParallelGC -XX:NewRatio=7";
       rig.nodes().getFirst().setEnvironment(Map.of("JAVA_TOOL_OPTIONS", options));
@@ -47,7 +58,7 @@ class ResourcesIT {
 
       PostgresServer server = ((TestPostgres) rig.source()).server();
       for (int id = 1; id <= 3; id++) {
-        server.execute("INSERT INTO t VALUES (%d, repeat(chr(1), 15 << 20))".formatted(id));
+        server.execute("INSERT INTO t VALUES (%d, %s)".formatted(id, value));
         rig.watch().awaitCaughtUp();
       }
     }

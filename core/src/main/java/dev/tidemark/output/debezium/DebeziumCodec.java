@@ -344,7 +344,7 @@ public final class DebeziumCodec implements Codec {
       out.write(member);
       char separator = '{';
       for (int column = 0; column < values.size(); column++) {
-        if (!cells.isNull(column) && !isExact(out, column)) {
+        if (!cells.isNull(column) && !isExact(column)) {
           out.writeByte(separator);
           JsonText.write(out, Slice.utf8(shape.columns().get(column).name()));
           out.writeByte(':');
@@ -355,12 +355,10 @@ public final class DebeziumCodec implements Codec {
       out.writeByte('}');
     }
 
-    private boolean isExact(ByteWriter scratch, int column) {
-      int length = scratch.length();
+    private boolean isExact(int column) {
       Slice text = cells.slice(column);
-      boolean exact = values.get(column).write(scratch, text.array(), text.offset(), text.end());
-      scratch.setLength(length);
-      return exact;
+      ByteWriter scratch = new ByteWriter(64, _ -> {});
+      return values.get(column).write(scratch, text.array(), text.offset(), text.end());
     }
 
     private void finish(OutputRow outputRow, Slice keyHeader, @Nullable Slice otherKey) {

@@ -1,8 +1,9 @@
 package dev.tidemark.output.debezium;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.json.JsonScanner;
 import dev.tidemark.output.json.JsonText;
 import dev.tidemark.output.json.JsonValue;
 
@@ -11,8 +12,7 @@ final class Lists {
   private Lists() {}
 
   static Encoding of(Encoding element, char delimiter) {
-    return Encoding.plain(
-            "array", new Converted(text -> toJson(text, delimiter, element.value()), null))
+    return Encoding.plain("array", new Items(element.value(), delimiter))
         .with(",\"items\":{" + element.type() + ",\"optional\":true}")
         .orNull();
   }
@@ -21,33 +21,51 @@ final class Lists {
    * The source's text is like {@code {1,NULL,"a \"b\""}}, after any bounds such as {@code [0:2]=}.
    * Only an item that holds the type's own delimiter is quoted, so a bare one may hold commas.
    */
-  private static String toJson(String text, char delimiter, JsonValue element) {
-    ByteWriter out = new ByteWriter(text.length() + 16);
-    out.writeByte('[');
-    int first = text.indexOf('{') + 1;
-    int end = text.length() - 1;
-    if (first == 0 || text.startsWith("{", first) || !text.endsWith("}")) {
-      throw new IllegalArgumentException("not an array of one dimension");
-    }
-    for (int at = first; at < end; at++) {
-      if (at > first) {
-        out.writeByte(',');
+  private record Items(JsonValue element, char delimiter) implements JsonValue {
+    private static final Slice NULL = Slice.utf8("NULL");
+
+    /** It is never exact, as the bounds are lost. */
+    @Override
+    public boolean write(ByteWriter out, byte[] text, int start, int end) {
+      int brace = start;
+      while (brace < end && text[brace] != '{') {
+        brace++;
       }
-      boolean quoted = text.charAt(at) == '"';
-      StringBuilder item = new StringBuilder();
-      for (at += quoted ? 1 : 0; at < end && text.charAt(at) != (quoted ? '"' : delimiter); at++) {
-        at += text.charAt(at) == '\\' ? 1 : 0;
-        item.append(text.charAt(at));
-      }
-      at += quoted ? 1 : 0;
-      if (!quoted && "NULL".contentEquals(item)) {
+      if (brace + 1 >= end || text[brace + 1] == '{' || text[end - 1] != '}') {
         out.write(JsonText.NULL);
       } else {
-        byte[] bytes = item.toString().getBytes(UTF_8);
-        element.write(out, bytes, 0, bytes.length);
+        writeItems(out, text, brace + 1, end - 1);
       }
+      return false;
     }
-    out.writeByte(']');
-    return out.slice().text();
+
+    @Override
+    public Slice read(JsonScanner in) {
+      throw new DamagedDataException("a record lacks the text of an array");
+    }
+
+    private void writeItems(ByteWriter out, byte[] text, int first, int end) {
+      ByteWriter item = new ByteWriter(32);
+      out.writeByte('[');
+      for (int at = first; at < end; at++) {
+        if (at > first) {
+          out.writeByte(',');
+        }
+        boolean quoted = text[at] == '"';
+        item.setLength(0);
+        for (at += quoted ? 1 : 0; at < end && text[at] != (quoted ? '"' : delimiter); at++) {
+          at += text[at] == '\\' ? 1 : 0;
+          item.writeByte(text[at]);
+        }
+        at += quoted ? 1 : 0;
+        if (!quoted && item.slice().equals(NULL)) {
+          out.write(JsonText.NULL);
+        } else {
+          element.write(out, item.array(), 0, item.length());
+        }
+        out.shed();
+      }
+      out.writeByte(']');
+    }
   }
 }

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Base64;
 import java.util.BitSet;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -128,12 +127,7 @@ final class Numbers {
 
   /** The source's text is like {@code \x00ff}. */
   static Encoding bytes() {
-    return Encoding.plain(
-        "bytes",
-        new Converted(
-            text ->
-                base64(HexFormat.of().parseHex(text, Math.min(2, text.length()), text.length())),
-            json -> "\\x" + HexFormat.of().formatHex(unbase64(json))));
+    return Encoding.plain("bytes", new Base64Bytes());
   }
 
   static Encoding bit() {

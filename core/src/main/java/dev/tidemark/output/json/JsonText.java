@@ -18,6 +18,8 @@ public final class JsonText {
   private static final long TOPS = 0x8080808080808080L;
   private static final Slice CONTROL = Slice.utf8("u00");
 
+  private static final int STEP_BYTES = 64 << 10;
+
   private JsonText() {}
 
   public static String quote(String text) {
@@ -32,15 +34,14 @@ public final class JsonText {
 
   public static void write(ByteWriter out, byte[] text, int start, int end) {
     out.writeByte('"');
-    int at = start;
-    while (true) {
-      int special = nextSpecial(text, at, end);
+    for (int at = start; at < end; out.shed()) {
+      int stop = Math.min(end, at + STEP_BYTES);
+      int special = nextSpecial(text, at, stop);
       out.write(text, at, special - at);
-      if (special == end) {
-        break;
+      at = special;
+      if (special < stop) {
+        escape(out, text[at++]);
       }
-      escape(out, text[special]);
-      at = special + 1;
     }
     out.writeByte('"');
   }

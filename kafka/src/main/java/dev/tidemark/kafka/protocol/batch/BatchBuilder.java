@@ -1,6 +1,7 @@
 package dev.tidemark.kafka.protocol.batch;
 
 import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.PackedBytes;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.RecordSink;
 import java.io.IOException;
@@ -32,7 +33,11 @@ public final class BatchBuilder implements RecordSink {
   private final OutputStream compressor;
   private final ByteWriter pending = new ByteWriter(256);
   private final ByteWriter key = new ByteWriter(32);
-  private final ByteWriter value = new ByteWriter(256);
+
+  /** A value can be many times the size of its row, so only its end is held plain. */
+  private final PackedBytes valueHead = new PackedBytes();
+
+  private final ByteWriter value = new ByteWriter(256, valueHead::append);
   private final ByteWriter headers = new ByteWriter(96);
 
   /** The same for all of a chunk's records. */
@@ -107,25 +112,37 @@ public final class BatchBuilder implements RecordSink {
       headers.write(numberHeader.slice());
       headerCount++;
     }
-    add(key.length() == 0 ? null : key.slice(), value.length() == 0 ? null : value.slice());
+    add(
+        key.length() == 0 ? null : key.slice(),
+        valueHead.length() + value.length() == 0 ? null : value.slice());
     key.setLength(0);
     value.setLength(0);
   }
 
   /** Adds a record that has only the headers given since the last one. */
   public void add(@Nullable Slice recordKey, @Nullable Slice recordValue) {
+    int keyBytes = recordKey == null ? -1 : recordKey.length();
+    int valueBytes = recordValue == null ? -1 : valueHead.length() + recordValue.length();
     pending.writeSignedVarLong(
         2L
             + ByteUtils.sizeOfVarint(records)
-            + sizeOf(recordKey)
-            + sizeOf(recordValue)
+            + sizeOf(keyBytes)
+            + sizeOf(valueBytes)
             + ByteUtils.sizeOfVarint(headerCount)
             + headers.length());
     pending.writeByte(0);
     pending.writeByte(0);
     pending.writeSignedVarLong(records++);
-    writeSized(recordKey);
-    writeSized(recordValue);
+    pending.writeSignedVarLong(keyBytes);
+    write(recordKey);
+    pending.writeSignedVarLong(valueBytes);
+    if (valueHead.length() > 0) {
+      if (compression.equals(Compression.NONE)) {
+        batch.ensureRemaining(pending.length() + valueBytes + headers.length() + FLUSH_BYTES);
+      }
+      valueHead.drain(this::write);
+    }
+    write(recordValue);
     pending.writeSignedVarLong(headerCount);
     pending.write(headers.slice());
     headers.setLength(0);
@@ -145,16 +162,14 @@ public final class BatchBuilder implements RecordSink {
     return new EncodedBatch(batch.buffer().flip(), records, compression.type());
   }
 
-  private static int sizeOf(@Nullable Slice bytes) {
-    return bytes == null ? 1 : ByteUtils.sizeOfVarint(bytes.length()) + bytes.length();
+  private static int sizeOf(int length) {
+    return ByteUtils.sizeOfVarint(length) + Math.max(0, length);
   }
 
-  private void writeSized(@Nullable Slice bytes) {
+  private void write(@Nullable Slice bytes) {
     if (bytes == null) {
-      pending.writeSignedVarLong(-1);
       return;
     }
-    pending.writeSignedVarLong(bytes.length());
     if (bytes.length() < FLUSH_BYTES) {
       pending.write(bytes);
     } else {
