@@ -193,7 +193,7 @@ final class Balancer {
         .id();
   }
 
-  private static List<LiveNode> preferring(List<LiveNode> nodes, Predicate<LiveNode> best) {
+  static List<LiveNode> preferring(List<LiveNode> nodes, Predicate<LiveNode> best) {
     List<LiveNode> chosen = nodes.stream().filter(best).toList();
     return chosen.isEmpty() ? nodes : chosen;
   }

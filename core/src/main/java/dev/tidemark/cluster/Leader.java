@@ -214,7 +214,12 @@ final class Leader {
       fittest =
           staying.stream().map(LiveNode::fitness).min(Comparator.naturalOrder()).orElse(fittest);
     }
-    return staying.stream().filter(node -> node.fitness().compareTo(fittest) <= 0).toList();
+    // The change that a relay had no room for would be too large for a merger of that size too.
+    int outgrown =
+        staying.stream().filter(LiveNode::isOutgrown).mapToInt(LiveNode::size).max().orElse(-1);
+    return Balancer.preferring(
+        staying.stream().filter(node -> node.fitness().compareTo(fittest) <= 0).toList(),
+        node -> node.size() > outgrown);
   }
 
   /** The relay comes last, so that one death rarely takes both roles. */

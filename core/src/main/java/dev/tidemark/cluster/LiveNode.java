@@ -50,7 +50,16 @@ record LiveNode(String id, @Nullable Beat beat, long silentMillis, boolean overd
   }
 
   Fitness fitness() {
-    return beat == null ? Fitness.FIT : beat.vitals().fitness();
+    return beat == null || isOutgrown() ? Fitness.FIT : beat.vitals().fitness();
+  }
+
+  boolean isOutgrown() {
+    return beat != null && beat.vitals().fitness() == Fitness.OUTGROWN;
+  }
+
+  /** Rises with its heap. One that has not been heard yet may have any. */
+  int size() {
+    return beat == null ? Integer.MAX_VALUE : beat.vitals().readerCapacity();
   }
 
   Reach reach() {

@@ -46,6 +46,8 @@ public record NodeReport(
   /** Work goes only to the fittest kind of node that the cluster has. */
   public enum Fitness {
     FIT,
+    /** As fit, but a change was too large for its heap just now, so larger nodes are preferred. */
+    OUTGROWN,
     /** Its heap is enough to stand by, but hardly for a role. */
     CRAMPED,
     /** Its disk has failed a role, and is not known to work again. */

@@ -215,6 +215,24 @@ class MembershipTest {
   }
 
   @Test
+  void aChangeThatOutgrowsTheRelayMovesTheWorkToALargerNodeIfThereIsOne() {
+    SimulatedCluster cluster = settled(1, 3);
+    Assignment before = cluster.assignment();
+    cluster.peers.stream()
+        .filter(peer -> peer.id.equals(before.relay()))
+        .forEach(peer -> peer.fitness = Fitness.OUTGROWN);
+    cluster.run(5000);
+    assertThat(cluster.assignment().relay()).isEqualTo(before.relay());
+    assertThat(cluster.assignment().mergers()).isEqualTo(before.mergers());
+
+    Peer large = cluster.add();
+    large.readerCapacity *= 2;
+    cluster.run(5000);
+    assertThat(cluster.assignment().relay()).isEqualTo(large.id);
+    assertThat(cluster.assignment().mergers()).containsOnly(large.id);
+  }
+
+  @Test
   void aHotShardShedsItsNeighboursAndThenAllRests() {
     SimulatedCluster cluster = settled(1, 4);
     cluster.peers.forEach(peer -> peer.shardLoads.put(0, 900));

@@ -44,6 +44,7 @@ final class SimulatedCluster {
     boolean running = true;
     boolean reachesKafka = true;
     boolean reachesSource = true;
+    int readerCapacity = 8;
     Fitness fitness = Fitness.FIT;
     boolean cold;
     long readBytesPerSecond;
@@ -143,7 +144,7 @@ final class SimulatedCluster {
           lost ? Reach.LOST : reach,
           probes,
           sessions,
-          8,
+          readerCapacity,
           readBytesPerSecond,
           capped,
           serverRates,

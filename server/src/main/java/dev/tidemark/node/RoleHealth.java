@@ -8,6 +8,7 @@ import dev.tidemark.copy.CopyService;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.node.Worker.Trouble;
+import dev.tidemark.source.OutgrownException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,9 @@ final class RoleHealth {
   private static final long LOAD_INTERVAL_MILLIS = 1000;
   private static final int LASTING_FAILURES = 3;
 
+  /** Time for a larger node to relay a change and to merge it. */
+  private static final long OUTGROWN_MILLIS = 60_000;
+
   private final MemoryBudgets budgets;
   private final Workers workers;
   private final Gates gates;
@@ -35,6 +39,7 @@ final class RoleHealth {
   private int cpu;
   private long sampledMillis;
   private long rowsRead;
+  private long outgrownUntilMillis = Long.MIN_VALUE;
 
   RoleHealth(
       MemoryBudgets budgets,
@@ -62,11 +67,17 @@ final class RoleHealth {
       Trouble trouble = worker.trouble();
       if (trouble != null) {
         diskHealth.consider(trouble.cause(), nowMillis);
+        if (trouble.cause() instanceof OutgrownException) {
+          outgrownUntilMillis = nowMillis + OUTGROWN_MILLIS;
+        }
       }
     }
     String diskError = diskHealth.error(nowMillis);
     String brokerError = pipeline.unreachedBroker().orElse(null);
     Fitness fitness = diskError != null ? Fitness.STUCK : budgets.fitness();
+    if (fitness == Fitness.FIT && nowMillis < outgrownUntilMillis) {
+      fitness = Fitness.OUTGROWN;
+    }
 
     if (reading.rowsRead() != rowsRead) {
       // A long scan is one call, and must not be doubted while its rows arrive.

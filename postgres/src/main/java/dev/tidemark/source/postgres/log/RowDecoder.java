@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.OutgrownException;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.LogText;
@@ -87,8 +88,8 @@ final class RowDecoder {
   /** The source keeps the change until a relay has room for it. */
   private static void requireRoom(TableName table, int changeBytes) {
     if (changeBytes > MAX_CHANGE_BYTES) {
-      throw new SourceException(
-          "a change of %s has over %d MiB of text, a sixth of this node's heap; restart the nodes with a heap of 512 MB, which takes any change"
+      throw new OutgrownException(
+          "a change of %s has over %d MiB of text, a sixth of this node's heap; start a node with a heap of 512 MB, which takes any change"
               .formatted(table, MAX_CHANGE_BYTES >> 20));
     }
   }
