@@ -134,13 +134,22 @@ class GivingWayIT {
   }
 
   @Test
-  void aScanGoesOnWhileOnlyMaintenanceWaitsForIt() {
+  void everyPartOfAScanGivesWayToAnIndexBuildBeforeItsTimeIsUp() {
+    Snapshot first = connect("node").snapshot(shape);
+    Snapshot second = connect("node").join(shape, first.share()).orElseThrow();
+
+    database.execute("SET lock_timeout = '10s'", BUILD);
+
+    assertThatThrownBy(second::extent).isInstanceOf(SourceException.class);
+  }
+
+  @Test
+  void aScanGoesOnWhileNobodyWaitsForIt() {
     Snapshot scan = connect("node").snapshot(shape);
+    Client writer =
+        database.client().execute("BEGIN", "UPDATE third SET id = 2", "UPDATE other SET id = 2");
     CompletableFuture<Client> build = queue(1, BUILD);
-    database.execute(IMPATIENT, "INSERT INTO other VALUES (2)");
-    CompletableFuture<Client> migration = queue(2, "ALTER TABLE other ADD c int");
-    database.client().execute("BEGIN", "UPDATE third SET id = 2");
-    var _ = queue(3, "UPDATE third SET id = 3");
+    var _ = queue(2, "UPDATE third SET id = 3");
     database.execute("SELECT pg_sleep(1)");
 
     assertThat(LogRecorder.count(images -> scan.read(List.of(), Range.ALL, images)).values())
@@ -148,7 +157,8 @@ class GivingWayIT {
 
     assertThat(build).isNotDone();
     scan.close();
-    migration.join();
+    writer.execute("COMMIT");
+    build.join();
   }
 
   @Test

@@ -77,10 +77,11 @@ BEGIN
       -- pg_blocking_pids stops the lock manager for a moment, so it is asked only about a waiter
       -- who wants the same object.
       --
-      -- Index builds, vacuums and migrations may wait, as long as nobody else is behind them. But
-      -- one that wants the reader's own table for itself has already shut that table to all.
+      -- Vacuums and migrations may wait, as long as nobody else is behind them. But one that wants
+      -- the reader's own table for itself has already shut that table to all. An index build waits
+      -- for every snapshot, and may have a lock_timeout, so it is made to wait only for short reads.
       WITH RECURSIVE locks AS MATERIALIZED (
-        SELECT pid, granted, locktype, mode, (locktype, database, relation, page, tuple, virtualxid,
+        SELECT pid, granted, locktype, mode, waitstart, (locktype, database, relation, page, tuple, virtualxid,
           transactionid, classid, objid, objsubid)::text AS object
         FROM pg_lock_status()),
       chain (reader, pid, harmed) AS (
@@ -92,7 +93,9 @@ BEGIN
           AND vacuum.mode = 'ShareUpdateExclusiveLock'
         UNION
         SELECT reader, waiter.pid, CASE
-            WHEN waiter.pid = ANY (readers) OR waiter.locktype = 'virtualxid' THEN false
+            WHEN waiter.pid = ANY (readers) THEN false
+            WHEN waiter.locktype = 'virtualxid' THEN chain.pid = reader
+              AND (waiter.waitstart BETWEEN clock_timestamp() - interval '500ms' AND clock_timestamp()) IS FALSE
             WHEN waiter.locktype <> 'relation' THEN true
             WHEN waiter.mode = 'AccessExclusiveLock' THEN chain.pid = reader
             ELSE waiter.mode NOT IN ('ShareUpdateExclusiveLock', 'ShareLock') END
