@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /**
  * A read of one table that sees exactly the commits in its token and blocks no writer. {@code
  * columns} are the table's chunk columns. Images are encoded as the log encodes them, and are valid
- * only during the call that receives them.
+ * only during the call that receives them. A receiver that counts bytes must be a {@link RowSink}.
  */
 public interface Snapshot extends AutoCloseable {
   /** What {@link #share} gives if no other session can join. */

@@ -1,11 +1,13 @@
 package dev.tidemark.verify;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.source.RowSink;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import java.util.ArrayList;
@@ -67,14 +69,26 @@ final class TableAudit implements AutoCloseable {
       snapshot.read(
           List.of(),
           Range.ALL,
-          image -> {
-            sourceRows++;
-            if (compacted == null) {
-              sum.add(image, -1);
-            } else {
-              compacted.expect(image);
+          new RowSink() {
+            private long aheadBytes;
+
+            @Override
+            public void readAhead(int bytes) {
+              aheadBytes += bytes;
+              pace.accept(bytes);
             }
-            pace.accept(image.length());
+
+            @Override
+            public void accept(Slice image) {
+              sourceRows++;
+              if (compacted == null) {
+                sum.add(image, -1);
+              } else {
+                compacted.expect(image);
+              }
+              pace.accept(Math.max(0, image.length() - aheadBytes));
+              aheadBytes = 0;
+            }
           });
       token = snapshot.token();
     }

@@ -7,6 +7,7 @@ import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.source.RowSink;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -139,7 +140,7 @@ final class BatchJob implements Job {
           .session()
           .readWhole(
               unread.stream().map(table -> table.context.capture().shape()).toList(),
-              this::accept,
+              new Rows(),
               this::finish);
     } catch (TooLargeException | CancellationException e) {
       // The table that was being read is the first unread one. The others are still wanted.
@@ -155,12 +156,31 @@ final class BatchJob implements Job {
     return TaskRunner.Step.BUSY;
   }
 
-  private void accept(Slice image) {
-    SmallRead table = unread.getFirst();
-    table.accept(image);
-    long chunkBytes = context.limits().chunkBytes();
-    if (table.readBytes() > chunkBytes || heldBytes.get() + table.readBytes() > 3 * chunkBytes) {
-      throw new TooLargeException();
+  /** Those of the first unread table. */
+  private final class Rows implements RowSink {
+    @Override
+    public void accept(Slice image) {
+      unread.getFirst().accept(image);
+      requireRoom();
+    }
+
+    @Override
+    public void readAhead(int bytes) {
+      unread.getFirst().readAhead(bytes);
+      requireRoom();
+    }
+
+    @Override
+    public void stored(int bytes) {
+      beat();
+    }
+
+    private void requireRoom() {
+      long readBytes = unread.getFirst().readBytes();
+      long chunkBytes = context.limits().chunkBytes();
+      if (readBytes > chunkBytes || heldBytes.get() + readBytes > 3 * chunkBytes) {
+        throw new TooLargeException();
+      }
     }
   }
 

@@ -19,13 +19,18 @@ final class OutputSubtractor {
   /** A commit shows in the progress topic a moment before it shows in every other. */
   private static final long PATIENCE_MILLIS = 1_000;
 
+  /** It beats for each 1,024 records, or sooner if they are large. */
+  private static final int BEAT_BYTES = 1 << 20;
+
+  private static final int RECORD_BYTES = 1 << 10;
+
   private final JobContext context;
   private final RowMultiset multiset;
   private final Deque<Repair.Records> left;
   private final Repair.@Nullable Abandoned abandoned;
   private final boolean byKey;
   private Digest digest = Digest.EMPTY;
-  private long records;
+  private long bytesSinceBeat;
   private OptionalLong retryMillis = OptionalLong.empty();
   private boolean missing;
 
@@ -105,14 +110,16 @@ final class OutputSubtractor {
           lane,
           record -> {
             rows.accept(record);
-            beat();
+            beat(record.value());
           });
       missing |= !rows.finish(() -> emitted.hasExpired(lane));
     }
   }
 
-  private void beat() {
-    if (++records % 1024 == 0) {
+  private void beat(@Nullable Slice done) {
+    bytesSinceBeat += Math.max(RECORD_BYTES, done == null ? 0 : done.length());
+    if (bytesSinceBeat >= BEAT_BYTES) {
+      bytesSinceBeat = 0;
       context.localTask().checkCancelled();
       context.localTask().beat();
     }
@@ -124,7 +131,7 @@ final class OutputSubtractor {
         multiset.add(image, -count);
       }
       digest = digest.plus(image, count);
-      beat();
+      beat(image);
     }
   }
 }

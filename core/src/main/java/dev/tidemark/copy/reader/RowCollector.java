@@ -3,12 +3,12 @@ package dev.tidemark.copy.reader;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.RowMultiset;
-import java.util.function.Consumer;
+import dev.tidemark.source.RowSink;
 
 /**
  * Adds a source's rows to a multiset, while it keeps to the rate cap and watches for cancelling.
  */
-final class RowCollector implements Consumer<Slice>, AutoCloseable {
+final class RowCollector implements RowSink, AutoCloseable {
   private static final int BATCH_BYTES = 64 << 10;
 
   private final JobContext context;
@@ -16,6 +16,7 @@ final class RowCollector implements Consumer<Slice>, AutoCloseable {
   private long rows;
   private long bytes;
   private long bytesSinceBeat;
+  private long aheadBytes;
 
   RowCollector(JobContext context, RowMultiset multiset) {
     this.context = context;
@@ -26,12 +27,21 @@ final class RowCollector implements Consumer<Slice>, AutoCloseable {
   public void accept(Slice image) {
     multiset.add(image, 1);
     rows++;
-    bytes += image.length() + 1;
-    if (bytes >= BATCH_BYTES) {
-      LargeRowLock.release();
-      context.localTask().checkCancelled();
-      account();
-    }
+    long uncounted = Math.max(0, image.length() + 1 - aheadBytes);
+    aheadBytes = 0;
+    count(uncounted);
+  }
+
+  @Override
+  public void readAhead(int more) {
+    aheadBytes += more;
+    count(more);
+  }
+
+  @Override
+  public void stored(int more) {
+    context.localTask().checkCancelled();
+    beatIfDue(more);
   }
 
   @Override
@@ -39,16 +49,28 @@ final class RowCollector implements Consumer<Slice>, AutoCloseable {
     account();
   }
 
-  private void account() {
-    LocalTask localTask = context.localTask();
-    localTask.count(rows, bytes);
-    context.taskQueue().count(rows, bytes);
-    // One beat for each chunk's worth, so that a reader that only trickles is raced too.
-    bytesSinceBeat += bytes;
+  private void count(long more) {
+    bytes += more;
+    if (bytes >= BATCH_BYTES) {
+      LargeRowLock.release();
+      context.localTask().checkCancelled();
+      account();
+    }
+  }
+
+  /** One beat for each chunk's worth, so that a reader that only trickles is raced too. */
+  private void beatIfDue(long more) {
+    bytesSinceBeat += more;
     if (bytesSinceBeat >= context.limits().chunkBytes()) {
       bytesSinceBeat = 0;
-      localTask.beat();
+      context.localTask().beat();
     }
+  }
+
+  private void account() {
+    context.localTask().count(rows, bytes);
+    context.taskQueue().count(rows, bytes);
+    beatIfDue(bytes);
     context.pace().accept(bytes);
     rows = 0;
     bytes = 0;

@@ -94,6 +94,11 @@ final class SmallRead {
     rowCollector().accept(image);
   }
 
+  void readAhead(int more) {
+    readBytes += more;
+    rowCollector().readAhead(more);
+  }
+
   void finish(Token seen) {
     rowCollector().close();
     try (RowMultiset rows = requireNonNull(multiset)) {

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.RowSink;
+import dev.tidemark.source.Snapshot;
 import dev.tidemark.testing.PostgresServer;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +52,34 @@ class LargeWritesIT {
     database.execute("INSERT INTO t VALUES (repeat('x', 17000000)::bytea)");
 
     assertThat(database.events().getFirst()).isInstanceOf(LogRecorder.Changed.class);
+  }
+
+  @Test
+  void aReadTellsOfTheBytesThatBecomeBlobs() {
+    database.execute("CREATE TABLE t AS SELECT repeat('x', 34000000) AS note");
+    Shape shape = database.capture("t");
+    long[] bytes = {0, 0};
+    try (Snapshot snapshot = database.session().snapshot(shape)) {
+      snapshot.read(
+          List.of(),
+          Range.ALL,
+          new RowSink() {
+            @Override
+            public void accept(Slice image) {}
+
+            @Override
+            public void readAhead(int more) {
+              bytes[0] += more;
+            }
+
+            @Override
+            public void stored(int more) {
+              bytes[1] += more;
+            }
+          });
+    }
+
+    assertThat(bytes).containsExactly(34_000_001, 34_000_000);
   }
 
   /** Text that cannot be converted stands for a row over 1 GB, which ends the same way. */

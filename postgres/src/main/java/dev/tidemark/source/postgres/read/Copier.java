@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.blob.LargeRow;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.RowSink;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
@@ -120,8 +121,10 @@ public final class Copier {
 
   private Slice largeImage(Answer answer) {
     try (LargeRow row = new LargeRow(options.spillDirectory(), Slice.utf8(""))) {
-      LongLine.read(wire, row);
-      return row.image(answer.table(), options.blobs());
+      RowSink sink = RowSink.of(answer.images());
+      LongLine.read(wire, row, sink::readAhead);
+      return row.image(
+          answer.table(), options.blobs().andThen(piece -> sink.stored(piece.bytes().length())));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.blob.LargeRow;
 import dev.tidemark.source.postgres.connection.Wire;
+import java.util.function.IntConsumer;
 
 /** As {@link CopyText}, for a line that is not held in memory. */
 final class LongLine {
@@ -13,7 +14,7 @@ final class LongLine {
   private LongLine() {}
 
   /** Reads the rest of the message into the row. */
-  static void read(Wire wire, LargeRow row) {
+  static void read(Wire wire, LargeRow row, IntConsumer bytesRead) {
     ByteWriter text = new ByteWriter(Wire.BUFFER_BYTES);
     boolean escaped = false;
     boolean isNull = false;
@@ -42,6 +43,7 @@ final class LongLine {
         row.append(text.slice());
       }
       text.setLength(0);
+      bytesRead.accept(part.length());
     }
   }
 }
