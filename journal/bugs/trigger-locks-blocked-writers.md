@@ -11,10 +11,10 @@
 
 PostgreSQL looks for a deadlock once in each wait, and fails the session that looks. So the commit stops waiting just before any session's look is due (locks.sql).
 
-**Tried.** Nothing else was built. Taking the table in only at the commit would lose the events of the migration's own later writes. Keeping the identity when a writer outlasts the commit is unsafe by reading: that writer goes on logging keys alone, and they would be decoded as whole rows.
+**Tried.** At first the commit locked a schema's tables in a fixed order, and never got them from four writers that went the other way. It now begins with the table at which it last failed. Taking the table in only at the commit would lose the events of the migration's own later writes. Keeping the identity when a writer outlasts the commit is unsafe by reading: that writer goes on logging keys alone, and they would be decoded as whole rows.
 
 **Cost.** Writers of such a table can wait half a second at the commit. A transaction that grants an older, empty table and then fills it has all its events, but now a gap too: nothing shows whether another session has inserted and deleted a row meanwhile.
 
-**Still open.** With an administrator who is no superuser, or an identity other than `DEFAULT`, a schema's or a parent's rename still locks the table until the commit.
+**Still open.** Writers that lock two such tables in both orders outlasted the commit in about half of the runs. None of them failed, and a node took the tables in, with a gap. With an administrator who is no superuser, or an identity other than `DEFAULT`, a schema's or a parent's rename still locks the table until the commit.
 
 **Test.** `UnlockedArrivalsIT`: `anUncommittedGrantHoldsNoWriterUp`, `anUncommittedSwapHoldsNoWriterUpAndLogsItsOwnWholeRows` and `aWriterThatWaitsForTheMigrationIsInNoDeadlockWithIt`.

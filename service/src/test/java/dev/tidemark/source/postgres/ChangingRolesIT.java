@@ -3,7 +3,11 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Changed;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +40,28 @@ class ChangingRolesIT {
         .filteredOn(Changed.class::isInstance)
         .map(event -> ((Changed) event).after())
         .containsExactly(Image.of(List.of("1")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewRightOrRoleCostsADroppedTableNoChange(boolean newRole) {
+    database.execute(
+        "CREATE TABLE t (id int)", "GRANT pg_signal_backend TO " + administrator.role());
+    administrator.setUp();
+    Session session = database.closeLater(administrator.source().connect("test"));
+    LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
+    session.capture(List.of(new TableName("public", "t")));
+    database.route(session);
+    log.events(session);
+    database.disconnect();
+
+    database.execute("GRANT pg_monitor TO " + administrator.role());
+    database.execute("INSERT INTO t VALUES (1)", "DROP TABLE t");
+
+    Source next = newRole ? database.source() : administrator.source();
+    log = database.closeLater(new LogRecorder(next.tail("relay")));
+    assertThat(log.events(database.closeLater(next.connect("test"))))
+        .anyMatch(Changed.class::isInstance);
   }
 
   @Test

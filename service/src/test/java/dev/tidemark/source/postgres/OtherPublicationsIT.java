@@ -199,12 +199,22 @@ class OtherPublicationsIT {
   }
 
   @Test
-  @KnownIssue("a table that gives way to a new publication is locked until that commits")
   void writersGoOnWhileAClashIsUncommitted() throws SQLException {
+    assertThatWritersGoOnBeside("id, mail");
+  }
+
+  @Test
+  @KnownIssue("a table that gives way by another index than its key is locked until the commit")
+  void soTheyDoIfItsColumnsLackThePrimaryKey() throws SQLException {
+    database.execute("ALTER TABLE people ALTER mail SET NOT NULL, ADD UNIQUE (mail)");
+    assertThatWritersGoOnBeside("mail");
+  }
+
+  private void assertThatWritersGoOnBeside(String columns) throws SQLException {
     administrator.setUp();
     capture("people");
     try (Statement clashing = database.client().connection().createStatement()) {
-      clashing.execute("BEGIN; CREATE PUBLICATION theirs FOR TABLE people (id, mail)");
+      clashing.execute("BEGIN; CREATE PUBLICATION theirs FOR TABLE people (" + columns + ")");
     }
 
     assertThatCode(() -> database.execute("SET lock_timeout = '1s'", "UPDATE people SET age = 1"))
@@ -282,10 +292,11 @@ class OtherPublicationsIT {
 
   @Test
   void aClashThatCannotGetItsLockFailsRatherThanTheWrites() {
+    database.execute("ALTER TABLE people ALTER mail SET NOT NULL, ADD UNIQUE (mail)");
     administrator.setUp();
     TestDatabase.Client reader = database.client().execute("BEGIN", "TABLE people");
 
-    assertThatThrownBy(() -> administrator.run("CREATE PUBLICATION theirs FOR TABLE people (id)"))
+    assertThatThrownBy(() -> administrator.run("CREATE PUBLICATION theirs FOR TABLE people (mail)"))
         .hasMessageContainingAll("public.people", "the table is in use");
 
     write();

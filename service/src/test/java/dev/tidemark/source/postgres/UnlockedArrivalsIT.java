@@ -2,7 +2,9 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.Description;
@@ -136,6 +138,15 @@ class UnlockedArrivalsIT {
   }
 
   @Test
+  void aPartitionThatIsSwappedInGetsItsGrantWhoeverGaveItTheFullIdentity() {
+    run("CREATE SCHEMA hidden CREATE TABLE t (n int) PARTITION BY LIST (n)");
+    run("CREATE TABLE p PARTITION OF hidden.t DEFAULT", "ALTER TABLE p REPLICA IDENTITY FULL");
+    run("GRANT SELECT ON hidden.t TO @", "ALTER TABLE hidden.t SET SCHEMA public");
+
+    assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
   void aReaderMayOutlastTheSwap() {
     makeAHiddenTable();
     other.execute("BEGIN", "TABLE hidden.t");
@@ -212,6 +223,55 @@ class UnlockedArrivalsIT {
         "INSERT INTO t VALUES (1)");
 
     assertThat(log.events(session)).singleElement().isInstanceOf(LogRecorder.Changed.class);
+  }
+
+  @Test
+  @KnownIssue("a table whose identity only ALTER TABLE can change is locked until the swap commits")
+  void anUncommittedSwapHoldsNoWriterUpWhateverTheIdentity() {
+    makeAHiddenTable();
+    run("ALTER TABLE hidden.t REPLICA IDENTITY USING INDEX t_pkey");
+
+    run("BEGIN", "ALTER SCHEMA hidden RENAME TO shown");
+
+    assertThatNoException().isThrownBy(() -> other.execute("DELETE FROM hidden.t"));
+  }
+
+  @Test
+  @KnownIssue("a writer that outlasts a swap leaves its table unlogged until a node has seen it")
+  void aWriterMayOutlastTheSwap() {
+    makeAHiddenTable();
+    other.execute("BEGIN", "DELETE FROM hidden.t");
+
+    run("ALTER SCHEMA hidden RENAME TO shown");
+    other.execute("COMMIT");
+
+    assertThatAnInsertIsLogged("shown.t");
+  }
+
+  @Test
+  @KnownIssue("a new table is not logged while other transactions hold every publication")
+  void anyNumberOfOpenTransactionsMayMakeTables() {
+    assumeTrue(SERVER.majorVersion() >= 15);
+    for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
+      database
+          .client()
+          .execute("BEGIN", "CREATE TABLE u%d (); GRANT SELECT ON u%1$d TO %s".formatted(n, role));
+    }
+
+    run("BEGIN", "CREATE TABLE t (n int)", "GRANT SELECT ON t TO @", "COMMIT");
+
+    assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
+  @KnownIssue("a prepared transaction misses a later change of its new table's schema")
+  void aSchemaMayBeSwappedInBesideAPreparedTransaction() {
+    makeAHiddenTable();
+    run("BEGIN", "CREATE TABLE hidden.u (n int)", "GRANT SELECT ON hidden.u TO @");
+
+    run("PREPARE TRANSACTION 'u'", "ALTER SCHEMA hidden RENAME TO shown", "COMMIT PREPARED 'u'");
+
+    assertThatAnInsertIsLogged("shown.u");
   }
 
   private void makeAHiddenTable() {

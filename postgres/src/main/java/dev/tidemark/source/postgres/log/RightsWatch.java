@@ -94,7 +94,9 @@ final class RightsWatch implements AutoCloseable {
             unknown::add);
     // Ownership also ends with a role's last table, which takes no right from it.
     List<Long> gone =
-        seen == 0 || seen >> Integer.SIZE == now.hash >> Integer.SIZE
+        seen == 0
+                || seen >> Integer.SIZE == now.hash >> Integer.SIZE
+                || database.test(names.sql("SELECT @name@.has_kept_rights(?)"), seen)
             ? List.of()
             : database.query(
                 "SELECT id FROM unnest(?::bigint[]) id WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id::oid)",

@@ -43,6 +43,20 @@ BEGIN
   END IF;
 END $$;
 
+-- The roles whose rights this one has, through the memberships of at least this age; all if it is null.
+CREATE OR REPLACE FUNCTION @name@.roles_of(holder oid, least_age int) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET jit = off SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+  RETURN ARRAY(
+    WITH RECURSIVE own (id) AS (
+      SELECT holder
+      UNION
+      SELECT roleid FROM own JOIN pg_auth_members m ON member = id
+      WHERE pg_has_role(holder, roleid, 'USAGE') AND age(m.xmin) < least_age IS NOT TRUE)
+    SELECT id FROM own ORDER BY id);
+END $$;
+
 -- What the caller's rights depend on, and no event trigger sees. The high half of the hash is of its
 -- attributes and memberships, and the low half of which of its roles own anything, for REASSIGN OWNED.
 -- The hash is read after the position, so it vouches for every commit below that.
@@ -51,17 +65,26 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = for
 SET jit = off SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
   pos := pg_current_wal_insert_lsn() - '0/0';
-  WITH RECURSIVE own (id) AS (
-    SELECT oid FROM pg_roles WHERE rolname = current_user
-    UNION
-    SELECT roleid FROM own JOIN pg_auth_members ON member = id WHERE pg_has_role(roleid, 'USAGE'))
   SELECT (hashtext(concat(array_agg(id ORDER BY id), pg_has_role('pg_database_owner', 'USAGE'),
-      (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)))::bigint << 32)
+      bool_or(rolsuper)))::bigint << 32)
     | (hashtext(concat(array_agg(id ORDER BY id) FILTER (WHERE EXISTS (
       SELECT FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND refobjid = id AND deptype = 'o'
         AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) OFFSET 0))))::bigint
        & 4294967295)
-  INTO hash FROM own;
+  INTO hash FROM pg_roles, unnest(@name@.roles_of(oid, NULL)) id WHERE rolname = current_user;
+END $$;
+
+-- Whether the role that had this hash, the caller or a former one of Tidemark's, has at most gained rights since.
+CREATE OR REPLACE FUNCTION @name@.has_kept_rights(seen bigint) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_roles r,
+      LATERAL (SELECT age(xmin) FROM pg_auth_members WHERE member = ANY ((SELECT @name@.roles_of(r.oid, NULL))::oid[])
+               UNION SELECT 2147483647) ages (least_age),
+      unnest(ARRAY[false, pg_has_role(r.oid, 'pg_database_owner', 'USAGE')]) owner, unnest(ARRAY[false, rolsuper]) super
+    WHERE r.oid IN (SELECT grantee FROM pg_proc p, aclexplode(proacl) WHERE p.oid = '@name@.rights'::regproc)
+      AND hashtext(concat(@name@.roles_of(r.oid, least_age), owner, super)) = seen >> 32);
 END $$;
 
 -- The hash under which a relay last compared the gates with the grants; zero at first.

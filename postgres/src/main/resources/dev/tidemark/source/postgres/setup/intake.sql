@@ -43,7 +43,7 @@ CREATE OR REPLACE FUNCTION @name@.unused(relation oid) RETURNS boolean LANGUAGE 
 
 -- What the set-up script would run for it. Null if nothing is to be done.
 -- Only a partition is given a grant, as the operator has decided that for its table.
--- One that is freed or late, and has the full identity, has been taken in before, so its grant was revoked.
+-- One that is freed or late, and has the full identity, may have had its grant revoked, unless it was "held".
 CREATE OR REPLACE FUNCTION @name@.preparation(relation regclass, reason text, locked boolean) RETURNS text
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
@@ -69,7 +69,10 @@ CREATE OR REPLACE FUNCTION @name@.take_in(relation regclass, reason text, locked
 LANGUAGE plpgsql AS $$
 DECLARE
   id CONSTANT text := relation::oid;
-  preparation CONSTANT text := format('@name@.preparation(%s, %L, %L)', id, reason, locked);
+  held CONSTANT boolean :=
+    CASE WHEN reason <> 'new' AND pg_partition_root(relation) IS NOT NULL THEN @name@.claim_grant(relation) END;
+  preparation CONSTANT text :=
+    format('@name@.preparation(%s, %L, %L)', id, CASE WHEN held THEN 'held' ELSE reason END, locked);
   steps text;
 BEGIN
   -- These two keep their names, so a node knows of them already, and takes over where this gives up.
@@ -120,6 +123,7 @@ CREATE OR REPLACE FUNCTION @name@.adopt(relation regclass, reason text, locked b
 LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
 BEGIN
   IF NOT @name@.latest('@name@.wanted(%s)', relation::oid::text)::boolean THEN
+    PERFORM @name@.hold_grant(relation) WHERE reason IN ('new', 'renamed', 'attached');
     RETURN NULL;
   ELSIF reason = 'new' AND @name@.in_bulk() THEN
     -- To give up here fails the migration, so it must outlast a slow extension of a catalog's file.

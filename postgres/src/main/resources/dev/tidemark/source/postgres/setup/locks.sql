@@ -10,31 +10,34 @@ BEGIN
     SELECT min(waitstart) FROM pg_locks WHERE waitstart + timeout > clock_timestamp() - interval '20ms'));
 END $$;
 
--- Tries a step until it goes through, and says whether it did. All the steps for one statement of the
--- client share half a second. A user who forges the note of that can only shorten or renew it.
-CREATE OR REPLACE FUNCTION @name@.insist(step text) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+-- Tries these steps until all go through, and says whether they did. The one that failed comes first
+-- next time, which leads to the order in which writers take their locks. All calls for one statement of
+-- the client share half a second. A user who forges the note of that can only shorten or renew it.
+CREATE OR REPLACE FUNCTION @name@.insist(steps text[]) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 DECLARE
   statement CONSTANT oid := hashtext(extract(epoch FROM statement_timestamp())::text) & 2147483647;
   noted CONSTANT oid[] := @name@.take_notes('patience');
   deadline CONSTANT timestamptz := clock_timestamp()
     + interval '1ms' * least(500, CASE noted[1] WHEN statement THEN noted[2]::bigint END);
   usual CONSTANT text := (SELECT current_setting('deadlock_timeout') FROM pg_roles WHERE rolname = current_user AND rolsuper);
-  wait_ms int;
+  until timestamptz;
+  step text;
   done boolean := false;
 BEGIN
   -- An autovacuum gives way at that look, which only a superuser may bring forward.
   PERFORM set_config('deadlock_timeout', '50ms', true) WHERE usual IS NOT NULL;
   WHILE NOT done AND clock_timestamp() < deadline LOOP
-    wait_ms := 1000 * extract(epoch FROM
-      least(deadline, @name@.next_deadlock_check() - interval '50ms') - clock_timestamp());
-    IF wait_ms > 0 THEN
+    until := least(deadline, @name@.next_deadlock_check() - interval '50ms');
+    IF until > clock_timestamp() THEN
       BEGIN
-        PERFORM set_config('lock_timeout', wait_ms::text, true);
-        EXECUTE step;
+        FOREACH step IN ARRAY steps LOOP
+          PERFORM set_config('lock_timeout', greatest(1, 1000 * extract(epoch FROM until - clock_timestamp()))::int::text, true);
+          EXECUTE step;
+        END LOOP;
         done := true;
       -- The last is "tuple concurrently updated", which ends a wait for a row of the catalog.
       EXCEPTION WHEN lock_not_available OR deadlock_detected OR internal_error THEN
-        NULL;
+        steps := step || array_remove(steps, step);
       END;
     END IF;
     PERFORM pg_sleep(0.005) WHERE NOT done;
@@ -50,12 +53,12 @@ CREATE OR REPLACE FUNCTION @name@.lock_all(relations oid[], mode text, patient b
 LANGUAGE plpgsql AS $$
 DECLARE
   names CONSTANT text[] := relations::regclass[]::text[];
-  step CONSTANT text := format('LOCK TABLE ONLY %s IN %s MODE', array_to_string(names, ', ONLY '), mode);
+  step CONSTANT text := 'LOCK TABLE ONLY %s IN ' || mode || ' MODE';
 BEGIN
   BEGIN
-    EXECUTE step || ' NOWAIT';
+    EXECUTE format(step || ' NOWAIT', array_to_string(names, ', ONLY '));
   EXCEPTION WHEN lock_not_available THEN
-    IF NOT (patient AND @name@.insist(step)) THEN
+    IF NOT (patient AND @name@.insist(ARRAY(SELECT format(step, unnest(names))))) THEN
       RAISE;
     END IF;
   END;

@@ -77,7 +77,7 @@ DECLARE
 BEGIN
   PERFORM @name@.run(step);
 EXCEPTION WHEN lock_not_available OR internal_error THEN
-  PERFORM @name@.note('unopened', '{1}') WHERE NOT @name@.insist(format('SELECT @name@.run(%L)', step));
+  PERFORM @name@.note('unopened', '{1}') WHERE NOT @name@.insist(ARRAY[format('SELECT @name@.run(%L)', step)]);
 END $$;
 
 -- Those for Tidemark's role, or null if there is no grant to copy. During a change of role,
@@ -97,6 +97,33 @@ BEGIN
       WHERE oid = '@name@.tidemark_state'::regclass AND grantee NOT IN (relowner, reader, 0)
       INTERSECT
       SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = '@name@.note_capture_role'::regproc) others);
+END $$;
+
+-- The partitions that would have been given that grant, but for an excluded table above them. Nothing
+-- else tells one of them from a partition whose grant was revoked. After a crash, they need the script.
+CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_held (id oid PRIMARY KEY) WITH (vacuum_truncate = false);
+
+CREATE OR REPLACE FUNCTION @name@.hold_grant(relation oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass('@name@.tidemark_scratch_held') IS NOT NULL AND pg_partition_root(relation) <> relation
+     AND @name@.latest('@name@.held_back(%1$s) AND NOT @name@.may_read(@name@.capture_role(), %1$s)',
+                       relation::text)::boolean THEN
+    BEGIN
+      INSERT INTO @name@.tidemark_scratch_held VALUES (relation);
+    EXCEPTION WHEN unique_violation OR serialization_failure OR lock_not_available THEN
+      NULL;
+    END;
+  END IF;
+END $$;
+
+-- Whether it was held. It no longer is.
+CREATE OR REPLACE FUNCTION @name@.claim_grant(relation oid) RETURNS boolean
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  IF to_regclass('@name@.tidemark_scratch_held') IS NOT NULL THEN
+    DELETE FROM @name@.tidemark_scratch_held WHERE id = relation;
+  END IF;
+  RETURN FOUND;
 END $$;
 
 -- The published leaves below these tables that have an excluded table above them.

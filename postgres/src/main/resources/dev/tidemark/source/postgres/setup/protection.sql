@@ -89,7 +89,9 @@ BEGIN
         HINT = format('First run ALTER TABLE %s REPLICA IDENTITY %s. Tidemark then does not capture it.',
           relation, identity);
     END IF;
-    PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity));
+    PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity))
+    -- A writer that has yet to notice logs more than it must, so none need be shut out.
+    WHERE CASE identity WHEN 'DEFAULT' THEN NOT @name@.swap_identity(relation, 'f', 'd') ELSE true END;
     -- The event triggers do this too, but may be off.
     PERFORM @name@.unpublish(relation);
     RAISE WARNING USING MESSAGE = format(CASE

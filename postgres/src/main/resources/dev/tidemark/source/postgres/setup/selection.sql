@@ -5,6 +5,9 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   selection CONSTANT text := json_build_object('include', include, 'exclude', exclude);
 BEGIN
+  IF to_regclass('@name@.tidemark_scratch_held') IS NOT NULL THEN
+    DELETE FROM @name@.tidemark_scratch_held WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id);
+  END IF;
   IF obj_description('@name@.listed'::regproc, 'pg_proc') = selection THEN
     -- Only now, as others see a sequence before they see the comment that was written with it.
     IF @name@.selection_is_aside() THEN

@@ -1,0 +1,13 @@
+# A table that gave way to a new publication was locked until the commit
+
+**Found by** an earlier round's tests, as a known issue.
+
+**Seen.** Writers waited behind an open `CREATE PUBLICATION` with a column list, and a mere reader made that command fail.
+
+**Cause.** The trigger took the full identity back by `ALTER TABLE`.
+
+**Fix.** If the primary key will do, a superuser's trigger writes the field itself, as [for a new table](trigger-locks-blocked-writers.md). A writer that has yet to notice only logs more than it must.
+
+**Still open.** The identity must be another index, or the administrator is no superuser.
+
+**Test.** `OtherPublicationsIT.writersGoOnWhileAClashIsUncommitted`. `soTheyDoIfItsColumnsLackThePrimaryKey` is expected to fail.
