@@ -14,6 +14,7 @@ import dev.tidemark.source.Source;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,6 +145,21 @@ class UnlockedArrivalsIT {
     run("GRANT SELECT ON hidden.t TO @", "ALTER TABLE hidden.t SET SCHEMA public");
 
     assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
+  void aSwapThatMeetsALockLetsNoRenamedSecretOut() {
+    database.exclude("shown.t", Set.of("note"));
+    makeAHiddenTable();
+    run("ALTER TABLE hidden.t RENAME note TO former", "ALTER TABLE hidden.t ADD note text");
+    other.execute("BEGIN", "ANALYZE hidden.t");
+    run("BEGIN", "ALTER SCHEMA hidden RENAME TO shown");
+    other.execute("COMMIT");
+
+    run("COMMIT", "DELETE FROM shown.t");
+
+    assertThat(log.events(session)).noneMatch(LogRecorder.Changed.class::isInstance);
+    assertThat(log.arrivals().getLast().refusal()).contains("allow");
   }
 
   @Test

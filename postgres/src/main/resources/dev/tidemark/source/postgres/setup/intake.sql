@@ -139,6 +139,8 @@ BEGIN
       RAISE WARNING 'Tidemark could not capture % (%); run tidemark check', relation, SQLERRM;
     END IF;
   END;
+  -- Its cause will not say that it may have had rows while it was not selected.
+  PERFORM @name@.emit_ids('F', ARRAY[relation]) WHERE reason = 'renamed';
   RETURN CASE WHEN reason NOT IN ('granted', 'late') THEN 'ATTACHED' END;
 END $$;
 
