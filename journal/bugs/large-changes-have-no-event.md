@@ -1,15 +1,23 @@
-# The largest changes have no event (open)
+# A change that PostgreSQL cannot send took all later commits with it
 
-**Found by** a review of the manual against the guarantees. Each case was then reproduced.
+**Found by** a review of the manual against the guarantees, and shown by an independent tester (a model). That review also found two limits on a row's size, which [have gone](../any-row.md).
 
-| case | what happens | why it stays |
-|---|---|---|
-| A change over a tenth of the relay's heap | A gap and a repair for its table | The change is held several times over, in the relay and again in the merger. Without the limit it would end each node in turn. A heap of 1 GB takes any change of two rows within the row limit. |
-| A row over 32 MiB of text | Its table fails. | An image is one array, and one record in the journal, in staging and in the output. |
-| A change that PostgreSQL cannot send | A gap and a repair for every table | The server gives up the whole transaction at that row, and does not name the table. Any table may have a change after it. Publications are read as they were then, so the table cannot be left out afterwards. |
+**Seen.** A value with over 1 GB of text was written while the node was stopped. None of 200 later inserts into another table had an event.
 
-**Left to try.** The first two need rows in pieces, in three formats, and a row must still fit one record of output. That was not attempted. In the third, the gap could
-end just after that transaction, where now it reaches to the present. That would save events when the relay is far behind. But a backlog with thousands of such
-transactions would cost as many gaps, and every table would still be repaired, so it was not built.
+**Cause.** The server ends its stream at that row. The relay replaced its slot, which passed over the whole backlog.
 
-**Test.** `LargeRowsIT` and `LargeWritesIT`, expected to fail.
+**Fix.** The tail reads that one transaction again by the last spare publication, which has no tables, and so gets its DDL and marks. Then it goes on after it.
+An `Unsent` mark stands wherever rows may have been. At it a lane announces a gap and awaits a repair, but follows its table still, so later changes are early events.
+
+| option | why not |
+|---|---|
+| Advance the slot past the transaction, as a plain gap | It may hold DDL, so lanes would follow nothing until their start marks, which come after the backlog. |
+| Start the stream again on the same connection | As far as I know `pgoutput`, its cache of publications can outlive an error. Not tried. |
+| Deliver the transaction's other rows | Publications are read as they were then, so the one table cannot be left out afterwards. |
+
+**Cost.** Two new WAL senders for each such transaction, each of which decodes from the slot's restart point. Every table is still repaired.
+If the error comes before the transaction's first message, rows are left out up to the next transaction with a message, such as a heartbeat.
+The slot is still replaced for other lasting errors, as a later tail might get past those and deliver other entries.
+
+**Test.** `LargeWritesIT.aChangeThatCannotBeSentCostsOtherTablesNoEvent`, which had asked for a row of the same transaction, and now asks for earlier and later commits and the DDL.
+`MergerTest.rowsThatTheSourceCouldNotSendCostARepairAndNoLaterEvent`.

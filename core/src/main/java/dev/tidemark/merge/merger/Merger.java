@@ -344,6 +344,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private void mark(Mark mark) {
     switch (mark) {
       case Mark.Heartbeat heartbeat -> heartbeat(heartbeat);
+      case Mark.Unsent(long above) ->
+          lanes.all().forEach(lane -> apply(lane, _ -> SourceChanges.unsent(lane, above)));
       case Mark.PauseAll pause -> {
         shard.paused = pause.paused();
         if (!pause.paused()) {

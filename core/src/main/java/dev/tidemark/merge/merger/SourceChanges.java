@@ -63,6 +63,14 @@ final class SourceChanges {
     }
   }
 
+  /** It still knows its table, so later changes are events while it awaits its repair. */
+  static void unsent(LaneState lane, long above) {
+    if (lane.events().following()) {
+      lane.announceGap(above, lane.shard.pos());
+      lane.freeze();
+    }
+  }
+
   /** Whether DDL has any bearing on the lane. */
   static boolean concerns(LaneState lane, Entry.Altered altered) {
     LaneState.Watch watch = lane.watch();

@@ -53,6 +53,12 @@ public sealed interface Mark {
     }
   }
 
+  /**
+   * The source could not send the rows and truncates of a transaction above this position, and up
+   * to here. They may be of any table. All DDL is there. A tail puts this in their place.
+   */
+  record Unsent(long above) implements Mark {}
+
   /** Pauses or resumes the copying of every table, future ones included. */
   record PauseAll(boolean paused) implements Mark {}
 

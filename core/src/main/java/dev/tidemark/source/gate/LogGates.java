@@ -178,6 +178,12 @@ public final class LogGates {
     pastPos = place - 1;
   }
 
+  /** The transaction that has begun will not reach its commit, and may be read again. */
+  public void abandon() {
+    changes = null;
+    reload();
+  }
+
   /** For rows that the log gives with these columns. */
   public Passage rows(long relation, TableName name, List<String> columns) {
     if (skims) {

@@ -218,6 +218,18 @@ class MergerTest {
   }
 
   @Test
+  void rowsThatTheSourceCouldNotSendCostARepairAndNoLaterEvent() {
+    long above = txid;
+    mark(new Mark.Unsent(above));
+    change(null, row(1, 0));
+
+    LaneProgress lane = merger.report(txid, true).lanes().getFirst();
+    assertThat(lane.state()).isEqualTo(TableState.PENDING);
+    assertThat(lane.gap()).isEqualTo(new LaneProgress.Gap(above, above + 1));
+    assertThat(mirror.early).isOne();
+  }
+
+  @Test
   void aChangeWhoseChunkValueHasNoOrderIsStillAnEvent() {
     high(seeingAll(), Chunk.of(new Range(List.of(), List.of("5"))), Map.of(row(1, 0), 1L));
     change(null, Image.of(List.of("unknown", "0")));

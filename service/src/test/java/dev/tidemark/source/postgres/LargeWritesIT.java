@@ -1,11 +1,11 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
@@ -84,21 +84,36 @@ class LargeWritesIT {
 
   /** Text that cannot be converted stands for a row over 1 GB, which ends the same way. */
   @Test
-  @KnownIssue("a change that PostgreSQL cannot send is a gap for every table")
   void aChangeThatCannotBeSentCostsOtherTablesNoEvent() {
     try (TestDatabase eastern = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING EUC_JP")) {
       eastern.acceptedRisks.add("unconvertible_text");
       eastern.execute("CREATE TABLE t (c text)", "CREATE TABLE other (id int)");
       eastern.capture("t");
-      Shape other = eastern.capture("other");
+      eastern.capture("other");
 
+      String unsendable = "INSERT INTO t VALUES (convert_from('\\xfefe', 'EUC_JP'))";
+      eastern.events();
       eastern.execute(
-          "INSERT INTO t VALUES (convert_from('\\xfefe', 'EUC_JP')); INSERT INTO other VALUES (1)");
-      var _ = catchThrowable(eastern::events);
-      eastern.disconnect();
+          "INSERT INTO other VALUES (1)",
+          unsendable,
+          unsendable,
+          "INSERT INTO other VALUES (2)",
+          "ALTER TABLE t ADD a int; " + unsendable + "; ALTER TABLE t ADD b int",
+          "INSERT INTO other VALUES (3)");
+      List<LogRecorder.Event> events = eastern.events();
 
-      assertThat(eastern.replay(other)).hasSize(1);
+      assertThat(String.join("", events.stream().map(LargeWritesIT::letter).toList()))
+          .matches("CUCU+(AU+){2,}C");
     }
+  }
+
+  private static String letter(LogRecorder.Event event) {
+    return switch (event) {
+      case LogRecorder.Changed _ -> "C";
+      case LogRecorder.Altered _ -> "A";
+      case LogRecorder.Marked(Slice mark) when Mark.decode(mark) instanceof Mark.Unsent -> "U";
+      default -> event.toString();
+    };
   }
 
   /** The commits grow until one shows it, so a faster machine only takes a step more. */

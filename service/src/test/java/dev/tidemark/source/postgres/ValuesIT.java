@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
@@ -325,8 +326,13 @@ class ValuesIT {
   }
 
   private static void assertPassedOver(TestDatabase database, Shape shape, String reason) {
-    assertThatThrownBy(database::events).hasMessageContaining("the log is passed over");
-    database.forgetLog();
+    database.execute("INSERT INTO t VALUES (NULL)");
+    assertThat(database.events())
+        .hasSize(2)
+        .first()
+        .isInstanceOfSatisfying(
+            LogRecorder.Marked.class,
+            marked -> assertThat(Mark.decode(marked.mark())).isInstanceOf(Mark.Unsent.class));
     assertThat(database.events()).isEmpty();
     assertThatThrownBy(() -> database.read(shape))
         .isInstanceOf(TableException.class)

@@ -50,6 +50,11 @@ public record Connector(PrimaryFinder primary, Names names, int maxConnections) 
   public Database openReplication(Database ordinary, String owner) {
     ordinary.expireWhenIdle();
     new Backends(ordinary, names, maxConnections).endWalSenders();
+    return reopenReplication(ordinary, owner);
+  }
+
+  /** For a relay that has closed its own. It ends no other relay's. */
+  public Database reopenReplication(Database ordinary, String owner) {
     return primary.openReplication(ordinary, names.application(owner));
   }
 

@@ -45,6 +45,11 @@ public record Names(String object) {
         .collect(Collectors.joining("", object, ""));
   }
 
+  /** It has a table only if all the others were in use at once. */
+  public String lastSpare() {
+    return object + "$" + SPARE_PUBLICATIONS;
+  }
+
   /** How the {@code application_name} of each of this pipeline's connections begins. */
   public String applicationPrefix() {
     return object + " ";

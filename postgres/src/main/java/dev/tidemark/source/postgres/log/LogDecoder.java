@@ -23,6 +23,8 @@ final class LogDecoder implements AutoCloseable {
   private final RowDecoder rows;
   private final TransactionBuffer transaction;
   private final LogGates gates;
+  private final UnsentRows unsent;
+  private long deliveredPos;
   private long txid;
   private long beginPos;
   private long commitPos;
@@ -35,7 +37,9 @@ final class LogDecoder implements AutoCloseable {
       Messages messages,
       LogGates gates,
       SourceOptions options,
-      long recentTxid) {
+      long recentTxid,
+      UnsentRows unsent) {
+    this.unsent = unsent;
     this.gates = gates;
     Relations relations = new Relations(gates);
     this.wire = wire;
@@ -66,8 +70,17 @@ final class LogDecoder implements AutoCloseable {
     return commitPos;
   }
 
-  /** Reads one message, and returns whether a transaction was delivered. */
-  boolean decode(LogListener listener) {
+  /** Of the last transaction that had anything for the listener. */
+  long deliveredPos() {
+    return deliveredPos;
+  }
+
+  boolean isInTransaction() {
+    return beginPos > commitPos;
+  }
+
+  /** Reads one message. */
+  void decode(LogListener listener) {
     int type = wire.readByte();
     switch (type) {
       case 'B' -> {
@@ -76,18 +89,19 @@ final class LogDecoder implements AutoCloseable {
         gates.begin(beginPos);
         wire.skip(Long.BYTES);
         txid = widen(wire.readInt(), txid);
+        unsent.tell(transaction, true);
       }
-      case 'C' -> {
-        return commit(listener);
-      }
+      case 'C' -> commit(listener);
       case 'R' -> rows.readRelation();
       case 'I', 'U', 'D' -> rows.readChange(type, transaction);
-      case 'M' -> messages.read(wire, txid, beginPos, transaction);
+      case 'M' -> {
+        messages.read(wire, txid, beginPos, transaction);
+        unsent.tell(transaction, false);
+      }
       case 'T' -> readTruncate();
       case 'O', 'Y' -> {}
       default -> throw new SourceException("pgoutput sent a message of unknown type " + type);
     }
-    return false;
   }
 
   @Override
@@ -103,11 +117,14 @@ final class LogDecoder implements AutoCloseable {
     }
   }
 
-  private boolean commit(LogListener listener) {
+  private void commit(LogListener listener) {
     // The commit's start can equal the end of the one before, so only ends are positions.
     wire.skip(1 + Long.BYTES);
     commitPos = wire.readLong();
     commitMicros = wire.readLong() + EPOCH_MICROS;
-    return transaction.deliver(listener, commitPos, txid, commitMicros);
+    unsent.committed(beginPos);
+    if (transaction.deliver(listener, commitPos, txid, commitMicros)) {
+      deliveredPos = commitPos;
+    }
   }
 }

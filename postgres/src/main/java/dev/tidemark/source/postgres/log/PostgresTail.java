@@ -10,46 +10,40 @@ import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SlotFloor;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.postgresql.replication.LogSequenceNumber;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replication connection: takes the slot over, reads {@code pgoutput}, and confirms. */
+/**
+ * Takes the slot over, reads {@code pgoutput}, and confirms.
+ *
+ * <p>The server ends a stream at a row that it cannot print, and does not say whose that is. A
+ * second stream then reads that transaction by the last spare publication, which has no tables, so
+ * that its DDL and marks still come. A third goes on after it. The rows that are left out depend
+ * only on the log, so every tail delivers the same. Each stream needs a new connection, as the
+ * server keeps what it knew of publications beyond an error.
+ */
 public final class PostgresTail implements LogTail {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresTail.class);
 
   private static final int POLL_BYTES = 1 << 20;
-  private static final Duration PING = Duration.ofMillis(500);
+
   private static final Duration CROWDED_PAUSE = Duration.ofMillis(500);
 
-  /** The server asks for a reply once it has heard nothing for half of this, and then hangs up. */
-  private static final Duration SERVER_PATIENCE = Duration.ofSeconds(4);
-
-  /**
-   * The server keeps this much of open transactions in memory. The rest goes to a file for each
-   * subtransaction, which is very slow if there are many. An administrator's own choice stands.
-   */
-  private static final String RAISE_DECODING_MEMORY =
-      """
-      SELECT set_config(name, '256MB', false) FROM pg_settings
-      WHERE name = 'logical_decoding_work_mem' AND source = 'default'
-      """;
-
-  private final Database database;
+  private final String server;
   private final Database beside;
-  private final long senderPid;
+  private final Supplier<Database> reconnect;
   private final Supplier<Database> connect;
   private final Supplier<Database> connectAtOnce;
   private final Names names;
@@ -62,22 +56,18 @@ public final class PostgresTail implements LogTail {
   private final long end;
   private final long boot;
   private final Timeline timeline;
-  private final Wire wire;
-  private final ReadPause pause = new ReadPause();
+  private final boolean readsSpares;
   private final LogGates gates;
   private final RightsWatch rights;
-  private final LogDecoder decoder;
-  private final Silence silence;
-  private final ShutdownWatch shutdownWatch;
+  private final BiFunction<Wire, LogText, LogDecoder> decoders;
+  private final UnsentRows unsent = new UnsentRows();
   private final LastingErrors lastingErrors;
-  private final Thread pinger;
-  private volatile long received;
+  private volatile LogStream stream;
   private long confirmed;
   private long grownPos;
   private long keptRevision = -1;
   private long keptReach;
   private long crowdedUntilNanos = System.nanoTime();
-  private long unheardUntilNanos = System.nanoTime();
 
   /** {@code connector} opens ordinary connections, as this one takes no query while it streams. */
   public PostgresTail(
@@ -87,12 +77,11 @@ public final class PostgresTail implements LogTail {
       Connector connector,
       String owner,
       LastingErrors lastingErrors) {
-    this.database = database;
+    server = database.url().address();
     connect = () -> connector.open(owner);
     connectAtOnce = () -> connector.connect(owner);
     this.lastingErrors = lastingErrors;
-    silence = new Silence(database, connect);
-    shutdownWatch = new ShutdownWatch(database);
+
     names = installation.names();
     identity = database.identity();
     String guard = installation.ensure(database);
@@ -103,15 +92,15 @@ public final class PostgresTail implements LogTail {
     notedBase = database.number(names.sql("SELECT @name@.seq_base(0)"));
     Receipts.prepare(database, names);
     SlotFloor floor = new SlotFloor(database, names);
-    start = floor.start(takeSlot(guard, floor));
+    start = floor.start(takeSlot(database, guard, floor));
     // Logs again what operators asked for in the log that a new slot has passed over.
     database.execute(names.sql("SELECT @name@.request('{}')"));
-    letStandbysCopySlot();
+    letStandbysCopySlot(database);
     confirmed = start;
     timeline = Timelines.read(database);
     boot = database.startMicros();
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
-    boolean readsSpares = database.test(names.sql("SELECT @name@.spares_readable()"));
+    readsSpares = database.test(names.sql("SELECT @name@.spares_readable()"));
     Secrets secrets = Secrets.read(database, names);
     SecretWatch secretWatch = new SecretWatch(connect, names, secrets, end);
     long keylessUntil = database.number(names.sql("SELECT @name@.keyless_until()"));
@@ -120,37 +109,19 @@ public final class PostgresTail implements LogTail {
     }
     MarkReader marks = new MarkReader(options.markKey().get(), secrets, keylessUntil);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
-    senderPid = database.number("SELECT pg_backend_pid()");
-    database.execute(RAISE_DECODING_MEMORY);
-    database.execute(
-        "SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
-    LogText text = LogText.of(database);
     gates = options.gates().inLog(boot);
-    wire = database.wire();
-    wire.narrowIfNear();
-    wire.pauseBy(pause::nextMicros);
-    if (!(text instanceof LogText.Converted)) {
-      wire.execute("SET client_encoding = SQL_ASCII");
-    }
-    wire.sendQuery(
-        names.sql(
-            "START_REPLICATION SLOT @name@ LOGICAL %s (proto_version '1',"
-                    .formatted(LogSequenceNumber.valueOf(start).asString())
-                + " publication_names '%s', messages 'true')"
-                    .formatted(readsSpares ? names.publications() : names.object())));
-    for (int type = wire.next(); type != 'W'; type = wire.next()) {
-      if (type == 'E') {
-        throw wire.readError();
-      }
-    }
+
     beside = connector.openRightsWatch();
+    reconnect = () -> connector.reopenReplication(beside, owner);
+    rights = new RightsWatch(beside, names, gates);
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
     Messages messages =
         new Messages(names, secrets, secretWatch, marks, receipts, guard, readsSpares);
-    decoder = new LogDecoder(wire, text, messages, gates, options, recentTxid);
-    rights = new RightsWatch(beside, names, gates);
-    pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
-    shutdownWatch.start();
+    decoders =
+        (wire, text) -> new LogDecoder(wire, text, messages, gates, options, recentTxid, unsent);
+    stream =
+        beside.orClose(
+            () -> new LogStream(database, names, start, publications(), connect, decoders));
   }
 
   @Override
@@ -217,7 +188,7 @@ public final class PostgresTail implements LogTail {
 
   @Override
   public String server() {
-    return database.url().address();
+    return server;
   }
 
   @Override
@@ -240,22 +211,25 @@ public final class PostgresTail implements LogTail {
     long deadlineNanos = System.nanoTime() + waitMillis * 1_000_000L;
     boolean delivered = false;
     for (long bytes = 0; bytes < POLL_BYTES; ) {
-      if (!rights.hasVouchedFor(decoder.beginPos())) {
+      if (unsent.isLeavingOut() && stream.isPast(unsent.place())) {
+        long after = Math.max(stream.pos(), unsent.end());
+        replaceStream(false, after);
+      }
+      if (!rights.hasVouchedFor(stream.decoder().beginPos())) {
         if (delivered) {
           return;
         }
         rights.vouch();
       }
-      if (!wire.hasBuffered() && (delivered || !await(deadlineNanos))) {
+      if (!stream.hasBuffered() && (delivered || !stream.await(deadlineNanos))) {
         return;
       }
-      int type = wire.next();
-      bytes += wire.bodyBytesLeft();
-      switch (type) {
-        case 'd' -> delivered |= receive(listener);
-        case 'E' -> throw passOverIfLasting(wire.readError(), wire::awaitReady);
-        case 'c', 'C' -> throw new SourceException("PostgreSQL is shutting down");
-        default -> {}
+      long before = stream.decoder().deliveredPos();
+      try {
+        bytes += stream.read(listener);
+        delivered |= stream.decoder().deliveredPos() > before;
+      } catch (LogStream.Ended ended) {
+        passOverIfLasting(ended);
       }
     }
   }
@@ -264,10 +238,7 @@ public final class PostgresTail implements LogTail {
   public void confirm(long pos) {
     if (pos > confirmed) {
       confirmed = pos;
-      report(ReplicationSlot.signed(pos), false);
-      // The slot keeps the position. A client that claims none is never a synchronous standby,
-      // whatever synchronous_standby_names becomes while it is connected.
-      report(0, false);
+      stream.confirm(pos);
     }
   }
 
@@ -294,29 +265,30 @@ public final class PostgresTail implements LogTail {
 
   @Override
   public void requireLatest() {
+    // A sender that has met an error further on holds no slot. A later tail would have ended it.
     String holds =
-        "SELECT count(*) > 0 FROM pg_replication_slots WHERE slot_name = '@name@' AND active_pid = ?";
-    if (!beside.test(names.sql(holds), senderPid)) {
+        """
+        SELECT count(*) > 0 FROM pg_replication_slots, pg_stat_get_activity(?::int)
+        WHERE slot_name = '@name@' AND coalesce(active_pid, pid) = pid
+        """;
+    if (!beside.test(names.sql(holds), stream.senderPid())) {
       throw new SourceException("the relay has lost the replication slot, so it restarts");
     }
   }
 
   @Override
   public boolean isHeard() {
-    return System.nanoTime() - unheardUntilNanos >= 0;
+    return stream.isHeard();
   }
 
   @Override
   public void close() {
-    pinger.interrupt();
-    shutdownWatch.close();
     rights.close();
-    database.close();
-    decoder.close();
+    stream.close();
   }
 
   /** Returns the slot's position. */
-  private long takeSlot(String guard, SlotFloor floor) {
+  private long takeSlot(Database database, String guard, SlotFloor floor) {
     boolean guarded = database.test(names.sql("SELECT @name@.accepted_guard() = ?"), guard);
     OptionalLong position = slot.position();
     if (position.isPresent() && guarded) {
@@ -341,81 +313,62 @@ public final class PostgresTail implements LogTail {
     return slot.create();
   }
 
-  private void letStandbysCopySlot() {
+  private void letStandbysCopySlot(Database database) {
     if (FailoverCheck.syncsSlots(database)) {
       database.execute(names.sql("ALTER_REPLICATION_SLOT @name@ (FAILOVER)"));
     }
   }
 
-  private boolean await(long deadlineNanos) {
-    int millis = (int) Math.max(1, (deadlineNanos - System.nanoTime()) / 1_000_000);
-    if (wire.await(millis)) {
-      silence.broken();
-      return true;
-    }
-    silence.lasted(millis);
-    return false;
-  }
-
-  private boolean receive(LogListener listener) {
-    if (wire.readByte() == 'w') {
-      wire.skip(2 * Long.BYTES);
-      long sentMicros = wire.readLong() + LogDecoder.EPOCH_MICROS;
-      pause.sent(sentMicros, decoder.commitMicros());
-      shutdownWatch.sent(sentMicros, decoder.commitMicros());
-      try {
-        return decoder.decode(listener);
-      } catch (ImpasseException e) {
-        throw passOverIfLasting(e.asErrorInTheLog(), wire::interrupt);
-      }
-    }
-    received = wire.readLong();
-    wire.skip(Long.BYTES);
-    if (wire.readByte() != 0) {
-      unheardUntilNanos = System.nanoTime() + SERVER_PATIENCE.toNanos() / 2;
-      report(0, false);
-    }
-    return false;
+  private String publications() {
+    return unsent.isLeavingOut()
+        ? names.lastSpare()
+        : readsSpares ? names.publications() : names.object();
   }
 
   /**
    * The server would fail at the same change after every restart, and no table would move again.
+   * Throws unless this tail can go on.
    */
-  private SourceException passOverIfLasting(SourceException error, Runnable endStream) {
-    Optional<String> cause =
-        lastingErrors.judge(error, Math.max(start, decoder.commitPos()), System.nanoTime());
-    if (cause.isEmpty()) {
-      return error;
+  private void passOverIfLasting(LogStream.Ended ended) {
+    SourceException error = ended.error;
+    String cause =
+        lastingErrors.judge(error, stream.pos(), System.nanoTime()).orElseThrow(() -> error);
+    boolean unprintable = ServerErrors.isBadText(error) || ServerErrors.isTooLarge(error);
+    if (unprintable && readsSpares && !unsent.isLeavingOut()) {
+      LOG.warn(
+          "PostgreSQL cannot send a row, as {}; its transaction has no events, and every table is repaired",
+          cause);
+      LogDecoder decoder = stream.decoder();
+      if (decoder.isInTransaction()) {
+        unsent.beginAt(decoder.beginPos());
+      } else {
+        unsent.beginAfter(stream.pos());
+      }
+      gates.abandon();
+      replaceStream(ended.byServer, stream.pos());
+      return;
     }
-    endStream.run();
+    Wire wire = stream.stop(ended.byServer);
     wire.execute(slot.keepPositionSql());
     wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
-    return new SourceException(
+    throw new SourceException(
         "a part of the log cannot be read (%s), so the log is passed over and every table repaired"
-            .formatted(cause.get()),
+            .formatted(cause),
         error);
   }
 
-  /** Runs beside the listener, which may block for longer than the server would wait. */
-  private void ping() {
-    try {
-      while (true) {
-        Thread.sleep(PING);
-        report(0, true);
-      }
-    } catch (InterruptedException | SourceException closed) {
-      // The polling thread meets the same failure, and reports it.
+  private void replaceStream(boolean endedByServer, long after) {
+    try (LogStream last = stream) {
+      var _ = last.stop(endedByServer);
     }
-  }
-
-  /**
-   * A {@code flushed} of zero confirms nothing. It also lets a server that is shutting down go by
-   * what was received, where it would otherwise wait for a confirmation that never comes.
-   */
-  private void report(long flushed, boolean wantReply) {
-    ByteBuffer status = ByteBuffer.allocate(2 + 4 * Long.BYTES).put((byte) 'r');
-    status.putLong(Math.max(received, flushed)).putLong(flushed).putLong(flushed);
-    status.putLong(System.currentTimeMillis() * 1000 - LogDecoder.EPOCH_MICROS);
-    wire.send('d', status.put((byte) (wantReply ? 1 : 0)).array());
+    Database database = reconnect.get();
+    stream =
+        database.orClose(
+            () -> new LogStream(database, names, after, publications(), connect, decoders));
+    // If another tail has had the slot meanwhile, the server silently begins where that one ended.
+    if (new ReplicationSlot(beside, names).position().orElse(Long.MAX_VALUE) > after) {
+      throw new SourceException(
+          "another relay has moved the replication slot, so this one restarts");
+    }
   }
 }

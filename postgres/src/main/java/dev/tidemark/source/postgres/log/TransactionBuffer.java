@@ -2,12 +2,11 @@ package dev.tidemark.source.postgres.log;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.bytes.ByteReader;
-import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.HeldEvents;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.LogGates;
@@ -23,15 +22,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Holds one transaction until its commit: in memory up to a limit, and then on disk.
- *
- * <pre>
- * event = kind: 1 byte | relation: 4 | layout: 4 | sized first | sized second
- * </pre>
- */
+/** Holds one transaction until its commit. */
 final class TransactionBuffer implements AutoCloseable {
-  private static final int MEMORY_BYTES = 2 << 20;
+
   private static final int CHANGE = 0;
   private static final int TRUNCATE = 1;
   private static final int MARK = 2;
@@ -44,7 +37,7 @@ final class TransactionBuffer implements AutoCloseable {
   private final SourceOptions options;
   private final Relations relations;
   private final LogGates gates;
-  private final SpilledEvents spill;
+  private final HeldEvents events;
 
   /** Nothing may be said of a table after its drop. */
   private final Set<Long> dropped = new HashSet<>();
@@ -72,7 +65,6 @@ final class TransactionBuffer implements AutoCloseable {
   /** The dropped tables that Tidemark's role could read whole, whatever else was revoked. */
   private final Set<Long> vouched = new HashSet<>();
 
-  private ByteWriter events = new ByteWriter(0);
   private boolean begun;
 
   private record PieceOf(TableName table, Blob blob) {}
@@ -83,7 +75,7 @@ final class TransactionBuffer implements AutoCloseable {
     this.relations = relations;
     this.gates = gates;
     this.options = options;
-    spill = new SpilledEvents(options.spillDirectory());
+    events = new HeldEvents(options.spillDirectory());
   }
 
   void addChange(int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
@@ -210,9 +202,13 @@ final class TransactionBuffer implements AutoCloseable {
     dropped.clear();
     begun = false;
 
-    spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
-    replay(events.slice(), listener, pos, txid, commitMicros);
-    events.setLength(0);
+    events.drain((kind, relation, layout, first, second) -> {
+      if (!begun) {
+        begun = true;
+        listener.begin(pos, txid, commitMicros);
+      }
+      replay(listener, kind, relation, layout, first, second);
+    });
     shutOut.clear();
     late.clear();
     vouched.clear();
@@ -226,7 +222,7 @@ final class TransactionBuffer implements AutoCloseable {
 
   @Override
   public void close() {
-    spill.close();
+    events.close();
   }
 
   private static LogGates.Refusal leftOut(TableName partition) {
@@ -236,86 +232,65 @@ final class TransactionBuffer implements AutoCloseable {
 
   private void add(
       int kind, int relation, int layout, @Nullable Slice first, @Nullable Slice second) {
-    events.reserve(
-        32 + (first == null ? 0 : first.length()) + (second == null ? 0 : second.length()));
-    events.writeByte(kind);
-    events.writeInt(relation);
-    events.writeInt(layout);
-    events.writeSized(first);
-    events.writeSized(second);
-    if (events.length() > 2 * MEMORY_BYTES) {
-      spill.append(events.slice());
-      events = new ByteWriter(0);
-    } else if (events.length() > MEMORY_BYTES) {
-      spill.append(events.slice());
-      events.setLength(0);
-    }
+    events.add(kind, Integer.toUnsignedLong(relation), layout, first, second);
   }
 
-  private void replay(Slice block, LogListener listener, long pos, long txid, long commitMicros) {
-    ByteReader in = new ByteReader(block);
-    while (in.hasMore()) {
-      int kind = in.readByte();
-      long relation = Integer.toUnsignedLong(in.readInt());
-      int layout = in.readInt();
-      Slice first = in.readSized();
-      Slice second = in.readSized();
-      if (!begun) {
-        begun = true;
-        listener.begin(pos, txid, commitMicros);
-      }
-      switch (kind) {
-        case CHANGE -> {
-          LogGates.Refusal refused = ungranted.isEmpty() ? null : ungranted.get(relation);
-          if (refused == null) {
-            listener.change(relation, layout, first, second);
-          } else {
-            // It takes the change's place, as every relay must count the same entries.
-            listener.altered(
-                relation, new Description.Refused(refused.name(), refused.reason()), true);
-          }
-        }
-
-        case PIECE -> {
-          if (!ungranted.containsKey(relation)) {
-            PieceOf whose = Definition.JSON.readValue(requireNonNull(first).text(), PieceOf.class);
-            options
-                .blobs()
-                .accept(
-                    new Blob.Piece(whose.table(), whose.blob(), layout, requireNonNull(second)));
-          }
-        }
-        case WITHHOLDING ->
-            Payloads.names(requireNonNull(first))
-                .forEach((partition, name) -> {
-                  if (withheld.contains(partition)) {
-                    LogGates.Refusal why = ungranted.computeIfAbsent(partition, _ -> leftOut(name));
-                    listener.altered(partition, new Description.Refused(name, why.reason()), true);
-                  }
-                });
-        case MISSED -> listener.missed(Payloads.names(requireNonNull(first)));
-        case TRUNCATE -> listener.truncate(relation);
-        case MARK -> listener.mark(requireNonNull(first));
-        case ALTERATION -> {
-          for (DdlChange alteration : TriggerMessage.parse(requireNonNull(first)).alterations()) {
-            (late.contains(alteration.relation()) ? alteration.late() : alteration)
-                .deliver(listener, passages.remove(), options);
-            Definition now = alteration.definition();
-            if (now != null && now.closed() && shutOut.contains(alteration.relation())) {
-              // Its changes up to here are owed, and those that follow are not the role's to read.
-              String reason =
-                  now.name()
-                      + " is in a schema that Tidemark's role may not use; grant it USAGE on that";
-              ungranted.putIfAbsent(
-                  alteration.relation(), new LogGates.Refusal(now.name(), reason, true));
-            }
-          }
-        }
-        default -> {
-          Refusal refusal = Definition.JSON.readValue(requireNonNull(first).text(), Refusal.class);
+  private void replay(
+      LogListener listener,
+      int kind,
+      long relation,
+      int layout,
+      @Nullable Slice first,
+      @Nullable Slice second) {
+    switch (kind) {
+      case CHANGE -> {
+        LogGates.Refusal refused = ungranted.isEmpty() ? null : ungranted.get(relation);
+        if (refused == null) {
+          listener.change(relation, layout, first, second);
+        } else {
+          // It takes the change's place, as every relay must count the same entries.
           listener.altered(
-              relation, new Description.Refused(refusal.name(), refusal.reason()), true);
+              relation, new Description.Refused(refused.name(), refused.reason()), true);
         }
+      }
+
+      case PIECE -> {
+        if (!ungranted.containsKey(relation)) {
+          PieceOf whose = Definition.JSON.readValue(requireNonNull(first).text(), PieceOf.class);
+          options
+              .blobs()
+              .accept(new Blob.Piece(whose.table(), whose.blob(), layout, requireNonNull(second)));
+        }
+      }
+      case WITHHOLDING ->
+          Payloads.names(requireNonNull(first))
+              .forEach((partition, name) -> {
+                if (withheld.contains(partition)) {
+                  LogGates.Refusal why = ungranted.computeIfAbsent(partition, _ -> leftOut(name));
+                  listener.altered(partition, new Description.Refused(name, why.reason()), true);
+                }
+              });
+      case MISSED -> listener.missed(Payloads.names(requireNonNull(first)));
+      case TRUNCATE -> listener.truncate(relation);
+      case MARK -> listener.mark(requireNonNull(first));
+      case ALTERATION -> {
+        for (DdlChange alteration : TriggerMessage.parse(requireNonNull(first)).alterations()) {
+          (late.contains(alteration.relation()) ? alteration.late() : alteration)
+              .deliver(listener, passages.remove(), options);
+          Definition now = alteration.definition();
+          if (now != null && now.closed() && shutOut.contains(alteration.relation())) {
+            // Its changes up to here are owed, and those that follow are not the role's to read.
+            String reason =
+                now.name()
+                    + " is in a schema that Tidemark's role may not use; grant it USAGE on that";
+            ungranted.putIfAbsent(
+                alteration.relation(), new LogGates.Refusal(now.name(), reason, true));
+          }
+        }
+      }
+      default -> {
+        Refusal refusal = Definition.JSON.readValue(requireNonNull(first).text(), Refusal.class);
+        listener.altered(relation, new Description.Refused(refusal.name(), refusal.reason()), true);
       }
     }
   }
