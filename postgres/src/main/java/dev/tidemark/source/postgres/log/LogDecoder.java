@@ -100,6 +100,8 @@ final class LogDecoder implements AutoCloseable {
       }
       case 'T' -> readTruncate();
       case 'O', 'Y' -> {}
+      // PostgreSQL 18 announces a large rollback, though it has sent nothing of that transaction.
+      case 'A' -> {}
       default -> throw new SourceException("pgoutput sent a message of unknown type " + type);
     }
   }
