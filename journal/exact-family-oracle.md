@@ -15,3 +15,16 @@ Now every change has one event or lies in a gap that was reported, of its table 
 It shows [the doubled rows](bugs/returning-table-doubles-kept-rows.md), and found [a loss in a move](bugs/move-takes-a-dropped-tables-kept-rows.md). The excuse for a renamed root came after that find, as a drop just after the move's mark still loses the rows.
 
 Topics that the config has given up are still not looked at, and no partition tree meets a failover.
+
+## Four more holes
+
+| the oracle passed | it now demands | planted fault |
+|---|---|---|
+| After an expiry of the log, a missing event in any shard's gap | The table's own gap, unless one of its shards had no lane for it yet | A lane announces no gap. The old oracle caught that too, in 15 of 200 runs; the new one does in 32 of 300. |
+| Anything in a topic that the config gave up | That it loses no row of a table without DDL, catch-alls aside | Such a move deletes. |
+| A truncated row that stays, if its lane had an `error` or had asked | That it goes, unless log or history was lost | A truncate disowns no rows. The old oracle passed that in 300 runs, and the new one fails 5 of them. |
+| After one expiry, any missing event of a new table that lay in a gap | The events of each table that arrives after the last such gap, unless it waits for `allow` | A merger ignores arrivals after a gap. |
+
+`FamilyShortcutsTest` plants the first three, and `ShortcutsTest` the last.
+
+These holes are still open. After a lost history, any shard's gap excuses a partition's missing event. `Edges` lets announced rows go after two. `KeptRowsOracle` checks little after a restore, and `Stops` accepts two halts by their text.

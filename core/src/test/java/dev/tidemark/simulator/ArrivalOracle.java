@@ -25,6 +25,9 @@ final class ArrivalOracle {
 
   private boolean hasLaterEpoch;
 
+  /** The log may have expired up to here. */
+  private long expiredPos;
+
   ArrivalOracle(World world, Database database, EventOracle events) {
     this.world = world;
     this.database = database;
@@ -33,6 +36,9 @@ final class ArrivalOracle {
 
   void reported(ShardProgress report) {
     hasLaterEpoch |= report.epoch() > 1;
+    if (database.expiredMicros >= 0 && report.gap() != null) {
+      expiredPos = Math.max(expiredPos, Math.min(report.gap().to(), report.pos()));
+    }
     for (LaneProgress lane : report.lanes()) {
       laneCounts.put(lane.placement().table(), lane.placement().lanes());
       absentPos.putIfAbsent(
@@ -43,13 +49,15 @@ final class ArrivalOracle {
   }
 
   void healed(Excuses excuses) {
-    if (hasLaterEpoch
-        || excuses.anyLoss()
-        || database.expiredMicros >= 0
-        || database.restoredMicros >= 0) {
+    if (hasLaterEpoch || excuses.anyLoss() || database.restoredMicros >= 0) {
       return;
     }
+    Map<TableName, Long> announcedAfter = new HashMap<>();
     for (ArrivalTrigger.Announced arrival : database.arrivals) {
+      if (arrival.afterPos() < expiredPos) {
+        continue;
+      }
+      announcedAfter.putIfAbsent(arrival.table(), arrival.afterPos());
       for (int lane = 0; lane < laneCounts.getOrDefault(arrival.table(), 1); lane++) {
         long lackedAt =
             absentPos.getOrDefault(new Oracle.LaneId(arrival.table(), lane), Long.MAX_VALUE);
@@ -57,6 +65,10 @@ final class ArrivalOracle {
       }
     }
     for (Owed write : database.owed) {
+      if (expiredPos != 0
+          && write.pos() <= announcedAfter.getOrDefault(write.table(), Long.MAX_VALUE)) {
+        continue;
+      }
       world.count("event of a new table");
       Oracle.require(
           excuses.givenUp.covers(write.table(), write.pos())

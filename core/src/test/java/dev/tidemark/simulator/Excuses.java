@@ -182,7 +182,7 @@ final class Excuses {
             && database.wipes.stream()
                 .anyMatch(
                     wipe -> wipe.relation() == record.relation() && wipe.pos() == record.lastPos());
-    if (database.triggerFailed || renamedUngated) {
+    if (database.triggerFailed || database.expiredMicros >= 0 || renamedUngated) {
       heldBack.begin(record.name());
     }
   }

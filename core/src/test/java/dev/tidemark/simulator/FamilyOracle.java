@@ -20,6 +20,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -72,6 +74,11 @@ final class FamilyOracle implements Judge {
   ToLongFunction<Oracle.Sent> relations;
 
   private final Map<Integer, Set<LaneProgress.Gap>> shardGaps = new HashMap<>();
+
+  /**
+   * By name and shard, the placement that answers for its changes from each position on, or null.
+   */
+  private final Map<List<Object>, NavigableMap<Long, Placement>> followers = new HashMap<>();
 
   FamilyOracle(World world, Database database, Setup setup) {
     this.world = world;
@@ -193,6 +200,11 @@ final class FamilyOracle implements Judge {
     for (LaneProgress lane : report.lanes()) {
       leftRows.reported(report.pos(), lane);
       TableName name = lane.placement().table();
+      if (lane.eventsTo() == null || lane.state() == TableState.RETIRED) {
+        followers
+            .computeIfAbsent(List.of(name, report.shard()), _ -> new TreeMap<>())
+            .put(report.pos(), lane.eventsTo() == null ? lane.placement() : null);
+      }
       boolean mayAsk =
           KeptRowsOracle.asksAfterALoss(lane)
               ? hasLost && setup.keepsOnDrop()
@@ -248,6 +260,9 @@ final class FamilyOracle implements Judge {
       edges.settled(mayHaveEnded, hasLostTwice);
       leftRows.settled(hasLostTwice);
     }
+    if (!hasLost) {
+      leftRows.checkGivenUp(topic -> !topic.startsWith(prefix));
+    }
     Map<String, Set<Slice>> expected = new TreeMap<>();
     for (Relation table : database.relations) {
       TableName root = table.parents.isEmpty() ? table.name : table.parents.getLast();
@@ -271,7 +286,7 @@ final class FamilyOracle implements Judge {
       for (Held held : rows) {
         if (!expected.getOrDefault(topic, Set.of()).contains(held.row())) {
           require(setup.keepsOnDrop(), "the sink of %s has also %s", topic, held);
-          leftRows.left(held);
+          leftRows.left(held, !hasLost && database.expiredMicros < 0);
         }
       }
     });
@@ -298,15 +313,32 @@ final class FamilyOracle implements Judge {
                           == write.halves().size()
                       || Stream.concat(
                               gaps.getOrDefault(table, Set.of()).stream(),
-                              shardGaps.values().stream()
-                                  .filter(_ -> hasLost || database.expiredMicros >= 0)
-                                  .flatMap(Set::stream))
+                              shardGaps.keySet().stream()
+                                  .filter(shard ->
+                                      hasLost
+                                          || (database.expiredMicros >= 0
+                                              && lacksALane(shard, table, pos)))
+                                  .flatMap(shard -> shardGaps.get(shard).stream()))
                           .anyMatch(gap -> gap.from() < pos && pos <= gap.to()),
                   "the change to %s at %d has no event, and is in none of %s",
                   table,
                   pos,
                   gaps.get(table)));
     }
+  }
+
+  /** A shard's own gap stands only for the lanes that it did not have yet. */
+  private boolean lacksALane(int shard, TableName table, long pos) {
+    return follower(shard, table, pos).isEmpty()
+        && shardGaps.keySet().stream()
+            .flatMap(other -> follower(other, table, pos).stream())
+            .allMatch(placed -> placed.shards().contains(shard));
+  }
+
+  private Optional<Placement> follower(int shard, TableName table, long pos) {
+    return Optional.ofNullable(followers.get(List.of(table, shard)))
+        .map(all -> all.floorEntry(pos))
+        .map(Map.Entry::getValue);
   }
 
   private static Slot slotOf(String topic, Slice row) {

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Says which rows {@code on_drop = "keep"} leaves in the topics of {@link PartitionTrees}: those
@@ -50,9 +51,12 @@ final class LeftRowsOracle {
 
     final Set<TableName> names = new HashSet<>();
     final Map<Slice, Long> removedAt = new HashMap<>();
+    final Set<Slice> truncated = new HashSet<>();
 
     /** Whether its root has been renamed, which no lane hears of at that position. */
     boolean mayMove;
+
+    boolean isCatchAll;
   }
 
   private final World world;
@@ -73,6 +77,9 @@ final class LeftRowsOracle {
   /** The rows that were to stay, and have been removed and not put back. */
   private final Map<List<Object>, Held> taken = new HashMap<>();
 
+  /** The same for tables to which no DDL has happened, and which inherit no keys. */
+  private final Map<List<Object>, Held> takenFromQuiet = new HashMap<>();
+
   /** The question about these may come later. */
   private final List<Held> doubled = new ArrayList<>();
 
@@ -88,6 +95,10 @@ final class LeftRowsOracle {
     life(relation).upsetAt = pos;
   }
 
+  void catchesAll(long relation) {
+    life(relation).isCatchAll = true;
+  }
+
   void rootRenamed(long relation) {
     life(relation).mayMove = true;
   }
@@ -99,6 +110,11 @@ final class LeftRowsOracle {
 
   void deleted(long relation, long pos, Slice row) {
     life(relation).removedAt.put(row, pos);
+  }
+
+  void truncated(long relation, long pos, Slice row) {
+    deleted(relation, pos, row);
+    life(relation).truncated.add(row);
   }
 
   void inserted(long relation, Slice row) {
@@ -122,6 +138,7 @@ final class LeftRowsOracle {
 
   void added(Held held) {
     taken.remove(List.of(held.place(), held.row()));
+    takenFromQuiet.remove(List.of(held.place(), held.row()));
   }
 
   /** A record with no old row has brought the key of this one. */
@@ -137,6 +154,13 @@ final class LeftRowsOracle {
     Long live = liveAt.get(held.place());
     long pos = by.pos();
     long upsetAt = life.upsetAt;
+    if (upsetAt == 0
+        && !life.mayMove
+        && !life.isCatchAll
+        && life.departures.isEmpty()
+        && !life.removedAt.containsKey(held.row())) {
+      takenFromQuiet.put(List.of(held.place(), held.row()), held);
+    }
     boolean byANamesake =
         by.op() == Op.TRUNCATE && namedAt.get(held.sent().id().table()) >= held.sent().row().pos();
     if (live != null
@@ -151,8 +175,14 @@ final class LeftRowsOracle {
   }
 
   /** In the end a sink has this row, and no table of its topic does. */
-  void left(Held held) {
+  void left(Held held, boolean isLogWhole) {
     Life life = life(held.relation());
+    require(
+        !isLogWhole
+            || !life.truncated.contains(held.row())
+            || life.departures.stream().anyMatch(one -> one.rows().contains(held.row())),
+        "a sink keeps a row that was truncated: %s",
+        held);
     long live = liveAt.getOrDefault(held.place(), 0L);
     world.count("row left in a family");
     require(
@@ -169,6 +199,13 @@ final class LeftRowsOracle {
     for (Held held : taken.values()) {
       require(
           hasLostTwice && isDoubted(held), "a row is gone that its table was to leave: %s", held);
+    }
+  }
+
+  /** A topic that the config gives up stays as it is, whatever {@code on_drop} says. */
+  void checkGivenUp(Predicate<String> isGivenUp) {
+    for (Held held : takenFromQuiet.values()) {
+      require(!isGivenUp.test(held.place().topic()), "a topic that was given up has lost %s", held);
     }
   }
 

@@ -228,7 +228,10 @@ final class PartitionTrees {
     boolean attached = seats.containsKey(table.id);
     atCommit.add(pos -> edges.truncated(name, pos, attached));
     upset(table);
-    table.logged.values().forEach(row -> atCommit.add(pos -> leftRows.deleted(table.id, pos, row)));
+    table
+        .logged
+        .values()
+        .forEach(row -> atCommit.add(pos -> leftRows.truncated(table.id, pos, row)));
     table.logged.clear();
     table.visible.clear();
     halves.putIfAbsent(table.name, new ArrayList<>());
@@ -255,6 +258,9 @@ final class PartitionTrees {
 
   private void seat(Relation table, Seat seat) {
     seats.compute(table.id, (_, _) -> seat);
+    if (seat != null && seat.slot() == CATCH_ALL) {
+      leftRows.catchesAll(table.id);
+    }
     table.parents = seat == null ? List.of() : List.of(seat.root().name);
     table.attachment =
         seat == null

@@ -25,9 +25,15 @@ record Planted(Path folder) {
 
   /** Each edit is a file, the text to find, and what to put in its place. */
   boolean breaksAPromise(List<String> edits) throws IOException, ReflectiveOperationException {
+    return breaksAPromise(Simulation.class, edits);
+  }
+
+  boolean breaksAPromise(Class<?> simulation, List<String> edits)
+      throws IOException, ReflectiveOperationException {
     try (URLClassLoader planted = plant(edits)) {
       Method run =
-          planted.loadClass(Simulation.class.getName()).getMethod("run", long.class, Path.class);
+          planted.loadClass(simulation.getName()).getDeclaredMethod("run", long.class, Path.class);
+      run.setAccessible(true);
       AtomicLong next = new AtomicLong();
       AtomicBoolean caught = new AtomicBoolean();
       IntStream.range(0, Runtime.getRuntime().availableProcessors())

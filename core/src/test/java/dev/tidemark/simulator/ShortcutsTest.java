@@ -44,6 +44,10 @@ class ShortcutsTest {
     KEEP_ROUTES_AFTER_DDL("follow/relay/Router", "deals.doubt(relation, pos);", ""),
     EMPTY_ONLY_THE_FIRST_LANE(
         "merge/merger/LaneRetirer", "boolean disowned =", "boolean disowned = lane.index == 0 &&"),
+    IGNORE_ARRIVALS_AFTER_A_GAP(
+        "merge/merger/Merger",
+        "markTable(created);",
+        "if (gap.save() == null || next.version() > 0) { markTable(created); }"),
     NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
         "merge/merger/LaneLifecycle",
