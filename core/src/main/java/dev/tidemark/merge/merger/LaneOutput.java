@@ -193,7 +193,7 @@ final class LaneOutput {
     count =
         new Count.GivenUp(
             count instanceof Count.GivenUp given ? given.seqBase() : 0, counted().and(left));
-    inherited = isStarted() ? capture() : table;
+    inherited = isStarted() && rows != Rows.NONE ? capture() : table;
     keptSeq = 0;
   }
 
@@ -224,7 +224,15 @@ final class LaneOutput {
 
   /** The rows of its debt stand as this table's, until a stored copy replaces them. */
   void adopt(Capture table) {
-    setCapture(table);
+    // Rows with no key can be deleted only in the columns that they were left with.
+    Capture left = requireNonNull(inherited);
+    setCapture(
+        left.shape().key().isEmpty()
+                && !hasOnlyItsDebt()
+                && left.shape().relation() == table.shape().relation()
+                && !counted().earlier().isEmpty()
+            ? left
+            : table);
     rows = Rows.OUTDATED;
     jumpEarly();
   }

@@ -2,10 +2,16 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers a shard's {@link LeftRows}, so that a table which comes back is not taken for a
@@ -19,22 +25,33 @@ final class Returns {
   /** Each checkpoint has them all. */
   private static final int MOST = 2_000;
 
-  private final List<LeftRows> left;
+  private final List<LeftRows> left = new ArrayList<>();
 
   Returns(List<LeftRows> saved) {
-    left = new ArrayList<>(saved);
+    Map<String, List<Column>> last = new HashMap<>();
+    for (LeftRows rows : saved) {
+      Optional.ofNullable(rows.columns()).ifPresent(own -> last.put(rows.topic(), own));
+      left.add(rows.with(last.get(rows.topic())));
+    }
   }
 
   List<LeftRows> save() {
-    return List.copyOf(left);
+    Map<String, List<Column>> last = new HashMap<>();
+    List<LeftRows> saved = new ArrayList<>();
+    for (LeftRows rows : left) {
+      List<Column> own = rows.columns();
+      saved.add(own != null && own.equals(last.put(rows.topic(), own)) ? rows.with(null) : rows);
+    }
+    return saved;
   }
 
   /** The lane with this capture ceases to count these records. */
   void note(Capture capture, int lane, List<Stretch> records) {
+    Shape shape = capture.shape();
     for (Stretch stretch : records) {
       left.add(
-          new LeftRows(
-              capture.placement(), lane, capture.shape().relation(), stretch, Verdict.OPEN));
+          new LeftRows(capture.placement(), lane, shape.relation(), stretch, Verdict.OPEN)
+              .with(shape.key().isEmpty() ? shape.columns() : List.of()));
     }
     while (left.size() > MOST) {
       left.remove(
@@ -84,8 +101,24 @@ final class Returns {
     boolean truncates =
         output.isStarted() ? output.hasTruncate() : next.settings().format().hasTruncate();
     if (!own.isEmpty() && !truncates) {
-      output.inherit(next, own.stream().map(LeftRows::records).toList());
+      output.inherit(
+          asLeft(next, own.getFirst().columns()), own.stream().map(LeftRows::records).toList());
       lane.setVerdict(own.getFirst().verdict());
     }
+  }
+
+  private static Capture asLeft(Capture table, @Nullable List<Column> columns) {
+    Shape now = table.shape();
+    if (columns == null
+        || columns.isEmpty()
+        || (now.key().isEmpty() && columns.equals(now.columns()))) {
+      return table;
+    }
+    if (!now.omitted().isEmpty() && columns.stream().anyMatch(old -> now.placeOf(old.id()) < 0)) {
+      // That column may be excluded now, so its values must not be emitted again.
+      return table;
+    }
+    Shape then = new Shape(now.name(), now.relation(), now.layout(), columns, List.of(), List.of());
+    return table.with(then.withAttachment(now.attachment()), List.of());
   }
 }

@@ -12,8 +12,10 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -22,6 +24,7 @@ import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +79,30 @@ class ReturnsTest {
   }
 
   @Test
+  void oneWithNoKeyDeletesThemInTheColumnsThatTheyHave() {
+    List<Column> columns = LEAF.shape().columns();
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    for (Capture table : List.of(leaf("sibling", 0, 6), LEAF)) {
+      shard.goLiveWithARow(keyless(table, columns));
+      shard.mark(Mark.Retire.ofMove(table.placement(), true, false));
+      forget(List.of());
+    }
+    assertThat(shard.reopen().left())
+        .as("each layout is stored once")
+        .filteredOn(rows -> rows.columns() != null)
+        .hasSize(1);
+
+    start(keyless(leaf("leaf", 2, 7), columns.subList(0, 1)));
+    Mark.Scanned scan = shard.scan();
+    shard.reopen();
+    assertThat(shard.merger.copies().getFirst().capture().shape().columns()).isEqualTo(columns);
+    shard.cover();
+    assertThat(shard.merger.copies().getFirst().capture().shape().columns()).hasSize(1);
+    shard.fold(scan);
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
   void soDoesOneWhoseDropIsUndone() {
     drop();
     shard.merger.gap(shard.pos - 3, shard.pos += 50);
@@ -107,6 +134,22 @@ class ReturnsTest {
     assertThat(shard.lane())
         .returns(stays ? TableState.RETIRED : TableState.FAILED, LaneProgress::state)
         .returns(stays, lane -> lane.error() == null);
+  }
+
+  @Test
+  @KnownIssue("a kept json partition that comes back under another name leaves its old rows too")
+  void oneInAFormatWithTruncatesEmptiesItsFormerName() {
+    UnaryOperator<Capture> json =
+        table ->
+            new Capture(table.shape(), table.placement(), Settings.of(Format.JSON), List.of())
+                .keepingOnDrop();
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(json.apply(LEAF));
+    detach();
+    forget(List.of());
+    shard.goLiveWithARow(json.apply(leaf("another", 0, 7)));
+
+    assertThat(shard.records).contains("truncate 2");
   }
 
   @Test
@@ -210,6 +253,13 @@ class ReturnsTest {
   private void logDetach(Capture table) {
     Shape plain = table.shape().withAttachment(Attachment.NONE);
     shard.commit(new Entry.Altered(1, plain.relation(), new Description.Usable(plain), false));
+  }
+
+  private static Capture keyless(Capture table, List<Column> columns) {
+    Shape shape =
+        new Shape(
+            table.name(), table.shape().relation(), columns.size(), columns, List.of(), List.of());
+    return table.with(shape.withAttachment(table.shape().attachment()), List.of());
   }
 
   private void detach() {
