@@ -64,7 +64,7 @@ finishes alone, which was the last 40 s of these runs: one table of 8.7 million 
 one run each. Its own partition is the limit, and staging is in the way only if the same broker leads both.
 
 Their price is a topic whose partitions go offline with their broker, which many operators' alarms watch for. So a small pipeline never
-makes it. Turn `copy.always_replicate` on where such partitions are not allowed. Having the coordinator delete the topic when all
+makes it. Since 0.7.0 it is [off by default](bugs/replaced-brokers-lost-a-chunk.md). Having the coordinator delete the topic when all
 tables are live was not built: a deposed coordinator could delete it under its successor's copy.
 
 ## Details, as built

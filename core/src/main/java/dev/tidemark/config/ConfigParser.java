@@ -69,7 +69,7 @@ final class ConfigParser {
         new Config.Copy(
             copy.mebibytes("chunk_mb", "4", "0.001", "32"),
             copy.integer("added_lag_ms", 1000, 50, 60_000),
-            copy.flag("always_replicate", false)),
+            copy.flag("always_replicate", true)),
         node(root.section("node"), folder),
         Collections.unmodifiableMap(tables),
         new TablePatterns(List.copyOf(tables.keySet())),

@@ -36,6 +36,7 @@ class ConfigTest {
     assertThat(config.shards()).isEqualTo(8);
     assertThat(config.source().maxConnections()).isEqualTo(16);
     assertThat(config.copy().chunkBytes()).isEqualTo(4 << 20);
+    assertThat(config.copy().alwaysReplicate()).isTrue();
     assertThat(config.node().listen().getHostString()).isEqualTo("127.0.0.1");
     assertThat(config.includes(SCANS)).isTrue();
     assertThat(config.settings(SCANS))

@@ -39,6 +39,10 @@ import org.slf4j.LoggerFactory;
  * whole copy. Staged chunks would take two fifths of it from the output. Two copies are what Kafka
  * itself vouches for when it acknowledges a write with {@code min.insync.replicas = 2}, and a chunk
  * is needed for seconds. Whenever this way is closed, the caller uses the replicated topic.
+ *
+ * <p>It is off by default, as nothing makes a lost copy again, and a chunk can wait for as long as
+ * no node runs. Turn it on for a large copy during which no broker is replaced. journal/staging.md
+ * has the gain.
  */
 final class ChunkCopies {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkCopies.class);
