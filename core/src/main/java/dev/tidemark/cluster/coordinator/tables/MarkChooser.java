@@ -78,6 +78,9 @@ final class MarkChooser {
       Description description,
       Catalog.Binding binding,
       Supplier<List<TableName>> all) {
+    if (table.need() == RequiredAction.STOP) {
+      return refuse(table, RequiredAction.emptying(table.lanes()).orElseThrow());
+    }
     Optional<String> conflict =
         config.topics().conflict(table.placement(), table.record().parents());
     // The config alone neither moves nor stops a table that has begun in its topic. Another topic

@@ -7,6 +7,8 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What a table needs from the coordinator, going by the source, the config and its lanes. */
 enum RequiredAction {
@@ -17,7 +19,9 @@ enum RequiredAction {
   /** A start, if the source now accepts it. */
   RETRY,
   /** A start, unless the lanes only seem to disagree because one shard is behind. */
-  REALIGN;
+  REALIGN,
+  /** A stop of all its lanes, as one of them asks for the sinks to be emptied. */
+  STOP;
 
   /** For a table that is gone or not included. */
   static boolean mustRetire(List<LaneProgress> lanes) {
@@ -49,6 +53,19 @@ enum RequiredAction {
                 || lane.finishing());
   }
 
+  /** The error of a lane that asks for that. Sinks would keep what its siblings emit afterwards. */
+  static Optional<String> emptying(List<LaneProgress> lanes) {
+    return lanes.stream()
+        .filter(lane -> !lane.retry())
+        .flatMap(lane -> Stream.ofNullable(lane.error()))
+        .filter(error -> error.endsWith("--emptied"))
+        .findFirst();
+  }
+
+  private static boolean isWriting(LaneProgress lane) {
+    return (lane.state() == TableState.LIVE || lane.state().hasCopy()) && !lane.finishing();
+  }
+
   /** After the loss of one shard, its lane deletes its rows while the other is only repaired. */
   private static boolean areInStep(LaneProgress one, LaneProgress other) {
     LaneProgress later = one.generation() > other.generation() ? one : other;
@@ -58,6 +75,9 @@ enum RequiredAction {
   }
 
   static RequiredAction of(Listing listing, List<LaneProgress> lanes, Settings settings) {
+    if (emptying(lanes).isPresent() && lanes.stream().anyMatch(RequiredAction::isWriting)) {
+      return STOP;
+    }
     if (isBusy(lanes)) {
       return NOTHING;
     }

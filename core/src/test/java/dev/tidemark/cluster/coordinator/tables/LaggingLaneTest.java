@@ -74,6 +74,21 @@ class LaggingLaneTest implements ProgressView {
   }
 
   @Test
+  void noLaneWritesWhileAnotherAsksForTheSinksToBeEmptied() {
+    TableName name = world.create("t", 1);
+    assertThat(marksOfANewCoordinator()).hasSize(1);
+    List<LaneProgress> live = world.lanes.get(name);
+    String error = "run tidemark resnapshot --fresh --emptied";
+    world.lanes.put(
+        name, List.of(live.getFirst(), live.getLast().cutOff(1, TableState.FAILED, error, true)));
+
+    assertThat(marksOfANewCoordinator())
+        .first()
+        .isInstanceOfSatisfying(
+            Mark.Refuse.class, mark -> assertThat(mark.reason()).isEqualTo(error));
+  }
+
+  @Test
   void twoMomentsAtWhichALaneIsBehindDoNotAddUpToADifference() {
     TableName name = world.create("t", 1);
     Capture capture = ((Mark.Start) marksOfANewCoordinator().getFirst()).capture();
