@@ -82,6 +82,16 @@ public final class Control implements AutoCloseable {
 
   /** Throws, with nothing written, if one of the tables needs another remedy. */
   public void resnapshot(List<Placement> tables, Remedy remedy, Duration timeout) {
+    var losses = new LateLosses(pipeline().progress(), pipeline().topicReader());
+    List<Placement> left = tables;
+    int attempts = 0;
+    do {
+      askFor(left, remedy, timeout);
+      left = remedy.isFresh() ? losses.among(left, remedy) : List.of();
+    } while (!left.isEmpty() && ++attempts < ATTEMPTS);
+  }
+
+  private void askFor(List<Placement> tables, Remedy remedy, Duration timeout) {
     ProgressView progress = pipeline().progress();
     long base = remedy.isFresh() ? chooseBase(tables, progress) : 0;
     var records = pipeline().catalog().tables();

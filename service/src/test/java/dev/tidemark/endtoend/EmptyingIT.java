@@ -47,6 +47,17 @@ class EmptyingIT {
   }
 
   @Test
+  void oneFreshCopyCuresADeletedTopicThatNoNodeHasMissed() {
+    rig.set("tables.\"public.split\".format", "json");
+    copy("split");
+    topics.delete("rig.public.split");
+
+    rig.run("resnapshot", "--fresh", "split").succeeded();
+
+    awaitExact();
+  }
+
+  @Test
   void keptRowsStayUntilTheirReplacementIsRead() {
     List<String> tables = List.of("plain", "split", "dropped");
     tables.forEach(table -> rig.set("tables.\"public.%s\".on_drop".formatted(table), "keep"));

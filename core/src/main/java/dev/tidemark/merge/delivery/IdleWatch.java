@@ -60,7 +60,9 @@ final class IdleWatch {
     Map<Destination, CommitScan> scans = new TreeMap<>();
     idle.forEach((one, saved) -> {
       Offsets.Next end = ends.getOrDefault(one, Offsets.Next.START);
-      if (end.isInTopicOf(saved)
+      if (end.lacks(saved)) {
+        scans.put(one, new CommitScan(saved, end));
+      } else if (end.isInTopicOf(saved)
           && (end.offset() != saved.seen() || end.elections() != saved.elections())) {
         CommitScan scan = new CommitScan(saved, end);
         if (end.hasLeadersOf(saved)) {

@@ -202,6 +202,13 @@ class RefilledHoleTest {
   }
 
   @Test
+  void orAtItsTopicBeingMadeAgain() {
+    kafka.topicId++;
+    kafka.log.clear();
+    assertThatThrownBy(this::runIdle).isInstanceOf(HoleException.class);
+  }
+
+  @Test
   void butNotAtWhatItHasCommittedDuringALook() {
     Ledger ledger = new Ledger();
     ledger.goOnFrom(kafka.saved.next(), Map.of());
