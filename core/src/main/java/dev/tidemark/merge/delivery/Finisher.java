@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.merge.delivery.PartScan.Ending;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,12 +50,18 @@ public final class Finisher {
   private final Attempt attempt;
   private final Manifest manifest;
   private final Map<Destination, Offsets.Next> ends;
+  private final Map<Destination, PartScan> parts;
+  private final Set<Destination> lacking;
 
   private Finisher(Log log, Attempt attempt) {
     this.log = log;
     this.attempt = attempt;
     manifest = attempt.manifest();
     ends = log.ends(manifest.parts().keySet());
+    // Where nothing else shows a commit, a marker after any of the records does.
+    parts = scan(ends.keySet(), attempt.isCommitted() ? Manifest.Part::last : Manifest.Part::from);
+    lacking = new TreeSet<>(manifest.parts().keySet());
+    lacking.removeIf(one -> parts.containsKey(one) && parts.get(one).ending() == Ending.COMMITTED);
   }
 
   /**
@@ -63,45 +70,44 @@ public final class Finisher {
    * @param attempts as {@link Attempt#addTo} leaves them
    */
   public static boolean run(Log log, List<Attempt> attempts) {
-    for (Attempt attempt : attempts.reversed()) {
-      Finisher finisher = new Finisher(log, attempt);
-      // Where nothing else shows a commit, a marker after any of the records does.
-      Map<Destination, PartScan> scans =
-          finisher.scan(
-              finisher.ends.keySet(),
-              attempt.isCommitted() ? Manifest.Part::last : Manifest.Part::from);
-      if (scans.values().stream().anyMatch(scan -> scan.ending() == Ending.OVERTAKEN)) {
-        break;
-      }
-      if (attempt.isCommitted() || scans.values().stream().anyMatch(PartScan::hasCommitted)) {
-        return finisher.finishIfTorn(scans);
-      }
-    }
-    return false;
+    // A denial passes, and going on would lose what it hides. One may also have ended during a
+    // look.
+    Optional<Finisher> torn =
+        look(log, attempts).flatMap(_ -> look(log, attempts)).filter(Finisher::isTorn);
+    torn.ifPresent(Finisher::finish);
+    return torn.isPresent();
   }
 
-  private boolean finishIfTorn(Map<Destination, PartScan> scans) {
-    Set<Destination> lacking = new TreeSet<>(manifest.parts().keySet());
-    scans.forEach((one, scan) -> {
-      if (scan.ending() == Ending.COMMITTED) {
-        lacking.remove(one);
+  /** Finds a commit that may be torn. Throws if a part that it may lack is denied. */
+  private static Optional<Finisher> look(Log log, List<Attempt> attempts) {
+    for (Attempt attempt : attempts.reversed()) {
+      Finisher finisher = new Finisher(log, attempt);
+      if (finisher.hasPart(Ending.OVERTAKEN)) {
+        break;
       }
-    });
-    boolean isTorn =
-        !attempt.isCommitted()
-            || scans.values().stream().anyMatch(scan -> scan.ending() == Ending.ABORTED);
-    boolean mayBeTorn =
-        attempt.markers() == Attempt.Markers.BOTH
-            && scans.values().stream().noneMatch(PartScan::rulesOutAnAbort);
-    if (isTorn || mayBeTorn) {
-      // A denial passes, and going on would lose what it hides.
-      log.requireReadable(lacking);
+      if (attempt.isCommitted()
+          || finisher.parts.values().stream().anyMatch(PartScan::hasCommitted)) {
+        if (!finisher.isTorn() && !finisher.hasSignsOfATear()) {
+          break;
+        }
+        log.requireReadable(finisher.lacking);
+        return Optional.of(finisher);
+      }
     }
-    if (isTorn) {
-      lacking.retainAll(ends.keySet());
-      finish(lacking);
-    }
-    return isTorn;
+    return Optional.empty();
+  }
+
+  private boolean hasPart(Ending ending) {
+    return parts.values().stream().anyMatch(scan -> scan.ending() == ending);
+  }
+
+  private boolean isTorn() {
+    return !attempt.isCommitted() || hasPart(Ending.ABORTED);
+  }
+
+  private boolean hasSignsOfATear() {
+    return attempt.markers() == Attempt.Markers.BOTH
+        && parts.values().stream().noneMatch(PartScan::rulesOutAnAbort);
   }
 
   private Map<Destination, PartScan> scan(
@@ -117,7 +123,8 @@ public final class Finisher {
   }
 
   /** What can no longer be copied is left as a hole, for the {@link Takeover} to find. */
-  private void finish(Set<Destination> lacking) {
+  private void finish() {
+    lacking.retainAll(ends.keySet());
     LOG.warn(
         "Kafka committed only part of a transaction; finishing it in {} partitions",
         lacking.size() + (attempt.isCommitted() ? 0 : 1));
@@ -140,6 +147,7 @@ public final class Finisher {
             next.computeIfPresent(one, (_, at) -> end.isInTopicOf(at) ? at.outOfReach() : at);
           }
         });
+    log.requireReadable(lacking);
     ledger.goOnFrom(next, Map.of());
     log.commit(new Offsets(ledger.close(), backlogs, attempt.offsets().strays()), attempt);
   }

@@ -86,6 +86,22 @@ class FinisherTest {
   }
 
   @Test
+  void oneThatEndsDuringTheLookLosesNoPart() {
+    Kafka kafka = new Kafka("0C12A");
+    kafka.denies = true;
+    kafka.afterRead = () -> kafka.denies = false;
+    finish(kafka, Markers.BOTH);
+    assertThat(kafka.copied).isNotNull();
+  }
+
+  @Test
+  void norDoesOneThatBeginsBeforeTheCopy() {
+    Kafka kafka = new Kafka("0C12A");
+    kafka.afterCheck = () -> kafka.denies = true;
+    assertThatThrownBy(() -> finish(kafka, Markers.BOTH)).hasMessage("denied");
+  }
+
+  @Test
   void aManifestKeepsItsBytes() {
     var parts = new TreeMap<>(Map.of(TOPIC, new Manifest.Part(2, 3, 2, 300)));
     Manifest manifest = new Manifest(PRODUCER, true, parts);
@@ -131,6 +147,8 @@ class FinisherTest {
     private Offsets saved;
     private Manifest.Part copied;
     private boolean denies;
+    private Runnable afterRead = () -> {};
+    private Runnable afterCheck = () -> {};
 
     Kafka(String log) {
       this.log = log;
@@ -146,12 +164,13 @@ class FinisherTest {
       if (denies && destinations.contains(TOPIC)) {
         throw new IllegalStateException("denied");
       }
+      afterCheck.run();
     }
 
     @Override
     public void find(Map<Destination, ? extends BatchScan> scans) {
       for (BatchScan scan : scans.values()) {
-        for (int at = (int) scan.from(); !scan.isDone(at); at++) {
+        for (int at = (int) scan.from(); !denies && !scan.isDone(at); at++) {
           char stored = log.charAt(at);
           if (Character.isDigit(stored)) {
             scan.batch(PRODUCER, 1, stored - '0');
@@ -162,6 +181,7 @@ class FinisherTest {
           }
         }
       }
+      afterRead.run();
     }
 
     @Override
