@@ -82,7 +82,7 @@ public final class Bases {
             .min(Long::compare);
     List<Tombstone.Kept> delivered =
         lanes.stream()
-            .filter(lane -> lane.parked() != null)
+            .filter(_ -> parkedPos.isPresent())
             .map(
                 lane -> new Tombstone.Kept(lane.lane(), lane.firstSeq(), lane.seq(), lane.digest()))
             .toList();

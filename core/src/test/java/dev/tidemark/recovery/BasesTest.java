@@ -7,6 +7,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import java.time.Instant;
 import java.util.List;
@@ -61,6 +62,18 @@ class BasesTest {
     long late = Instant.parse("2090-01-01T00:00:00Z").toEpochMilli();
 
     assertThat(Bases.seq(List.of(), 0, late)).isLessThan(1L << 53);
+  }
+
+  @Test
+  void aLaneMayHaveParkedItsDeletesSinceItsReport() {
+    Placement table = new Placement(new TableName("public", "t"), "p.t", false, List.of(0, 1));
+    LaneProgress live = Samples.live(Samples.capture(table, Format.DEBEZIUM), 9);
+    List<LaneProgress> lanes = List.of(live.parkedSince(null, 400, 10, "denied"), live);
+
+    assertThat(Bases.freshCopy(table, 450, lanes, 5000, false).delivered())
+        .extracting(Tombstone.Kept::seq)
+        .containsExactly(0L, 9L);
+    assertThat(Bases.freshCopy(table, 450, List.of(live), 0, false).delivered()).isEmpty();
   }
 
   /** That lane may have parked records of any position that its shard had yet to reach. */
