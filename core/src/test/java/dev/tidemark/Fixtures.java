@@ -142,6 +142,7 @@ public final class Fixtures {
         false,
         false,
         null,
+        null,
         null);
   }
 

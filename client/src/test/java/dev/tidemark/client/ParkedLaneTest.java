@@ -2,7 +2,6 @@ package dev.tidemark.client;
 
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
@@ -62,23 +61,6 @@ class ParkedLaneTest {
     script.drain();
 
     assertThat(before).allMatch(cut -> cut.pos() < script.changes.getFirst().pos());
-  }
-
-  @Test
-  @KnownIssue("a report can count parked records that a fresh copy has given up")
-  void recordsThatAreGivenUpStopNoConsumer() {
-    Table parked = script.table("s.parked");
-    parked.park();
-    parked.seq++;
-    script.report();
-    script.open(wanted());
-    script.drain();
-    parked.unpark();
-    parked.state = "pending";
-    parked.members = "'events_to':9,";
-    script.report();
-
-    assertThatCode(script::drain).doesNotThrowAnyException();
   }
 
   @Test

@@ -43,6 +43,7 @@ public final class Delivery<R> {
   private final Ledger ledger = new Ledger();
   private final Parking<R> parking;
   private final IdleWatch idleWatch;
+  private final GivenUpLanes givenUpLanes;
 
   /** The partitions of the lanes in the latest full report, until the ledger has heard of it. */
   private final AtomicReference<@Nullable Set<Destination>> used = new AtomicReference<>();
@@ -53,6 +54,7 @@ public final class Delivery<R> {
   public Delivery(Outlet<R> outlet) {
     this.outlet = outlet;
     parking = new Parking<>(outlet, ledger);
+    givenUpLanes = new GivenUpLanes(outlet::lastReport);
     idleWatch = new IdleWatch(outlet::aside, ledger);
     parkedLanes = new ParkedLanes(outlet, Map.of(), Optional.empty());
   }
@@ -90,7 +92,7 @@ public final class Delivery<R> {
 
   /** The report that consumers are to get for the merger's. For any thread, during a commit. */
   public ShardProgress correct(ShardProgress report) {
-    ShardProgress corrected = parkedLanes.correct(report);
+    ShardProgress corrected = givenUpLanes.correct(parkedLanes.correct(report));
     if (corrected.full()) {
       Set<Destination> inUse = new HashSet<>(Set.of(outlet.early(), outlet.parked()));
       corrected.lanes().stream()

@@ -61,7 +61,15 @@ final class LaneReporter {
         lane.output.isDoubted(),
         lane.cutOff().isPresent(),
         intake(lane),
-        lane.hasRetiredWithKeptRows() ? new Debut(lane.shard.epoch, lane.debutPos()) : null);
+        lane.hasRetiredWithKeptRows() ? new Debut(lane.shard.epoch, lane.debutPos()) : null,
+        awaitsItsJump(lane) ? emitted.seq() : null);
+  }
+
+  private static boolean awaitsItsJump(LaneState lane) {
+    return lane.output.count() instanceof Count.GivenUp given
+        && given.seqBase() > lane.output.emitter.save().seq()
+        && !lane.output.isInherited()
+        && !(lane.work() instanceof Work.Retired);
   }
 
   private static LaneProgress.@Nullable Intake intake(LaneState lane) {

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * @param finishing whether it emits a stored copy that takes no more changes, and then stands still
  * @param intake null unless it is one of several lanes or follows a namesake, and heeds only the
  *     changes of its own rows
+ * @param deliveredSeq null unless its seq is about to jump. Later records may have been given up.
  * @param debut null unless it has retired with rows that are kept
  */
 public record LaneProgress(
@@ -81,7 +82,58 @@ public record LaneProgress(
     boolean doubted,
     boolean finishing,
     @Nullable Intake intake,
-    @Nullable Debut debut) {
+    @Nullable Debut debut,
+    @Nullable Long deliveredSeq) {
+
+  /** The seq up to which consumers are to expect records. */
+  public long shownSeq() {
+    return deliveredSeq == null ? seq : deliveredSeq;
+  }
+
+  public LaneProgress deliveredTo(long lastSeq) {
+    return new LaneProgress(
+        placement,
+        lane,
+        state,
+        relation,
+        layout,
+        settings,
+        generation,
+        seq,
+        earlySeq,
+        firstSeq,
+        digest,
+        frozen,
+        copiedRows,
+        copiedBytes,
+        estimatedRows,
+        paused,
+        waiting,
+        error,
+        retry,
+        gap,
+        eventsTo,
+        map,
+        scanPercent,
+        refusedRelation,
+        alteredBy,
+        freshSeq,
+        disowned,
+        parked,
+        droppedFrom,
+        doubted,
+        finishing,
+        intake,
+        debut,
+        lastSeq);
+  }
+
+  /** Whether it has no events until the coordinator starts it, for which it needs no operator. */
+  public boolean awaitsStart() {
+    return parked != null
+        ? parked.awaitsStart()
+        : eventsTo != null && (state == TableState.PENDING || state == TableState.RETIRED || retry);
+  }
 
   /** In this state and with this error, and with no word of what came after {@code pos}. */
   public LaneProgress cutOff(long pos, TableState last, String why, boolean doubt) {
@@ -126,6 +178,7 @@ public record LaneProgress(
         null,
         true,
         false,
+        null,
         null,
         null);
   }
@@ -174,7 +227,8 @@ public record LaneProgress(
         doubt,
         false,
         null,
-        debut);
+        debut,
+        null);
   }
 
   /**
@@ -213,12 +267,13 @@ public record LaneProgress(
         before == null ? 0 : before.freshSeq,
         // Its deletes may be among the parked records, which a new epoch drops.
         disowned || (before != null && before.owesOldKeys()),
-        new Parked(bytes, state),
+        new Parked(bytes, state, awaitsStart()),
         droppedFrom,
         doubted,
         finishing,
         intake,
-        debut);
+        debut,
+        before == null ? null : before.deliveredSeq);
   }
 
   /** A failed lane's error ends with the option of {@code resnapshot} that it needs. */
@@ -305,7 +360,7 @@ public record LaneProgress(
   public record Frozen(long lastSeq, Digest digest) {}
 
   /** {@code state} is the one that the lane has once these records have been delivered. */
-  public record Parked(long bytes, TableState state) {}
+  public record Parked(long bytes, TableState state, boolean awaitsStart) {}
 
   /**
    * Commits above {@code from} and up to {@code to} were never captured one by one.

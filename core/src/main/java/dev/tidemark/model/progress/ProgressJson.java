@@ -139,7 +139,25 @@ public final class ProgressJson {
 
   private record NameReport(String schema, String name) {}
 
-  private record ParkedReport(long bytes, TableState state) {}
+  /**
+   * Without a state it is only for consumers, who are to wait on until the lane's seq has jumped.
+   */
+  private record ParkedReport(
+      long bytes,
+      @Nullable TableState state,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsStart) {
+    static @Nullable ParkedReport of(LaneProgress lane) {
+      LaneProgress.Parked parked = lane.parked();
+      if (parked != null) {
+        return new ParkedReport(parked.bytes(), parked.state(), parked.awaitsStart());
+      }
+      return lane.shownSeq() < lane.seq() ? new ParkedReport(0, null, false) : null;
+    }
+
+    LaneProgress.@Nullable Parked toModel() {
+      return state == null ? null : new LaneProgress.Parked(bytes, state, awaitsStart);
+    }
+  }
 
   private record LaneReport(
       String table,
@@ -196,12 +214,12 @@ public final class ProgressJson {
       Placement.@Nullable Tie tie,
       @Nullable Attachment droppedFrom,
       LaneProgress.@Nullable Intake intake,
-      @Nullable Debut debut) {
+      @Nullable Debut debut,
+      @Nullable Long usedSeq) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
       Settings settings = lane.settings();
-      LaneProgress.Parked parked = lane.parked();
       LaneProgress.Frozen frozen = lane.frozen();
       return new LaneReport(
           placement.table().toString(),
@@ -212,7 +230,7 @@ public final class ProgressJson {
           lane.lane(),
           placement.shards(),
           lane.state(),
-          lane.seq(),
+          lane.shownSeq(),
           lane.firstSeq(),
           lane.earlySeq(),
           lane.digest().rows(),
@@ -238,7 +256,7 @@ public final class ProgressJson {
           lane.disowned(),
           lane.doubted(),
           lane.finishing(),
-          parked == null ? null : new ParkedReport(parked.bytes(), parked.state()),
+          ParkedReport.of(lane),
           placement.shared(),
           lane.paused(),
           lane.waiting(),
@@ -262,7 +280,8 @@ public final class ProgressJson {
           placement.tie(),
           lane.droppedFrom(),
           lane.intake(),
-          lane.debut());
+          lane.debut(),
+          lane.deliveredSeq() == null ? null : lane.seq());
     }
 
     LaneProgress toModel() {
@@ -301,7 +320,7 @@ public final class ProgressJson {
                   plainKeys,
                   keyPrecision),
           generation,
-          seq,
+          usedSeq == null ? seq : usedSeq,
           earlySeq,
           firstSeq,
           parseDigest(rows, digest),
@@ -323,12 +342,13 @@ public final class ProgressJson {
           alteredBy,
           freshSeq,
           disowned,
-          parked == null ? null : new LaneProgress.Parked(parked.bytes(), parked.state()),
+          parked == null ? null : parked.toModel(),
           droppedFrom,
           doubted,
           finishing,
           intake,
-          debut);
+          debut,
+          usedSeq == null ? null : seq);
     }
   }
 }

@@ -1,10 +1,14 @@
 package dev.tidemark.merge.merger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.merge.delivery.GivenUpLanes;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Shape;
@@ -12,10 +16,39 @@ import dev.tidemark.output.Samples;
 import dev.tidemark.recovery.Bases;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class GivenUpDeletesTest {
+  @Test
+  void noReportPromisesTheRecordsThatWereGivenUp(@TempDir Path spills) {
+    Capture table = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(table));
+    shard.cover();
+    shard.commit(new Entry.Row(1, 7, table.shape().layout(), null, Samples.image("1")));
+    List<LaneProgress> parked =
+        List.of(shard.lane().parkedSince(null, shard.pos - 1, 1, "refused"));
+    ShardProgress last = shard.merger.report(shard.pos, true).withLanes(parked);
+    shard.mark(Bases.freshCopy(table.placement(), shard.pos, parked, 5000, false));
+
+    for (int owners = 0; owners < 2; owners++) {
+      last = reportAfter(last, shard);
+      assertThat(new String(ProgressJson.encode(last), UTF_8))
+          .contains("\"seq\":0,", "\"parked\":{\"bytes\":0}");
+      assertThat(last.lanes().getFirst().seq()).as("what nodes go by").isOne();
+    }
+    shard.mark(shard.startOf(table));
+    assertThat(reportAfter(last, shard).lanes().getFirst().shownSeq()).isEqualTo(5001);
+  }
+
+  private static ShardProgress reportAfter(ShardProgress last, ScriptedMerger shard) {
+    var lanes = new GivenUpLanes(() -> Optional.of(last));
+    return ProgressJson.decode(
+        ProgressJson.encode(lanes.correct(shard.merger.report(shard.pos, true))));
+  }
+
   @Test
   void rowsWhoseDeletesWereParkedAreDeletedAgain(@TempDir Path spills) {
     Capture keyed = Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM);

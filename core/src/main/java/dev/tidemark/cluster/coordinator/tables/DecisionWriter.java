@@ -116,7 +116,7 @@ final class DecisionWriter {
 
   /** A topic that cannot be had fails its own table, and not the rest of its batch. */
   private Decision refuseWithoutTopic(Decision decision) {
-    if (decision.mark() instanceof Mark.Start start) {
+    if (decision.mark() instanceof Mark.Start start && !decision.isParked()) {
       Optional<String> reason = topics.refusal(start.placement());
       if (reason.isPresent()) {
         Mark refusal = new Mark.Refuse(start.placement(), start.basis(), reason.get(), true);

@@ -43,8 +43,13 @@ final class MarkChooser {
 
   /**
    * @param restMillis the least time before the table is looked at again
+   * @param isParked whether its records already wait for their topic, as a start's then may too
    */
-  record Decision(Placement placement, @Nullable Mark mark, long restMillis) {}
+  record Decision(Placement placement, @Nullable Mark mark, long restMillis, boolean isParked) {
+    Decision(Placement placement, @Nullable Mark mark, long restMillis) {
+      this(placement, mark, restMillis, false);
+    }
+  }
 
   private record Audit(int layout, List<TableName> parents) {}
 
@@ -141,13 +146,15 @@ final class MarkChooser {
             ? RowHashes.choose(shape, table.placement(), table.record().laneColumns())
             : dealing.hashes(shape);
     Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
+    boolean isParked = PendingTable.isParked(table.lanes());
     // Every start has the base, as only a lane knows for certain whether it has started blank.
     Mark start =
         new Mark.Start(
             capture,
             binding.epoch(),
             table.basis(),
-            PendingTable.written(table.lanes()),
+            // A report leaves out the rows that are parked.
+            PendingTable.written(table.lanes()) || isParked,
             table.listing().bytes(),
             table.listing().rows(),
             0,
@@ -160,7 +167,7 @@ final class MarkChooser {
           "its definition is over 15 MiB, as it has each enum's labels for each column; exclude such columns");
     }
     audits.put(table.name(), new Audit(shape.layout(), table.listing().parents()));
-    return new Decision(table.placement(), start, restMillis(table));
+    return new Decision(table.placement(), start, restMillis(table), isParked);
   }
 
   /** An id of a former history has no route, and says nothing by its absence. */
@@ -196,7 +203,8 @@ final class MarkChooser {
     boolean said =
         table.lanes().size() == table.placement().lanes()
             && table.lanes().stream()
-                .allMatch(lane -> lane.hasFailedFor(relation) && reason.equals(lane.error()));
+                .allMatch(lane ->
+                    lane.hasFailedFor(relation) && String.valueOf(lane.error()).endsWith(reason));
     Mark refusal =
         said ? null : new Mark.Refuse(table.placement(), table.basis(), reason, true, relation);
     return new Decision(table.placement(), refusal, POLL_MILLIS);

@@ -30,6 +30,10 @@ record PendingTable(
         .anyMatch(lane -> lane.digest().rows() != 0);
   }
 
+  static boolean isParked(List<LaneProgress> lanes) {
+    return lanes.stream().anyMatch(lane -> lane.parked() != null);
+  }
+
   static long basis(List<LaneProgress> lanes) {
     return lanes.stream().mapToLong(LaneProgress::generation).max().orElse(0);
   }

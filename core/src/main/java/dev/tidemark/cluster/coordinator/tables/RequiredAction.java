@@ -62,6 +62,22 @@ enum RequiredAction {
         .findFirst();
   }
 
+  /** No copy would be read yet, so such a table is started only for the sake of its events. */
+  private static RequiredAction whileParked(List<LaneProgress> lanes) {
+    RequiredAction need = NOTHING;
+    for (LaneProgress lane : lanes) {
+      TableState state = lane.parked() == null ? lane.state() : lane.parked().state();
+      if (lane.awaitsStart()) {
+        need = state == TableState.FAILED ? RETRY : START;
+      } else if (state == TableState.FAILED
+          || lane.finishing()
+          || (state.hasCopy() && lane.relation() == 0)) {
+        return NOTHING;
+      }
+    }
+    return need;
+  }
+
   private static boolean isWriting(LaneProgress lane) {
     return (lane.state() == TableState.LIVE || lane.state().hasCopy()) && !lane.finishing();
   }
@@ -77,6 +93,9 @@ enum RequiredAction {
   static RequiredAction of(Listing listing, List<LaneProgress> lanes, Settings settings) {
     if (emptying(lanes).isPresent() && lanes.stream().anyMatch(RequiredAction::isWriting)) {
       return STOP;
+    }
+    if (PendingTable.isParked(lanes)) {
+      return whileParked(lanes);
     }
     if (isBusy(lanes)) {
       return NOTHING;

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +49,27 @@ class RefusalsTest {
 
     assertThat(settle()).singleElement().isInstanceOf(Mark.Refuse.class);
     assertThat(world.routes()).singleElement().matches(route -> route.relation() == 0);
+  }
+
+  @Test
+  void aParkedTableIsStartedAfterAGapThoughItsTopicIsDenied() {
+    TableName name = world.create("t", 1);
+    assertThat(settle()).hasSize(1);
+    LaneProgress live = world.lanes.get(name).getFirst();
+    world.forbiddenTopics.add(live.placement().topic());
+
+    assertThat(settleParked(FakeWorld.with(live, TableState.PENDING, 1, 0))).isEmpty();
+    assertThat(settleParked(live.cutOff(1, TableState.FAILED, "it asks", false))).isEmpty();
+    assertThat(settleParked(live.cutOff(1, TableState.PENDING, "a gap", false)))
+        .first()
+        .isInstanceOf(Mark.Start.class);
+  }
+
+  private List<Mark.ForTable> settleParked(LaneProgress lane) {
+    var report = ShardProgress.none(0).withLanes(List.of(lane.parkedSince(lane, 1, 1, "denied")));
+    world.lanes.put(
+        lane.placement().table(), ProgressJson.decode(ProgressJson.encode(report)).lanes());
+    return settle();
   }
 
   private List<Mark.ForTable> settle() {
