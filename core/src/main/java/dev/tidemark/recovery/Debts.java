@@ -105,8 +105,13 @@ record Debts(
       }
       owes = verdict != Verdict.OPEN || !(retired && settings.keepOnDrop());
     } else if (!config.includes(name)) {
-      // It may be included again.
-      owes = !settings.keepOnDrop();
+      // It may be included again. Of one that Kafka has forgotten, only sinks have any rows.
+      owes =
+          !settings.keepOnDrop()
+              || (wentBack
+                  && last == null
+                  && record.tombstone() == null
+                  && record.admission() == null);
     } else if (goWithTheirTable(config, name, record.parents(), lanes)) {
       owes = !retired;
       settings = settings.withKeepOnDrop(false);

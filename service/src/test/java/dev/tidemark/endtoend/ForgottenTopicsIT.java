@@ -6,9 +6,12 @@ import dev.tidemark.testing.BrokerBackup;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sinks may have read a debezium topic that a table began only after Kafka's backup. */
 class ForgottenTopicsIT {
@@ -38,12 +41,14 @@ class ForgottenTopicsIT {
     assertThat(rig.run("status", "--wait-live=120").err()).contains("public.cards", "--emptied");
   }
 
-  @Test
-  void soDoesOneThatIsIncludedOnlyAfterTheNewEpoch() {
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "keep"})
+  void soDoesOneThatIsIncludedOnlyAfterTheNewEpoch(String onDrop) {
     secrets.sql(
         "CREATE TABLE late PARTITION OF root FOR VALUES IN ('visible')",
         "INSERT INTO late VALUES ('visible')");
     secrets.awaitLive();
+    rig.set("tables", Map.of("public.late", Map.of("on_drop", onDrop)));
     rig.set("source.exclude", List.of("public.late"));
 
     restore();

@@ -3,6 +3,7 @@ package dev.tidemark.source.gate;
 import static dev.tidemark.source.gate.ScriptedLog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,6 +103,26 @@ class NewTablesTest {
     assertThat(log.moveIn(PLAIN)).isEqualTo(Passage.WHOLE);
     assertThat(log.moveIn(table(9, "cards_2<cards 1:id 2:pan")).refusal()).isNull();
     assertThat(log.purgeBelow(9)).isZero();
+  }
+
+  @Test
+  @KnownIssue("a secret that comes from a dump under another table's names is emitted")
+  void aRestoredTableWaitsThoughItHasAllTheNamesOfAnUnrestrictedOne() {
+    log.start(PLAIN);
+    log.stored.forgetSource();
+
+    assertThat(log.edit(table(7, "plain 1:id 2:text")).refusal()).isNotNull();
+  }
+
+  @Test
+  @KnownIssue("a secret that was renamed before a first start is emitted unless it is listed")
+  void soDoesARestrictedOneOfAPipelineThatHasLostEveryRecord() {
+    ScriptedLog anew = new ScriptedLog();
+    anew.configure(Map.of("cards", Set.of("pan")));
+    TableColumns renamed = table(7, "cards 1:id 2:old 3:pan");
+    anew.start(renamed);
+
+    assertThat(anew.write(renamed)).startsWith("refused");
   }
 
   @Test
