@@ -19,6 +19,12 @@ We found three more of the kind by reading, and closed them too.
 - A table comes in under no section, and is then renamed under one. That section no longer lets in the columns for which it waited.
 - In the stop for an upgrade from 0.4.0, the secret takes a captured name and all names end as they were. The old triggers log each step, so a step that lacks a denied name now makes the table wait.
 
+An independent tester (a model) then wrote three scripts against the fix.
+
+- A swap met another session's lock, and the trigger's fallback hid that the table had been left out. It now says so.
+- A partitioned table was swapped in, and the dropped one's partitions passed for its siblings, as roots go by name. A sibling must now have the same column names, and a drop takes the captured ones from its gate.
+- A partition was made after the rename and before the slot. It now waits if its names differ from those of a sighted sibling.
+
 | turned down | why |
 |---|---|
 | A shut gate before the slot | While any gate is shut, every new table waits. That would have hit a job that makes partitions during a first start. |
@@ -30,10 +36,11 @@ We found three more of the kind by reading, and closed them too.
 **Cost.** One `allow` for each restricted table that is swapped in from outside `include`, and for each table with an excluded name after a dump or `pg_upgrade`, even under `on_lost_history = "restart"`.
 Its changes until then lie in a gap, and other new tables wait meanwhile. A gate's record has two more optional fields; without them a table is judged as before, or waits.
 
-**What remains.** In each of these, the source is byte for byte what it would be had the application copied the values, so only a wait for every table could tell.
+**What remains.** In most of these, the source is byte for byte what it would be had the application copied the values, so only a wait for every table could tell.
 
 - The secret arrives under a name that nothing denies, in a table that no section covers, from a dump or from outside `include`.
 - It is renamed before any node of a new pipeline has run. That includes a pipeline of which Kafka and the source have both lost every record. The config is then the only decision there is.
+- It is disguised while a first start waits for its slot, and a partition is made after that and before the first gates. This one could be closed, by reading the siblings again.
 - It is disguised in the stop for an upgrade from 0.4.0, and the slot is lost in that stop too. `upgrade` names the columns, and needs `--yes`.
 
 **Test.** `UngatedTablesIT`, `LogGatesTest`, `NewTablesTest`, `GatesFromExclusionsTest`. The simulator now moves and disguises secrets beside restores of either side and lost catalogs, and its operator no longer drops them before a new epoch.

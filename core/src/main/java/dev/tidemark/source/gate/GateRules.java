@@ -184,6 +184,7 @@ public record GateRules(ColumnLists lists, GateView view) {
       // As after a gap, its columns are compared by their ids.
       return new Gate(sighted.name(), sighted.parents(), sighted.cells(), !vetted, 1);
     }
+    unseen |= view.differsFromSightedSiblings(table);
     for (Member column : table.columns()) {
       Optional<State> state = view.deniedBySiblings(table, column.name()).map(Cell::state);
       if (state.isEmpty() && unseen) {

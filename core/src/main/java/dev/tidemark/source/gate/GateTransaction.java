@@ -104,6 +104,19 @@ final class GateTransaction {
     }
   }
 
+  /** All but the columns that still bear on this transaction's rows, or on other tables. */
+  void forgetCaptured(long relation) {
+    Gate gate = touch(relation);
+    if (gate != null) {
+      List<Cell> rest =
+          gate.cells().stream()
+              .filter(cell -> cell.state() != Gate.State.ALLOWED || cell.ungranted())
+              .toList();
+      view.put(
+          relation, new Gate(gate.name(), gate.parents(), rest, gate.newcomer(), gate.shutUntil()));
+    }
+  }
+
   void wasSelected(long relation) {
     selectedBefore.add(relation);
   }

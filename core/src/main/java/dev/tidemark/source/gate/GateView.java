@@ -5,6 +5,7 @@ import dev.tidemark.model.table.Gate.Cell;
 import dev.tidemark.model.table.Gate.State;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.TableName;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ public final class GateView {
   private final Map<TableName, GateHistory> former = new HashMap<>();
   private final Map<Long, Gate> gates = new HashMap<>();
   private final Map<TableName, Map<Long, Gate>> byRoot = new HashMap<>();
+  private final Map<TableName, List<Gate>> sightedByRoot = new HashMap<>();
 
   /** How many gates deny each name, and how many deny or doubt it without a list that says so. */
   private final Map<String, Integer> denied = new HashMap<>();
@@ -38,6 +40,12 @@ public final class GateView {
     this.lists = lists;
     this.included = included;
     for (GateHistory history : stored) {
+      Gate sighted = history.sighted();
+      if (sighted != null && !sighted.parents().isEmpty()) {
+        sightedByRoot
+            .computeIfAbsent(sighted.parents().getLast(), _ -> new ArrayList<>())
+            .add(sighted);
+      }
       Gate gate = history.at(pos);
       if (history.relation() != 0) {
         histories.put(history.relation(), history);
@@ -140,9 +148,24 @@ public final class GateView {
     return found;
   }
 
-  /** Whether its root has another partition whose gate keeps out no more than its lists do. */
+  /**
+   * Whether its root has a partition with its names, whose gate keeps out no more than its lists
+   * do.
+   */
   boolean hasSettledSiblings(TableColumns table) {
-    return settledSiblings(table).findAny().isPresent();
+    return settledSiblings(table).anyMatch(gate -> hasNamesOf(gate, table));
+  }
+
+  /** Whether a partition of its root has no gate yet, and had other names when it was sighted. */
+  boolean differsFromSightedSiblings(TableColumns table) {
+    return !table.parents().isEmpty()
+        && sightedByRoot.getOrDefault(table.parents().getLast(), List.of()).stream()
+            .anyMatch(gate -> !hasNamesOf(gate, table));
+  }
+
+  private static boolean hasNamesOf(Gate gate, TableColumns table) {
+    return Set.copyOf(gate.present().stream().map(Cell::name).toList())
+        .equals(Set.copyOf(table.names()));
   }
 
   /** Whether such a partition lets a column of this name through. */

@@ -251,6 +251,14 @@ public final class LogGates {
     changes().wasLeftOut(relation);
   }
 
+  /** A dropped partition vouches for no other, as another table may take its root's name. */
+  public void dropped(long relation) {
+    Gate gate = skims ? null : rules().view().gate(relation);
+    if (gate != null && !gate.parents().isEmpty() && gate.guards()) {
+      changes().forgetCaptured(relation);
+    }
+  }
+
   /** The log says that the table may have changed, but not how. */
   public void doubt(long relation) {
     changes().doubt(relation);

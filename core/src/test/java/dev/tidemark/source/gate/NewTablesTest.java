@@ -4,6 +4,7 @@ import static dev.tidemark.source.gate.ScriptedLog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.model.table.GateHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -123,6 +124,30 @@ class NewTablesTest {
     anew.start(renamed);
 
     assertThat(anew.write(renamed)).startsWith("refused");
+  }
+
+  @Test
+  void thePartitionsOfAFormerTableOfThatNameAreNoSiblings() {
+    assertThat(log.moveIn(table(8, "new_1<cards 1:id 2:old 3:pan")).refusal()).contains("old");
+  }
+
+  @Test
+  void norAreDroppedOnesThoughTheyHadTheSameNames() {
+    log.gates.begin(log.pos + 1);
+    log.gates.dropped(7);
+
+    assertThat(log.moveIn(table(8, "new_1<cards 2:id 3:pan")).refusal()).contains("called id");
+  }
+
+  @Test
+  void aPartitionThatPrecedesItsSiblingsFirstGatesWaitsIfTheirNamesHaveChanged() {
+    log.configure(Map.of("days", Set.of("pan")));
+    TableColumns first = table(8, "days_1<days 1:id 2:pan");
+    log.reviseGates(
+        List.of(GateHistory.ofSight(8, log.all().latest().next(first, Occasion.Edit.plain(8)))));
+
+    assertThat(log.create(table(9, "days_2<days 1:id 2:pan")).refusal()).isNull();
+    assertThat(log.create(table(10, "days_3<days 1:id 2:old 3:pan")).refusal()).contains("old");
   }
 
   @Test

@@ -51,6 +51,7 @@ final class Relations {
     if (table == null) {
       if (change.isDrop()) {
         relations.remove((int) change.relation());
+        gates.dropped(change.relation());
       } else {
         gates.doubt(change.relation());
       }
