@@ -14,4 +14,4 @@
 
 **Cost.** A field in the checkpoint, and one in the reports of such lanes. A lane of an earlier release takes its `fresh_seq`, or the start of a debt that it has.
 
-**Tests.** `KeptNamesakeTest`, `DebtsTest.thatQuestionIsNotAboutTheRowsOfAnEarlierNamesake`.
+**Tests.** `KeptNamesakeTest`, `DebtsTest.thatQuestionIsNotAboutTheRowsOfAnEarlierNamesake` and `norIsADebtWhoseReportHasNoCountOfItsOwn`.

@@ -143,7 +143,8 @@ public final class Fixtures {
         false,
         null,
         null,
-        null);
+        null,
+        0);
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

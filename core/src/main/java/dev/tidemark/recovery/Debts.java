@@ -139,9 +139,10 @@ record Debts(
         verdict == Verdict.VANISHED && (present.contains(name) || hasLeft || retired) && !isLocated
             ? new Abandoned(hasLeft ? table.baseSeq() + 1 : 1, null, false, 0)
             : owed(
-                last,
-                earlier.keptIn(lane),
-                settings.keepOnDrop() ? earlier.seqs().get(lane) + 1 : 1);
+                    last,
+                    earlier.keptIn(lane),
+                    settings.keepOnDrop() ? earlier.seqs().get(lane) + 1 : 1)
+                .notBelow(last == null ? 0 : last.ownSeq());
 
     return Optional.of(
             new Debt(

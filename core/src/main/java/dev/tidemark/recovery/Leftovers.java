@@ -122,6 +122,8 @@ record Leftovers(Doubts doubts, int epoch, Map<TableName, TableRecord> records) 
     Settings settings = lane.settings();
     return (lane.state() == TableState.RETIRED || (lane.keepsOnDrop() && !lane.disowned()))
         && lane.digest().rows() > 0
+        // A parked lane may still report the count of an earlier table.
+        && lane.firstSeq() >= lane.ownSeq()
         && settings != null
         && !settings.format().hasTruncate();
   }

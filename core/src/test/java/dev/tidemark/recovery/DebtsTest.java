@@ -9,6 +9,7 @@ import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DebtsTest {
   private static final Capture KEPT =
@@ -130,6 +132,26 @@ class DebtsTest {
     assertThat(debts.of(ShardProgress.ending(0, 1, 200, 0, dropped)))
         .extracting(debt -> debt.records().fromSeq())
         .containsExactly(28L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsADebtWhoseReportHasNoCountOfItsOwn(boolean isParked, @TempDir Path spills) {
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(KEPT);
+    LaneProgress earlier = shard.lane();
+    Capture table = shard.replace(KEPT);
+    shard.mark(new Mark.FreshCopy(table.placement(), 0, false, List.of(), null));
+    shard.mark(shard.startOf(table));
+    LaneProgress last =
+        isParked ? shard.lane().parkedSince(earlier, 1, 1, "refused") : shard.lane();
+    ShardProgress report =
+        ProgressJson.decode(ProgressJson.encode(ShardProgress.ending(0, 1, 200, 0, last)));
+    Doubts none = new Doubts(true, Map.of(), Relayed.NOTHING, Set.of());
+    Debts debts =
+        new Debts(config("public.*", "keep"), Map.of(), Set.of(KEPT.name()), Map.of(), false, none);
+
+    assertThat(debts.of(report)).extracting(debt -> debt.records().fromSeq()).containsExactly(2L);
   }
 
   @Test

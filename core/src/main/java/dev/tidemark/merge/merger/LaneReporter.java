@@ -62,7 +62,8 @@ final class LaneReporter {
         lane.cutOff().isPresent(),
         intake(lane),
         lane.hasRetiredWithKeptRows() ? new Debut(lane.shard.epoch, lane.debutPos()) : null,
-        awaitsItsJump(lane) ? emitted.seq() : null);
+        awaitsItsJump(lane) ? emitted.seq() : null,
+        lane.output.ownSeq());
   }
 
   private static boolean awaitsItsJump(LaneState lane) {

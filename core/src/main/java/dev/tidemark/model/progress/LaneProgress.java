@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  *     changes of its own rows
  * @param deliveredSeq null unless its seq is about to jump. Later records may have been given up.
  * @param debut null unless it has retired with rows that are kept
+ * @param ownSeq the kept rows of earlier tables lie below this; zero if none are known
  */
 public record LaneProgress(
     Placement placement,
@@ -83,7 +84,8 @@ public record LaneProgress(
     boolean finishing,
     @Nullable Intake intake,
     @Nullable Debut debut,
-    @Nullable Long deliveredSeq) {
+    @Nullable Long deliveredSeq,
+    long ownSeq) {
 
   /** The seq up to which consumers are to expect records. */
   public long shownSeq() {
@@ -125,7 +127,8 @@ public record LaneProgress(
         finishing,
         intake,
         debut,
-        lastSeq);
+        lastSeq,
+        ownSeq);
   }
 
   /** Whether it has no events until the coordinator starts it, for which it needs no operator. */
@@ -180,7 +183,8 @@ public record LaneProgress(
         false,
         null,
         null,
-        null);
+        null,
+        0);
   }
 
   /** For a lane that has ended. */
@@ -228,7 +232,8 @@ public record LaneProgress(
         false,
         null,
         debut,
-        null);
+        null,
+        ownSeq);
   }
 
   /**
@@ -273,7 +278,8 @@ public record LaneProgress(
         finishing,
         intake,
         debut,
-        before == null ? null : before.deliveredSeq);
+        before == null ? null : before.deliveredSeq,
+        ownSeq);
   }
 
   /** A failed lane's error ends with the option of {@code resnapshot} that it needs. */

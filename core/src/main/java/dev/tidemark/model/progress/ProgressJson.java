@@ -215,7 +215,8 @@ public final class ProgressJson {
       @Nullable Attachment droppedFrom,
       LaneProgress.@Nullable Intake intake,
       @Nullable Debut debut,
-      @Nullable Long usedSeq) {
+      @Nullable Long usedSeq,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -281,7 +282,8 @@ public final class ProgressJson {
           lane.droppedFrom(),
           lane.intake(),
           lane.debut(),
-          lane.deliveredSeq() == null ? null : lane.seq());
+          lane.deliveredSeq() == null ? null : lane.seq(),
+          lane.ownSeq());
     }
 
     LaneProgress toModel() {
@@ -348,7 +350,8 @@ public final class ProgressJson {
           finishing,
           intake,
           debut,
-          usedSeq == null ? null : seq);
+          usedSeq == null ? null : seq,
+          ownSeq);
     }
   }
 }
