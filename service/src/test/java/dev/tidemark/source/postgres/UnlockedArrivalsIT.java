@@ -188,20 +188,23 @@ class UnlockedArrivalsIT {
     assertThat(log.arrivals().getLast().past()).isEqualTo(Arrival.Past.UNLOGGED);
   }
 
-  /** The sleep aims the commit's wait at the moment when the writer looks for a deadlock. */
   @Test
   void aWriterThatWaitsForTheMigrationIsInNoDeadlockWithIt() {
     makeAHiddenTable();
+    database.execute("ALTER DATABASE %s SET deadlock_timeout = '1h'".formatted(database.name));
     run("BEGIN", "SELECT pg_advisory_xact_lock(1)", "ALTER SCHEMA hidden RENAME TO shown");
-    other.execute("RESET lock_timeout", "BEGIN", "DELETE FROM hidden.t");
-    var writer =
+    TestDatabase.Client writer =
+        database.client().execute("SET lock_timeout = '1min'", "BEGIN", "DELETE FROM hidden.t");
+    var rest =
         CompletableFuture.runAsync(
-            () -> other.execute("SELECT pg_advisory_xact_lock(1)", "COMMIT"));
-    database.await("bool_or(NOT granted) FROM pg_locks");
+            () -> writer.execute("SELECT pg_advisory_xact_lock(1)", "COMMIT"));
+    database.await("bool_or(waitstart IS NOT NULL) FROM pg_locks");
+    String due = "SELECT @name@.next_deadlock_check() - min(waitstart) FROM pg_locks";
+    assertThat(database.client().query(Names.of(database.name).sql(due))).isEqualTo("01:00:00");
 
-    run("SELECT pg_sleep(0.7)", "COMMIT");
+    run("COMMIT");
 
-    assertThatNoException().isThrownBy(writer::join);
+    assertThatNoException().isThrownBy(rest::join);
   }
 
   @Test
