@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.KnownIssue;
@@ -186,6 +187,60 @@ class UnlockedArrivalsIT {
     assertThat(session.capture(table)).singleElement().isInstanceOf(Description.Usable.class);
     assertThatAnInsertIsLogged("shown.t");
     assertThat(log.arrivals().getLast().past()).isEqualTo(Arrival.Past.UNLOGGED);
+  }
+
+  @Test
+  void itDoesSoThoughTheTableIsNeverWithoutAWriter() {
+    makeAHiddenTable();
+    String write = "BEGIN; LOCK shown.t IN ROW EXCLUSIVE MODE NOWAIT";
+    other.execute("BEGIN", "DELETE FROM hidden.t");
+    run("ALTER SCHEMA hidden RENAME TO shown");
+    List<TableName> table = List.of(new TableName("shown", "t"));
+    var node =
+        CompletableFuture.runAsync(() ->
+            TestDatabase.await(
+                () -> session.capture(table).getFirst() instanceof Description.Usable));
+
+    for (var writers = List.of(other, application); !node.isDone(); writers = writers.reversed()) {
+      TestDatabase.Client next = writers.getLast();
+      var _ = catchThrowable(() -> next.execute(write));
+      writers.getFirst().execute("ROLLBACK");
+    }
+
+    assertThatNoException().isThrownBy(node::join);
+  }
+
+  @Test
+  void aTableThatLosesItsIdentityLeavesAnotherPipelinesPublicationToo() {
+    run("CREATE TABLE t (n int)");
+    Source second = database.source(SERVER.url(database.name), "second");
+    database.execute(second.admin().setUpScript());
+    database.closeLater(second.connect("test")).capture(List.of(new TableName("public", "t")));
+
+    database.execute(
+        Names.of(database.name)
+            .sql(
+                "SET search_path = pg_catalog; SELECT @name@.swap_identity('public.t'::regclass, 'f', 'd')"));
+
+    assertThatNoException().isThrownBy(() -> run("UPDATE t SET n = 1"));
+  }
+
+  @Test
+  void theMigrationsOwnDeferredChecksRunBeforeWritersAreShutOut() {
+    run(
+        "CREATE TABLE t (n int); CREATE TABLE u (n int); CREATE TABLE seen (mode text)",
+        """
+        CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO seen SELECT mode FROM pg_locks WHERE relation = 't'::regclass; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER look AFTER INSERT ON u INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION look()
+        """);
+
+    run("BEGIN", "GRANT SELECT ON t TO @", "INSERT INTO u VALUES (1)", "COMMIT");
+
+    assertThat(database.query("SELECT string_agg(mode, ' ') FROM seen"))
+        .contains("ShareUpdateExclusiveLock")
+        .doesNotContainPattern("\\bShareLock");
   }
 
   @Test

@@ -7,6 +7,14 @@ DECLARE
   -- A transaction that has turned read-only could act on nothing that it found.
   writable CONSTANT boolean := NOT current_setting('transaction_read_only')::boolean;
 BEGIN
+  -- One that shuts writers out goes to the back of the queue, behind the application's own deferred checks.
+  IF task ^@ 'last ' THEN
+    task := substr(task, 6);
+    IF writable THEN
+      PERFORM @name@.at_commit(task, ids, some_ids);
+      RETURN;
+    END IF;
+  END IF;
   CASE task
   WHEN 'announce' THEN
     PERFORM @name@.follow('commit', array_to_string(ids, ', ')) WHERE writable OR ids[1] <> 'pg_class'::regclass;

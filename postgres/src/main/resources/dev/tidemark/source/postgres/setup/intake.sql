@@ -108,7 +108,7 @@ BEGIN
   IF reason = 'late' THEN
     PERFORM @name@.owe_identity(relation);
   ELSE
-    PERFORM @name@.at_commit('retry', ARRAY[relation], @name@.with_identity(ARRAY[relation], 'f'));
+    PERFORM @name@.at_commit('last retry', ARRAY[relation], @name@.with_identity(ARRAY[relation], 'f'));
   END IF;
 END $$;
 

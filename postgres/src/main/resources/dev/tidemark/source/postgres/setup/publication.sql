@@ -67,7 +67,7 @@ BEGIN
     PERFORM set_config('lock_timeout', (least(setting::int, 2000) + 200)::text, true)
     FROM pg_settings WHERE name = 'deadlock_timeout';
   END IF;
-  PERFORM @name@.pay_identity(relation) WHERE wanted;
+  PERFORM @name@.pay_identity(relation, patient) WHERE wanted;
   wanted := wanted AND coalesce(has_any_column_privilege(session_user, relation, 'SELECT'), false);
   IF @name@.published(relation)
      IS NOT DISTINCT FROM nullif(wanted AND @name@.publishable(relation), false) THEN

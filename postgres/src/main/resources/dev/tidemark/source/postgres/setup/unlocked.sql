@@ -19,7 +19,12 @@ CREATE OR REPLACE FUNCTION @name@.swap_identity(relation oid, former "char", nex
 LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE pg_class SET relreplident = next WHERE oid = relation AND relreplident = former;
-  RETURN FOUND;
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  -- This changes nothing and blocks no writer, but has every pipeline's triggers unpublish the table.
+  PERFORM @name@.run(format('ALTER TABLE ONLY %s RESET (tidemark)', relation::regclass), true) WHERE former = 'f';
+  RETURN true;
 EXCEPTION WHEN insufficient_privilege OR serialization_failure THEN
   RETURN false;
 END $$;
@@ -41,9 +46,9 @@ DECLARE
     SELECT DISTINCT unnest(altered || @name@.latest('@name@.followed(%L)', unlocked::text)::oid[]) ORDER BY 1);
 BEGIN
   IF taken <> '{}' THEN
-    PERFORM @name@.at_commit('lock', taken, altered);
+    PERFORM @name@.at_commit('last lock', taken, altered);
     -- These had their names before, so what others write until the commit is owed a gap.
-    PERFORM @name@.at_commit('weigh', taken) WHERE reason IN ('granted', 'late');
+    PERFORM @name@.at_commit('last weigh', taken) WHERE reason IN ('granted', 'late');
   END IF;
 END $$;
 
@@ -77,10 +82,18 @@ BEGIN
   END IF;
 END $$;
 
--- A node calls this each time that it tries to publish the table, so it makes nobody queue behind it.
-CREATE OR REPLACE FUNCTION @name@.pay_identity(relation oid) RETURNS void LANGUAGE plpgsql AS $$
+-- The other transactions that have locked the table, or only those that may write to it.
+CREATE OR REPLACE FUNCTION @name@.users_of(id oid, readers boolean) RETURNS text[] LANGUAGE sql AS $$
+  SELECT ARRAY(SELECT virtualtransaction FROM pg_locks WHERE relation = id AND pid IS DISTINCT FROM pg_backend_pid()
+               AND (readers OR mode NOT IN ('AccessShareLock', 'RowShareLock')) AND mode <> 'SIReadLock') $$;
+
+-- A node calls this each time that it tries to publish the table. So it makes writers queue behind it
+-- only once it has seen that the table's users come and go quickly.
+CREATE OR REPLACE FUNCTION @name@.pay_identity(relation oid, patient boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  mode text;
+  exclusive boolean;
+  users text[];
+  brisk boolean := false;
 BEGIN
   IF to_regclass('@name@.tidemark_scratch_owed') IS NULL THEN
     RETURN;
@@ -89,14 +102,15 @@ BEGIN
   IF NOT FOUND OR @name@.publishable(relation) THEN
     RETURN;
   END IF;
-  mode := CASE WHEN has_table_privilege('pg_class', 'UPDATE') AND @name@.with_identity(ARRAY[relation], 'd') <> '{}'
-               THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END;
-  FOR attempt IN 1..50 LOOP
-    IF @name@.lock_all(ARRAY[relation], mode, false) THEN
-      PERFORM @name@.give_identity(relation) WHERE @name@.capturable(relation) AND @name@.shows_every_row(relation);
-      RETURN;
-    END IF;
-    PERFORM pg_sleep(0.001);
+  exclusive := NOT has_table_privilege('pg_class', 'UPDATE') OR @name@.with_identity(ARRAY[relation], 'd') = '{}';
+  users := @name@.users_of(relation, exclusive);
+  FOR nap IN 1..30 LOOP
+    EXIT WHEN brisk OR NOT patient;
+    PERFORM pg_sleep(0.01);
+    brisk := NOT users && @name@.users_of(relation, exclusive);
   END LOOP;
-  RAISE lock_not_available;
+  IF NOT @name@.lock_all(ARRAY[relation], CASE WHEN exclusive THEN 'ACCESS' ELSE 'SHARE ROW' END || ' EXCLUSIVE', brisk) THEN
+    RAISE lock_not_available;
+  END IF;
+  PERFORM @name@.give_identity(relation) WHERE @name@.capturable(relation) AND @name@.shows_every_row(relation);
 END $$;
