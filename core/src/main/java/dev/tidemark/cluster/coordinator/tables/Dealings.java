@@ -42,13 +42,13 @@ final class Dealings {
       Config config,
       Placements placements,
       Session session,
-      TableTopics topics,
+      ToldShapes told,
       List<PendingTable> tables) {
     this.config = config;
     this.placements = placements;
     this.session = session;
     this.tables = tables;
-    unrecorded = new UnrecordedDealings(topics);
+    unrecorded = new UnrecordedDealings(told);
     files = readFiles();
   }
 

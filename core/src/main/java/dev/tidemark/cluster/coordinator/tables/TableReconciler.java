@@ -62,6 +62,7 @@ public final class TableReconciler implements AutoCloseable {
   private final Moves moves;
   private final DecisionWriter decisionWriter;
   private final DroppedTableCleaner droppedTableCleaner;
+  private final AwaitedKeys awaitedKeys = new AwaitedKeys();
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Map<Long, Listing> existing = Map.of();
   private Set<Long> releasedRelations = Set.of();
@@ -166,7 +167,10 @@ public final class TableReconciler implements AutoCloseable {
     pending.removeIf(table -> sight.isBehind(table.lanes()));
     hear(inOrder(pending), binding, sight, betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
-    droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
+    for (TableName gone : droppedTableCleaner.step(listed, nowMillis)) {
+      markChooser.forget(gone);
+      awaitedKeys.forget(gone);
+    }
   }
 
   /** The relay comes first, as it knows the parents that a table was made with. */
@@ -338,7 +342,7 @@ public final class TableReconciler implements AutoCloseable {
       }
       List<PendingTable> batch = pendingTables.subList(from, Math.min(pendingTables.size(), to));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
-      decisionWriter.file(choose(batch, sight, binding.get()), nowMillis);
+      decisionWriter.file(choose(batch, sight, binding.get(), nowMillis), nowMillis);
       if (from == 0) {
         decisionWriter.finish(nowMillis);
       }
@@ -347,8 +351,9 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   private List<Decision> choose(
-      List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
-    Dealings dealings = new Dealings(config, placements, session, topics, batch);
+      List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding, long nowMillis) {
+    ToldShapes told = new ToldShapes(topics);
+    Dealings dealings = new Dealings(config, placements, session, told, batch);
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
 
@@ -363,7 +368,7 @@ public final class TableReconciler implements AutoCloseable {
                   descriptions.getOrDefault(table.name(), new Description.Dropped()));
           Decision decision =
               markChooser.choose(table, families.review(table, description), binding, () -> names);
-          return barrier.review(table, decision);
+          return barrier.review(table, awaitedKeys.review(table, decision, told, nowMillis));
         })
         .toList();
   }

@@ -4,24 +4,20 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds how a table's rows were dealt out, if its key may have changed before the catalog had a
  * record of it, as in the stop for an upgrade. They went by the key that consumers were last told.
  */
 final class UnrecordedDealings {
-  private final TableTopics topics;
-  private @Nullable Map<TableName, Shape> told;
+  private final ToldShapes told;
 
   /** For one batch. */
-  UnrecordedDealings(TableTopics topics) {
-    this.topics = topics;
+  UnrecordedDealings(ToldShapes told) {
+    this.told = told;
   }
 
   /** Empty if it has no rows that go by another key than that of its {@code present} shape. */
@@ -30,7 +26,7 @@ final class UnrecordedDealings {
         .filter(lane -> hasKeys(lane) && !goesBy(present, lane))
         .findFirst()
         .flatMap(lane ->
-            Optional.ofNullable(told().get(table.name()))
+            told.of(table.name())
                 .filter(last -> !last.key().isEmpty())
                 .map(last ->
                     Dealing.of(numbered(last, lane.relation(), present), 0, table.placement())));
@@ -62,12 +58,5 @@ final class UnrecordedDealings {
       columns.add(column.withId(renamed ? present.columns().get(place).id() : -1 - place));
     }
     return new Shape(last.name(), relation, 0, columns, last.key(), List.of());
-  }
-
-  private Map<TableName, Shape> told() {
-    if (told == null) {
-      told = topics.lastShapes();
-    }
-    return told;
   }
 }

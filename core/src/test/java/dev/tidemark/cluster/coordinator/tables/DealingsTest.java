@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DealingsTest {
   private static final int LANES = 4;
   private static final int LOOKS = 5;
+  private static final int LOOKS_IN_A_MINUTE = 12;
   private static final TableName TABLE = new TableName("public", "t");
   private static final String NARROW = "1 id integer";
   private static final String WIDE = "1 id integer, 2 depot integer";
@@ -56,9 +58,34 @@ class DealingsTest {
   @Test
   void alsoIfTheTableHasNoKeyInBetween() {
     List<Integer> before = lanes(define(NARROW), "#");
-    define(new Listing(TABLE, 7, 1, 1, 0), NARROW, 0);
+    assertThat(withoutAKey(2 * LOOKS_IN_A_MINUTE)).hasSize(1);
 
     assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
+  }
+
+  @Test
+  void noCopyComesBetweenTwoKeys() {
+    define(NARROW);
+
+    assertThat(withoutAKey(LOOKS_IN_A_MINUTE)).isEmpty();
+    assertThat(((Mark.Start) define(NARROW)).capture().shape().key()).containsExactly(0);
+    assertThat(withoutAKey(LOOKS_IN_A_MINUTE)).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("a table that has no key for over a minute is copied without one")
+  void norIfTheSecondComesLate() {
+    define(NARROW);
+
+    assertThat(withoutAKey(5 * LOOKS_IN_A_MINUTE)).isEmpty();
+  }
+
+  @Test
+  void aTableThatStaysKeylessWaitsOnlyOnce() {
+    define(NARROW);
+
+    assertThat(withoutAKey(LOOKS_IN_A_MINUTE + 1)).singleElement().isInstanceOf(Mark.Start.class);
+    assertThat(define(new Listing(TABLE, 7, 1, 1, 0), WIDE, 0)).isInstanceOf(Mark.Start.class);
   }
 
   @Test
@@ -211,6 +238,11 @@ class DealingsTest {
     define(WIDE);
 
     assertThat(define(NARROW)).isInstanceOf(Mark.Start.class);
+  }
+
+  private List<Mark.ForTable> withoutAKey(int looks) {
+    alter(new Listing(TABLE, 7, 1, 1, 0), NARROW, 0);
+    return IntStream.range(0, looks).mapToObj(_ -> look()).flatMap(List::stream).toList();
   }
 
   private void forgetTheDealing() {
