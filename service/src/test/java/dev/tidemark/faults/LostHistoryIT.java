@@ -182,6 +182,30 @@ class LostHistoryIT {
   }
 
   @Test
+  void stopsWithoutItsSchemasUntilANewEpochDescribesEveryTable() {
+    try (Rig rig = Rig.on(TestSource.Kind.STORE).tables(TABLES).nodes(1).set("shards", 1).build()) {
+      String schemas = Rig.NAME + ".schemas";
+      TopicAccess topics = new TopicAccess(rig);
+      rig.startNodes();
+      rig.run("status", "--wait-live=120").succeeded();
+
+      topics.delete(schemas);
+      Recovery.beginNewEpoch(rig, schemas);
+      rig.run("status", "--wait-live=120").succeeded();
+
+      rig.killNodes();
+      topics.delete(schemas);
+      rig.startNodes();
+      Recovery.beginNewEpoch(rig, schemas);
+      rig.run("status", "--wait-live=120").succeeded();
+
+      assertThat(topics.read(schemas).stream().map(one -> one.get("table")).distinct())
+          .hasSameSizeAs(TABLES);
+      rig.run("verify").succeeded();
+    }
+  }
+
+  @Test
   void oneShardsLossCostsOnlyItsOwnTablesAndIsShownEverywhere() {
     try (Rig rig = Rig.on(TestSource.Kind.STORE).tables(TABLES).nodes(2).build()) {
       rig.startLoad(2_000);

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.shard;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.StateVersion;
@@ -32,10 +33,15 @@ record Checkpoint(
    *
    * @param stateIsBehind whether a lane may have ceased to emit events since the state was saved,
    *     as a commit inside a transaction cannot save it
+   * @param schemasEnd as {@link ShardLog#schemasEnd}; zero if it is not known
    */
-  record Place(JournalPosition at, long emitted, boolean stateIsBehind) {
+  record Place(
+      JournalPosition at,
+      long emitted,
+      boolean stateIsBehind,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long schemasEnd) {
     Place(JournalPosition at, long emitted) {
-      this(at, emitted, false);
+      this(at, emitted, false, 0);
     }
 
     byte[] encode() {

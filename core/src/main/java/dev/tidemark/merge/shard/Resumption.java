@@ -43,6 +43,8 @@ record Resumption(
     if (!findings.overtaken().isEmpty()) {
       throw JournalLostException.ofOlderCheckpoints(findings.overtaken());
     }
-    return new Resumption(checkpoint, Checkpoint.Place.decode(saved.get().place()), findings, true);
+    Checkpoint.Place place = Checkpoint.Place.decode(saved.get().place());
+    log.requireSchemas(place.schemasEnd());
+    return new Resumption(checkpoint, place, findings, true);
   }
 }

@@ -88,6 +88,14 @@ public interface ShardLog extends AutoCloseable {
     return Long.MAX_VALUE;
   }
 
+  /** An offset that the shard's partition of schemas reaches with the output so far. */
+  default long schemasEnd() {
+    return 0;
+  }
+
+  /** Throws a {@link JournalLostException} if that partition ends before this offset. */
+  default void requireSchemas(long end) {}
+
   /** The tables whose records wait for their topics, which each commit tries again. */
   default Set<String> parkedTables() {
     return Set.of();

@@ -257,7 +257,8 @@ public final class ShardRunner implements AutoCloseable {
     hasState = true;
     JournalPosition here = replayer.here();
     log.commitPart(
-        new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave())
+        new Checkpoint.Place(
+                here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave(), log.schemasEnd())
             .encode(),
         stateIsPartial ? replayer.deadEnd().encode() : null);
     committedEmitted = merger.emitted();
@@ -297,7 +298,7 @@ public final class ShardRunner implements AutoCloseable {
     merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
     log.afterNextCommit(planning.beforeCommit(merger.scanReads(), pos(), nowMillis));
     log.commit(
-        new Checkpoint.Place(here, merger.emitted()).encode(),
+        new Checkpoint.Place(here, merger.emitted(), false, log.schemasEnd()).encode(),
         checkpoint == null ? null : checkpoint.encode(),
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();

@@ -80,6 +80,7 @@ public final class KafkaShardLog implements ShardLog {
   private final PendingBatches pendingBatches;
   private final Commits commits;
   private final KafkaOutput output;
+  private final SchemasWatch schemasWatch;
   private final JournalReader journal;
   private final Prefetcher staging;
   private final WindowStore windowStore;
@@ -146,6 +147,7 @@ public final class KafkaShardLog implements ShardLog {
     output =
         new KafkaOutput(
             pendingBatches, partition(Topic.EARLY), partition(Topic.SCHEMAS), delivery::discard);
+    schemasWatch = new SchemasWatch(topics, partition(Topic.SCHEMAS));
     windowStore = new KafkaWindowStore(shard, clients, topics);
     staging =
         new Prefetcher(
@@ -314,6 +316,7 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public List<Journaled> poll(int waitMillis) {
     sender.check();
+    schemasWatch.step();
     requireRecordsAheadToCome();
     staging.dropUnused();
     return journal.poll(waitMillis);
@@ -355,12 +358,24 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
+    long end = schemasEnd();
+    commits.afterNext(() -> schemasWatch.committed(end));
     commits.commit(journal.journal(), place, state, progress, output.schemaCount());
   }
 
   @Override
   public Set<String> parkedTables() {
     return delivery.parkedTables();
+  }
+
+  @Override
+  public long schemasEnd() {
+    return output.schemaCount().offset() + output.schemaCount().records();
+  }
+
+  @Override
+  public void requireSchemas(long end) {
+    schemasWatch.require(end);
   }
 
   @Override
