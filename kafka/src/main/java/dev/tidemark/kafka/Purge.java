@@ -100,8 +100,8 @@ public final class Purge {
     return extent.start() < extent.end();
   }
 
-  public boolean hasRecords(Placement table, int lane) {
-    return old.cut(table, lane, Long.MAX_VALUE) > 0;
+  public boolean hasRecordsBefore(Placement table, int lane, long seq) {
+    return old.cut(table, lane, seq) > 0;
   }
 
   /**

@@ -78,17 +78,21 @@ public final class PurgePlan {
       }
     }
     boolean anyOwed = histories.stream().anyMatch(history -> history.purgeBelow() != 0);
+    Set<TableName> reused = reused(names);
     Map<TableName, Placement> living = living(config);
     living.values().forEach(table -> usedTopics.add(table.topic()));
     for (Placement table : new LinkedHashSet<>(routes.stream().map(Route::placement).toList())) {
       List<LaneProgress> lanes = pipeline.progress().lanes(table);
-      if (lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)) {
-        if ((anyOwed || !unheeded.isEmpty())
-            && !kept.contains(table.topic())
-            && !goesOnIn(table, living.get(table.table()))) {
-          ended(table);
+      boolean retired = lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED);
+      if ((anyOwed || !unheeded.isEmpty()) && !kept.contains(table.topic())) {
+        if (retired && !goesOnIn(table, living.get(table.table()))) {
+          ended(table, List.of());
+          includeEarly(table, Long.MAX_VALUE);
+        } else if (reused.contains(table.table()) && !below.containsKey(table.table())) {
+          ended(table, retired ? List.of() : lanes);
         }
-      } else if (wanted.contains(table.table()) || below.containsKey(table.table())) {
+      }
+      if (!retired && (wanted.contains(table.table()) || below.containsKey(table.table()))) {
         live(table, lanes, below.getOrDefault(table.table(), 0L), lists, gates);
       }
     }
@@ -168,6 +172,16 @@ public final class PurgePlan {
     return living;
   }
 
+  /** The names that several tables have had. */
+  private static Set<TableName> reused(Map<Long, Set<TableName>> names) {
+    Set<TableName> seen = new HashSet<>();
+    return names.entrySet().stream()
+        .filter(ofOne -> ofOne.getKey() != 0)
+        .flatMap(ofOne -> ofOne.getValue().stream())
+        .filter(not(seen::add))
+        .collect(Collectors.toSet());
+  }
+
   /** Whether its records lie before those of the table's later lanes, whose cuts then take them. */
   private static boolean goesOnIn(Placement earlier, @Nullable Placement later) {
     return later != null
@@ -187,14 +201,18 @@ public final class PurgePlan {
     }
   }
 
-  private void ended(Placement table) {
-    if (IntStream.range(0, table.lanes()).anyMatch(lane -> purge.hasRecords(table, lane))) {
+  /** Any record may be an ended table's, but for those of the {@code present} lanes' copy. */
+  private void ended(Placement table, List<LaneProgress> present) {
+    Map<Integer, Long> firstSeqs =
+        present.stream().collect(Collectors.toMap(LaneProgress::lane, LaneProgress::firstSeq));
+    if (IntStream.range(0, table.lanes())
+        .anyMatch(lane ->
+            purge.hasRecordsBefore(table, lane, firstSeqs.getOrDefault(lane, Long.MAX_VALUE)))) {
       endedTopics.add(table.topic());
       if (!owed.isEmpty()) {
         exposed.add(table.table());
       }
     }
-    includeEarly(table, Long.MAX_VALUE);
   }
 
   private void live(

@@ -259,6 +259,33 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
+  void aDroppedTablesTopicIsNamedThoughANamesakeHasWidenedIt() {
+    assertThat(purgeBesideANamesake(2).err()).contains("in use", "rig.public.cards");
+  }
+
+  @Test
+  void orHasOnlyTakenItsLanes() {
+    assertThat(purgeBesideANamesake(1).err()).contains("in use", "rig.public.cards");
+  }
+
+  private static CommandResult purgeBesideANamesake(int partitions) {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      List.of("cards", "wallet").forEach(secrets::createCards);
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.sql(
+          "DROP TABLE cards; CREATE TABLE cards (id int); ALTER TABLE cards REPLICA IDENTITY FULL");
+      secrets.awaitLive();
+      rig.set("tables.\"public.cards\".partitions", partitions);
+      rig.set("tables.\"public.wallet\".exclude_columns", List.of("pan"));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+      return rig.run("purge", "--yes");
+    }
+  }
+
+  @Test
   void nothingIsCutWhileAReplicaIsAway() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).brokers(3).set("shards", 1).build();
         Admin admin = Admin.create(Map.of("bootstrap.servers", rig.bootstrap()))) {
