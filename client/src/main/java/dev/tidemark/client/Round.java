@@ -189,14 +189,28 @@ final class Round {
     return whole && !mayLieInAGap(cut.pos()) ? Optional.of(cut) : Optional.empty();
   }
 
-  /** A cut would vouch for events that a gap may yet be found to have taken. */
+  /**
+   * A cut would vouch for events that a gap may yet be found to have taken, unless another lane
+   * gives their table a gap there.
+   */
   private boolean mayLieInAGap(long pos) {
     if (!selection.wantsEvents()) {
       return false;
     }
     Map<String, Integer> latest = LaneReport.latestPlacements(target.laneReports());
-    return target.laneReports().stream()
-        .anyMatch(lane -> lane.isUndecidedAt(pos) && !lane.id().isBefore(latest));
+    Set<String> undecided = new HashSet<>();
+    Set<String> lacking = new HashSet<>();
+    for (LaneReport lane : target.laneReports()) {
+      if (lane.id().isBefore(latest)) {
+        continue;
+      }
+      if (lane.isUndecidedAt(pos)) {
+        undecided.add(lane.id().table());
+      } else if (lane.lacksEventsAt(pos)) {
+        lacking.add(lane.id().table());
+      }
+    }
+    return !lacking.containsAll(undecided);
   }
 
   /** The head of the partition that has a record which must come before this early one. */

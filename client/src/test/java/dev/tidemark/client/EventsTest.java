@@ -72,6 +72,23 @@ class EventsTest {
   }
 
   @Test
+  void aFailedLaneGivesTheGapForOneThatStaysPending() {
+    Table failed = script.lane("s.t", 0, 2);
+    Table pending = script.lane("s.t", 1, 2);
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    failed.members = pending.members = "'events_to':10,";
+    failed.state = "failed";
+    pending.state = "pending";
+    script.report();
+    script.drain();
+
+    assertThat(script.cuts).extracting(Cut::pos).containsExactly(10L, 11L);
+    assertThat(script.position("s.t").gapPos()).hasValue(11);
+  }
+
+  @Test
   void neitherADropNorATableThatAwaitsItsFirstStartIsAGap() {
     Table dropped = script.table("s.dropped");
     Table awaited = script.table("s.awaited");
