@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * <pre>
  * node-N.pid, node-N.log   each node, from 0
  * tmp/node-N/              its spills, emptied when it starts
+ * pipeline.name            whose nodes they are
  * broker.pid, broker/      the embedded broker, with its data and its log
  * </pre>
  */
@@ -65,6 +66,7 @@ public final class LocalCluster {
           IntStream.range(0, nodes).filter(number -> node(number).isEmpty()).boxed().toList();
       try (Pipeline pipeline = Pipeline.open(config)) {
         refuseIfFatal(Checks.otherSource(config, pipeline).stream().toList());
+        claimFor(config, pipeline);
         pipeline.create();
         try (ClusterWatch watch = ClusterWatch.open(pipeline)) {
           NodeOptions options = new NodeOptions(nodes, heapMegabytes);
@@ -75,6 +77,24 @@ public final class LocalCluster {
     } catch (IOException e) {
       throw unusable(e);
     }
+  }
+
+  /** Kafka can have several addresses, so nodes that the pipeline hears are its own in any case. */
+  private void claimFor(Config config, Pipeline pipeline) throws IOException {
+    Path file = directory.resolve("pipeline.name");
+    String wanted = config.name() + " at " + config.kafka().bootstrap();
+    String present = Files.exists(file) ? Files.readString(file) : wanted;
+    List<Long> running = nodes().stream().map(JavaProcess::pid).toList();
+    if (!running.isEmpty() && !present.equals(wanted)) {
+      try (ClusterWatch watch = ClusterWatch.open(pipeline)) {
+        if (watch.view().nodes().stream().noneMatch(node -> running.contains(node.pid()))) {
+          throw new IllegalStateException(
+              "%s has running nodes of the pipeline %s; give each pipeline its own --dir"
+                  .formatted(directory, present));
+        }
+      }
+    }
+    Files.writeString(file, wanted);
   }
 
   /** Starts the broker if the configuration asks for one and it does not run. */
