@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "message")
 public sealed interface ClusterMessage {
-  int VERSION = 1;
+  /** A node exits at a version above its own, which keeps earlier releases out of a cluster. */
+  int VERSION = 2;
 
   /**
    * A node is alive.

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Nodes are upgraded one at a time, so what one release says, the next must understand. */
+/** A release must understand earlier ones, to know that their nodes are running. */
 class SignalFormatTest {
   private static ClusterMessage saved(String json) {
     return ClusterMessage.decode(Slice.of(Envelope.seal(1, Slice.utf8(json))));
@@ -24,6 +24,14 @@ class SignalFormatTest {
   private static void check(ClusterMessage message, String json) {
     assertThat(saved(json)).isEqualTo(message);
     assertThat(ClusterMessage.decode(Slice.of(message.encode()))).isEqualTo(message);
+  }
+
+  @Test
+  void anEarlierReleaseRefusesWhatThisOneSays() {
+    Slice said = Slice.of(new ClusterMessage.Ping("a", 1).encode());
+
+    assertThatThrownBy(() -> Envelope.open("a control message", 1, said))
+        .hasMessageContaining("upgrade Tidemark on this node");
   }
 
   @Test

@@ -2,9 +2,11 @@ package dev.tidemark.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.MailboxMessage;
+import dev.tidemark.cluster.Membership;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.connection.LivingBrokers;
@@ -48,6 +50,7 @@ public final class ControlTopics implements AutoCloseable {
   private static final int MAIL_PARTITIONS = 16;
   private static final int BACKLOG_RECORDS = 50;
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration LEASE = Duration.ofMillis(Membership.LEASE_MILLIS);
   private static final Duration SEEK_TIMEOUT = Duration.ofMillis(150);
 
   /** The broker's clock stamps the records, so a node's wrong clock cannot keep them forever. */
@@ -86,6 +89,10 @@ public final class ControlTopics implements AutoCloseable {
   private volatile boolean closed;
   private boolean readingMail;
   private long nextMailOffset;
+
+  /** How many of the latest cluster states are those of an earlier release that is at work. */
+  private long earlierStates;
+
   private @Nullable Refusal refusal;
 
   private record Refusal(String reason, long nanos) {}
@@ -129,8 +136,22 @@ public final class ControlTopics implements AutoCloseable {
         }
         read(20, listener);
       }
+      requireNoEarlierCluster(listener);
     } catch (KafkaException e) {
       throw new PipelineException("cannot read " + lead.topic() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** This node's first word would end that cluster's nodes. */
+  private void requireNoEarlierCluster(Listener listener) {
+    long before = earlierStates;
+    long deadlineNanos = System.nanoTime() + LEASE.toNanos();
+    while (earlierStates > 0 && System.nanoTime() - deadlineNanos < 0) {
+      read(20, listener);
+      if (earlierStates > before) {
+        throw new IllegalStateException(
+            "nodes of an earlier release are running; stop them all, and run tidemark upgrade");
+      }
     }
   }
 
@@ -300,7 +321,13 @@ public final class ControlTopics implements AutoCloseable {
       return;
     }
     if (!record.topic().equals(mail.topic())) {
-      listener.hear(ClusterMessage.decode(Slice.of(record.value())));
+      Slice sealed = Slice.of(record.value());
+      ClusterMessage message = ClusterMessage.decode(sealed);
+      if (message instanceof ClusterMessage.ClusterState state) {
+        boolean isEarlier = Envelope.version(sealed) < ClusterMessage.VERSION;
+        earlierStates = isEarlier && state.prepared() ? earlierStates + 1 : 0;
+      }
+      listener.hear(message);
       return;
     }
     nextMailOffset = record.offset() + 1;

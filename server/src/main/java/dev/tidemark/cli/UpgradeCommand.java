@@ -45,8 +45,8 @@ final class UpgradeCommand implements Runnable {
             "Kafka at %s has no pipeline named %s"
                 .formatted(config.kafka().bootstrap(), config.name()));
       }
+      requireStopped(pipeline);
       if (Upgrade.isNeeded(store)) {
-        requireStopped(pipeline);
         carryOut(new Upgrade(config, store));
       } else {
         terminal.say(config.name() + " needs no upgrade.");

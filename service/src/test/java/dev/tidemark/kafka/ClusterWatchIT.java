@@ -3,7 +3,9 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.ClusterMessage.Beat;
@@ -31,10 +33,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -169,6 +174,29 @@ class ClusterWatchIT extends OnOpenBroker implements ControlTopics.Listener {
         } while (!heard.equals(Optional.of(state.error())) && System.nanoTime() < deadlineNanos);
         assertThat(heard).contains(state.error());
       }
+    }
+  }
+
+  @Test
+  void aNodeDoesNotJoinTheClusterOfAnEarlierRelease() {
+    byte[] state = Envelope.sealJson(1, stateWithASilentNode(0));
+    var bytes = new ByteArraySerializer();
+    try (Pipeline pipeline = Observe.create(broker.bootstrap(), "earlier", Map.of());
+        ControlTopics beside = new ControlTopics(pipeline, "beside");
+        ControlTopics after = new ControlTopics(pipeline, "after")) {
+      try (var old = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes);
+          ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor()) {
+        Runnable speak =
+            () -> {
+              var _ = old.send(new ProducerRecord<>("earlier._lead", state));
+              old.flush();
+            };
+        speak.run();
+        var _ = clock.scheduleWithFixedDelay(speak, 0, 5, MILLISECONDS);
+
+        assertThatThrownBy(() -> beside.join(this)).hasMessageContaining("earlier release");
+      }
+      after.join(this);
     }
   }
 
