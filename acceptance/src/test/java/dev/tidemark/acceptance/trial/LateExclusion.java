@@ -84,9 +84,9 @@ final class LateExclusion {
   /** No table that the trial ends has the column, and the search afterwards covers their topics. */
   private List<String> endedTopics() throws Exception {
     Matcher listed =
-        Pattern.compile("under any name: (.*); delete each")
+        Pattern.compile("under any name: ([^;]*); (?:delete|name) each")
             .matcher(operator.run("purge").errors());
-    return listed.find() ? List.of(listed.group(1).split(", ")) : List.of();
+    return listed.results().flatMap(one -> Stream.of(one.group(1).split(", "))).toList();
   }
 
   private static String[] purge(List<String> kept, String... more) {
