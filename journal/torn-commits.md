@@ -104,6 +104,12 @@ An owner that dies just after its next transaction has opened would leave the sa
 - Releases up to 0.6.0 and `upgrade` write no manifest. A tear in their last commit stops the table or the shard, and one in `schemas` alone is not seen: nothing tells its aborted records from those of the next transaction.
 - The checker stops reading reports before it reads the output, so a tear in the very last commit that it judges would be a false finding.
 
+## Why an election and an expiry can still fail a table
+
+Take a partition whose last commit ends at offset 4. Its owner records an intent, sends seven records, and dies before any answer. In one history five arrive, and a broker then restarts.
+In the other a new leader has first lost two offsets, and all seven arrive. With the abort marker both end at 10, after one election. Once all has expired, a successor finds the same start, end, leader epoch and checkpoints in both.
+Nothing that the owner records beforehand can differ, as a write cannot be made to depend on the leader's epoch. So `RefilledHoleTest.orOneThatNoneHas` stays marked. This is an argument, and no fix was tried.
+
 ## Checks
 
 `TornCommitIT` has every subset of five partitions on a real broker, and the late markers, denials and expiry. The simulator's `TEAR_COMMITS` also meets denials, refusals and losses where the checkpoints have the commit.

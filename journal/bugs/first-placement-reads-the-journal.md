@@ -1,4 +1,4 @@
-# The first new partition after a restart delays every table (open)
+# The first new partition after a restart delays every table (partly open)
 
 **Found by** an outside tester of the latest fixes.
 
@@ -6,6 +6,12 @@
 
 **Cause.** [A fix](catalog-went-back-with-its-receipts.md) has each process search the journal, `progress` and `schemas` before it first places a table. The relay places new partitions, so it stands still for that search.
 
+**Fix.** Only a new leader can lack records. So the catalog records under which leader it was last compared, and no process searches again until it has another. Without that record, or before Kafka 4.0, each searches as before.
+
+**Cost.** One record after each search.
+
+**Still open.** After an election for the catalog, the first process to place a table still searches. The coordinator could do so at once, on a thread of its own. That was not built: it would read large rows beside the roles, on a heap with no share for them.
+
 **Not tried.** Leaving the search to the coordinator. The relay could then give a lost table's name a second placement. The fix was kept, since its bug gave wrong rows and this one costs only time.
 
-**Test.** `FirstPlacementIT.itDoesNotWaitForAShardsBacklog`.
+**Test.** `FirstPlacementIT.itDoesNotWaitForAShardsBacklog`. `norOnceTheCatalogHasANewLeader` is expected to fail.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -25,10 +26,24 @@ import org.junit.jupiter.api.io.TempDir;
 /** The relay places a new partition, and every table waits for that. */
 class FirstPlacementIT {
   @Test
-  @KnownIssue("a process reads the whole journal before it first places a table")
   void itDoesNotWaitForAShardsBacklog(@TempDir Path directory) throws Exception {
+    placeBehindABacklog(directory, _ -> {});
+  }
+
+  @Test
+  @KnownIssue("after an election, a new process reads the whole journal before it places a table")
+  void norOnceTheCatalogHasANewLeader(@TempDir Path directory) throws Exception {
+    placeBehindABacklog(directory, Broker::restart);
+  }
+
+  private static void placeBehindABacklog(Path directory, Consumer<Broker> meanwhile)
+      throws Exception {
     try (Broker broker = Brokers.start(directory);
         Pipeline pipeline = Observe.create(broker.bootstrap(), "p", Map.of())) {
+      try (Pipeline earlier = Observe.create(broker.bootstrap(), "p", Map.of())) {
+        earlier.catalog().add(List.of(new Catalog.Route(6, Samples.placement("p", "first", 0))));
+      }
+      meanwhile.accept(broker);
       Map<String, Object> address = Map.of("bootstrap.servers", broker.bootstrap());
       try (Admin admin = Admin.create(address);
           var producer =

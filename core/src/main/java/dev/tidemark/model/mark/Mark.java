@@ -318,7 +318,7 @@ public sealed interface Mark {
    * @param failedAt by lane, the generation at which the writer saw it failed, or else zero; empty
    *     if it does not say. A base from before a lane's damage may have been used since.
    * @param parkedPos if not null, its parked records are given up, and so its events above this
-   * @param delivered how the lanes with parked records counted before those
+   * @param delivered if so, how each lane was last reported. Any may have parked records since.
    */
   record FreshCopy(
       Placement placement,

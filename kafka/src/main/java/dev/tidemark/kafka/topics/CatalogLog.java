@@ -72,6 +72,16 @@ final class CatalogLog {
     receipts.add(new Receipt(topicId(), offset, CatalogReceipts.checksum(value), reader.epoch()));
   }
 
+  /** Differs after anything that can have cost the log its end. Empty where Kafka does not say. */
+  Optional<String> leadership() {
+    return brokerClients
+        .use(on -> {
+          on.confirmLeaders(List.of(partition));
+          return on.leaderEpoch(partition);
+        })
+        .map(epoch -> topicId() + "/" + epoch);
+  }
+
   boolean hasGoneBack() {
     return isLost() && !reader.lacksBeginning();
   }

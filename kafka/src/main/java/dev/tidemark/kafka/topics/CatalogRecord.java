@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param markKey stands if it is the first, or comes with a binding that does
  * @param under if present, the record counts only where this binding is in force
  * @param configs the {@code LayoutDigest}s of configs with which a node has started
+ * @param comparedUnder the {@link CatalogLog#leadership} in which the log was found to lack no
+ *     table
  */
 record CatalogRecord(
     @Nullable Binding binding,
@@ -37,7 +39,8 @@ record CatalogRecord(
     @Nullable MarkKey markKey,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Binding under,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> configs) {
+        List<String> configs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String comparedUnder) {
   private static final int VERSION = StateVersion.PRESENT;
 
   CatalogRecord(
@@ -46,27 +49,33 @@ record CatalogRecord(
       @Nullable Map<String, String> ownedTopics,
       @Nullable Long basis,
       @Nullable Snapshot snapshot) {
-    this(binding, tables, ownedTopics, basis, snapshot, List.of(), null, null, List.of());
+    this(binding, tables, ownedTopics, basis, snapshot, List.of(), null, null, List.of(), null);
   }
 
   static CatalogRecord ofGates(List<GateHistory> gates) {
-    return new CatalogRecord(null, List.of(), Map.of(), null, null, gates, null, null, List.of());
+    return new CatalogRecord(
+        null, List.of(), Map.of(), null, null, gates, null, null, List.of(), null);
   }
 
   static CatalogRecord ofConfig(String digest) {
     return new CatalogRecord(
-        null, List.of(), Map.of(), null, null, List.of(), null, null, List.of(digest));
+        null, List.of(), Map.of(), null, null, List.of(), null, null, List.of(digest), null);
+  }
+
+  static CatalogRecord ofComparison(String leadership) {
+    return new CatalogRecord(
+        null, List.of(), Map.of(), null, null, List.of(), null, null, List.of(), leadership);
   }
 
   CatalogRecord with(MarkKey key) {
     return new CatalogRecord(
-        binding, tables, ownedTopics, basis, snapshot, gates, key, under, configs);
+        binding, tables, ownedTopics, basis, snapshot, gates, key, under, configs, comparedUnder);
   }
 
   /** With a change of the binding, on which all of it depends. */
   CatalogRecord between(Binding last, Binding next) {
     return new CatalogRecord(
-        next, tables, ownedTopics, basis, snapshot, gates, markKey, last, configs);
+        next, tables, ownedTopics, basis, snapshot, gates, markKey, last, configs, comparedUnder);
   }
 
   /**

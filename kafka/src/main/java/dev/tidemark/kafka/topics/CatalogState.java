@@ -38,6 +38,7 @@ final class CatalogState {
   private final NameFilter archived;
   private @Nullable Binding binding;
   private @Nullable MarkKey markKey;
+  private @Nullable String comparedUnder;
 
   CatalogState(byte[] archived) {
     this.archived = new NameFilter(archived);
@@ -65,6 +66,10 @@ final class CatalogState {
 
   Set<String> configs() {
     return Set.copyOf(configs);
+  }
+
+  boolean wasComparedUnder(String leadership) {
+    return leadership.equals(comparedUnder);
   }
 
   boolean isPlaced(TableName name) {
@@ -95,6 +100,7 @@ final class CatalogState {
       return;
     }
     configs.addAll(record.configs());
+    comparedUnder = record.comparedUnder() == null ? comparedUnder : record.comparedUnder();
     Binding offered = record.binding();
     boolean binds = offered != null && (binding == null || offered.supersedes(binding));
     if (record.markKey() != null && (markKey == null || binds)) {
@@ -172,7 +178,8 @@ final class CatalogState {
             gates.gates(),
             markKey,
             null,
-            List.copyOf(configs)));
+            List.copyOf(configs),
+            comparedUnder));
   }
 
   /** In another history of the source, a relation's id may be that of any other table. */

@@ -123,17 +123,25 @@ public final class KafkaCatalog implements Catalog {
 
   /**
    * A log that has gone back together with its receipts agrees with them, but may lack a table that
-   * has been started. The search can take long, so it does not hold the lock.
+   * has been started. The search can take long, so it does not hold the lock, and its result is
+   * recorded for other processes.
    */
   private void compareWithOutput() {
     CatalogState before;
+    Optional<String> leadership;
     synchronized (this) {
       before = reader.state();
+      leadership = log.leadership();
+      if (leadership.filter(before::wasComparedUnder).isPresent()) {
+        compared = before;
+        return;
+      }
     }
     Set<TableName> started = CatalogRecovery.startedTables(topics);
     synchronized (this) {
       log.catchUp();
       log.require(() -> started.stream().allMatch(reader.state()::mayKnow), reader.epoch());
+      leadership.map(CatalogRecord::ofComparison).ifPresent(log::append);
       compared = before;
     }
   }

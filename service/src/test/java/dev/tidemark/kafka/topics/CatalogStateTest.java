@@ -39,7 +39,8 @@ class CatalogStateTest {
             List.of(PAN),
             null,
             null,
-            List.of()));
+            List.of(),
+            null));
   }
 
   @Test
