@@ -1,11 +1,13 @@
 package dev.tidemark.follow.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
@@ -31,6 +33,7 @@ import dev.tidemark.source.Timeline;
 import dev.tidemark.source.gate.LogGates;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -331,6 +334,16 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     assertThat(relay(new Tail(180, HEAD_TXID, "identity", 300, 2, 180, Timeline.NONE)))
         .extracting(Batch.Lineage::headPos, Batch.Lineage::comparedPos, Batch.Lineage::forkPos)
         .containsExactly(HEAD_POS, HEAD_POS, 0L);
+  }
+
+  @Test
+  @KnownIssue("the search for a head ends after 1,000 batches")
+  void alsoUnderAThousand() {
+    late = Collections.nCopies(1000, batch(Fixtures.lineage(1, 1, 0, 0, 0), 90));
+    Tail restarted = new Tail(180, HEAD_TXID, "identity", 300, 2, 180, Timeline.NONE);
+
+    assertThatCode(() -> assertThat(relay(restarted).headPos()).isEqualTo(HEAD_POS))
+        .doesNotThrowAnyException();
   }
 
   /** The merger would meet the new log below its cursor, and could only announce a gap from 0. */

@@ -2,8 +2,10 @@ package dev.tidemark.merge.shard;
 
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
@@ -57,6 +59,25 @@ class HolesTest {
     assertThat(pos).isBetween(gap.from() + 1, gap.to());
     assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
     assertThat(table.values()).containsExactly("early", "later");
+  }
+
+  @Test
+  @KnownIssue("a commit inside a transaction cannot save a loss, so a successor halts")
+  void itStopsNoShardThatIsTakenOverInsideALongTransaction() {
+    table.beginRead();
+    shard.insert("early");
+    table.finishRead();
+    shard.patienceMillis = 5000;
+    for (Holes found : List.of(Holes.NONE, IN_EARLY)) {
+      shard.insertWithoutCommit("a");
+      shard.insertWithoutCommit("b");
+      shard.findings = shard.found(found);
+      shard.takeOver();
+      shard.settle();
+    }
+    shard.commitTransaction();
+
+    assertThatCode(() -> find(Holes.NONE)).doesNotThrowAnyException();
   }
 
   @Test
