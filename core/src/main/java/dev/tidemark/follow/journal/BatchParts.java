@@ -5,6 +5,10 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.SpillFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Parts count only if they directly follow each other. So no checkpoint lies among them, and
  * what a dead relay has left of a batch is as if it had never been sent.
  */
-public final class BatchParts {
+public final class BatchParts implements AutoCloseable {
   /** Part of the format. */
   public static final int PART_BYTES = 640 << 10;
 
@@ -55,9 +59,20 @@ public final class BatchParts {
     }
   }
 
-  private record Open(Key awaited, Slice batch) {}
+  private final @Nullable Path spillDirectory;
+  private final List<Slice> held = new ArrayList<>();
+  private @Nullable SpillFile file;
+  private @Nullable Key awaited;
 
-  private @Nullable Open open;
+  /** For a reader that has all parts at hand, and so keeps none beyond its step. */
+  public BatchParts() {
+    spillDirectory = null;
+  }
+
+  /** The parts of a large batch wait on disk, as the last may be long in coming, or never come. */
+  public BatchParts(Path spillDirectory) {
+    this.spillDirectory = spillDirectory;
+  }
 
   /** Gives each part's key and value. No other batch that is on its way may have this id. */
   public static void cut(long id, byte[] batch, BiConsumer<Slice, Slice> parts) {
@@ -73,24 +88,55 @@ public final class BatchParts {
   }
 
   /** Takes a partition's next record, and returns the batch that it completes. */
-  public Optional<Journaled> join(long offset, @Nullable Slice key, Slice value) {
-    Open before = open;
-    open = null;
-    Key part = Key.of(key).orElse(null);
+  public Optional<Journaled> join(Journaled record) {
+    Key part = Key.of(record.key()).orElse(null);
     if (part == null) {
-      return Optional.of(new Journaled(offset, value));
+      close();
+      return Optional.of(record);
     }
-    boolean continues = before != null && before.awaited().equals(part);
-    if (!continues && part.index() > 0) {
-      return Optional.empty();
+    if (!part.equals(awaited)) {
+      close();
+      if (part.index() > 0) {
+        return Optional.empty();
+      }
     }
-    LargeRowLock.acquireIfLarge(part.bytes());
-    byte[] batch = before != null && continues ? before.batch().array() : new byte[part.bytes()];
-    System.arraycopy(value.array(), value.offset(), batch, part.from(), value.length());
-    if (part.next().length() > 0) {
-      open = new Open(part.next(), Slice.of(batch));
-      return Optional.empty();
+    hold(record.batch(), part.bytes());
+    awaited = part.next();
+    return awaited.length() > 0
+        ? Optional.empty()
+        : Optional.of(
+            new Journaled(
+                record.offset() - part.index(), record.nextOffset(), null, take(part.bytes())));
+  }
+
+  /** Forgets the batch that has begun, if any. */
+  @Override
+  public void close() {
+    Optional.ofNullable(file).ifPresent(SpillFile::close);
+    file = null;
+    awaited = null;
+    held.clear();
+  }
+
+  private void hold(Slice part, int batchBytes) {
+    if (spillDirectory != null && LargeRowLock.isLarge(batchBytes)) {
+      file = file == null ? new SpillFile(spillDirectory) : file;
+      file.append(part);
+    } else {
+      LargeRowLock.acquireIfLarge(batchBytes);
+      held.add(part);
     }
-    return Optional.of(new Journaled(offset - part.index(), offset + 1, Slice.of(batch)));
+  }
+
+  private Slice take(int batchBytes) {
+    ByteWriter batch = new ByteWriter(batchBytes);
+    held.forEach(batch::write);
+    if (file != null) {
+      for (SpillFile.Blocks blocks = file.blocksFrom(0); blocks.hasNext(); ) {
+        batch.write(blocks.next());
+      }
+    }
+    close();
+    return batch.slice();
   }
 }

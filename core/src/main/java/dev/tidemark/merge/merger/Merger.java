@@ -246,6 +246,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return shard.emitted;
   }
 
+  public Path spillDirectory() {
+    return shard.spills.directory();
+  }
+
   public long spilledBytes() {
     return shard.spills.spilledBytes();
   }

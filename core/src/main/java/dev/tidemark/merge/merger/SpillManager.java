@@ -33,6 +33,10 @@ final class SpillManager {
     this.directory = directory;
   }
 
+  Path directory() {
+    return directory;
+  }
+
   RowMultiset newTally(RowHasher hasher) {
     return new RowMultiset(hasher, budgetBytes, directory);
   }

@@ -3,6 +3,7 @@ package dev.tidemark.merge.shard;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.BatchParts;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.follow.journal.Sequencer;
@@ -36,6 +37,7 @@ final class JournalReplayer implements AutoCloseable {
 
   private final Merger merger;
   private final Deque<Parsed> waiting = new ArrayDeque<>();
+  private final BatchParts parts;
   private final int shard;
   private final ShardLog log;
   private final JournalPosition checkpoint;
@@ -66,6 +68,7 @@ final class JournalReplayer implements AutoCloseable {
       Checkpoint saved,
       Checkpoint.Place committed,
       Holes holes) {
+    parts = new BatchParts(merger.spillDirectory());
     this.shard = shard;
     this.holes = holes;
     this.log = log;
@@ -170,11 +173,14 @@ final class JournalReplayer implements AutoCloseable {
 
   @Override
   public void close() {
-    merger.close();
+    try (parts) {
+      merger.close();
+    }
   }
 
   private void fetch(int waitMillis) {
-    List<Journaled> fetched = log.poll(waitMillis);
+    List<Journaled> fetched =
+        log.poll(waitMillis).stream().flatMap(record -> parts.join(record).stream()).toList();
     if (here().equals(JournalPosition.START)
         && !fetched.isEmpty()
         && fetched.getFirst().offset() > 0) {

@@ -3,13 +3,16 @@ package dev.tidemark.follow.journal;
 import static dev.tidemark.follow.journal.BatchParts.PART_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BatchPartsTest {
   private record Part(@Nullable Slice key, Slice value) {}
@@ -24,13 +27,13 @@ class BatchPartsTest {
   @Test
   void aBatchSpansTheOffsetsOfItsParts() {
     assertThat(join(SMALL, a.get(0), a.get(1), a.get(2)))
-        .containsExactly(new Journaled(0, SMALL.value()), new Journaled(1, 4, first));
+        .containsExactly(new Journaled(0, SMALL.value()), new Journaled(1, 4, null, first));
   }
 
   @Test
   void whatADeadRelayOrATrimHasLeftIsPassedOver() {
     assertThat(join(b.get(2), a.get(0), a.get(1), b.get(0), b.get(1), b.get(2), a.get(2)))
-        .containsExactly(new Journaled(3, 6, second));
+        .containsExactly(new Journaled(3, 6, null, second));
   }
 
   @Test
@@ -46,6 +49,30 @@ class BatchPartsTest {
   }
 
   @Test
+  void aLargeBatchNeedsNoTurnAtTheHeapUntilItIsWhole(@TempDir Path spills) {
+    byte[] large = new byte[PART_BYTES];
+    while (!LargeRowLock.isLarge(large.length)) {
+      large = new byte[large.length * 3 / 2];
+    }
+    new Random(3).nextBytes(large);
+    List<Journaled> whole = new ArrayList<>();
+    try (BatchParts parts = new BatchParts(spills)) {
+      BatchParts.cut(
+          3,
+          large,
+          (key, value) -> {
+            boolean tookTurn =
+                LargeRowLock.step(() -> {
+                  parts.join(new Journaled(0, key, value)).ifPresent(whole::add);
+                  return LargeRowLock.isHeld();
+                });
+            assertThat(tookTurn).isEqualTo(!whole.isEmpty());
+          });
+    }
+    assertThat(whole).map(Journaled::batch).containsExactly(Slice.of(large));
+  }
+
+  @Test
   void aKeyHasTheSavedBytes() {
     assertThat(a.get(2).key())
         .extracting(key -> HexFormat.of().formatHex(key.toArray()))
@@ -56,7 +83,9 @@ class BatchPartsTest {
     BatchParts parts = new BatchParts();
     List<Journaled> batches = new ArrayList<>();
     for (int offset = 0; offset < records.length; offset++) {
-      parts.join(offset, records[offset].key(), records[offset].value()).ifPresent(batches::add);
+      parts
+          .join(new Journaled(offset, records[offset].key(), records[offset].value()))
+          .ifPresent(batches::add);
     }
     return batches;
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.follow.journal.BatchParts;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.kafka.common.PipelineException;
@@ -16,7 +15,6 @@ import dev.tidemark.merge.shard.JournalLostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -47,7 +45,7 @@ final class JournalReader implements AutoCloseable {
   private long nextOffset = -1;
 
   private BatchStarts starts = new BatchStarts();
-  private BatchParts parts = new BatchParts();
+
   private long checkedNanos = System.nanoTime();
   private long leaderCheckedNanos = System.nanoTime();
   private @Nullable CompletableFuture<Boolean> check;
@@ -98,7 +96,7 @@ final class JournalReader implements AutoCloseable {
   }
 
   void seek(long offset) {
-    parts = new BatchParts();
+
     starts = new BatchStarts();
     if (offset < 0) {
       present = topics.id(partition.topic());
@@ -134,23 +132,21 @@ final class JournalReader implements AutoCloseable {
   /** A fetch is compressed, so it is opened one batch at a time, until there is enough to merge. */
   private List<Journaled> unpack(Duration wait) {
     List<Journaled> batches = new ArrayList<>();
-    Duration patience = LARGE_BATCH_WAIT;
+    boolean waited = false;
     for (long bytes = 0; bytes < FETCH_BYTES; ) {
       var records = consumer.poll(batches.isEmpty() ? wait : Duration.ZERO);
-      if (records.isEmpty() && LargeRowLock.isHeld() && patience.isPositive()) {
+      if (records.isEmpty() && LargeRowLock.isHeld() && !waited) {
         // A large batch may have begun to arrive, and must be merged while the lock is held.
-        long startNanos = System.nanoTime();
-        records = consumer.poll(patience);
-        patience = patience.minusNanos(System.nanoTime() - startNanos);
+        waited = true;
+        records = consumer.poll(LARGE_BATCH_WAIT);
       }
       if (records.isEmpty()) {
         break;
       }
       for (var record : records) {
         Slice key = record.key() == null ? null : Slice.of(record.key());
-        Optional<Journaled> whole = parts.join(record.offset(), key, Slice.of(record.value()));
-        whole.ifPresent(batches::add);
-        bytes += whole.map(one -> one.batch().length()).orElse(0);
+        batches.add(new Journaled(record.offset(), key, Slice.of(record.value())));
+        bytes += record.value().length;
         starts.saw(record);
         nextOffset = record.offset() + 1;
       }

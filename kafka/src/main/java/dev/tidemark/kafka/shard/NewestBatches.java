@@ -28,11 +28,9 @@ public record NewestBatches(BrokerClientPool brokerClients, Topics topics) {
     BatchParts parts = new BatchParts();
     long first = last.offset() + 1 - BatchParts.endingWith(last.key());
     for (long offset = Math.max(0, first); offset < last.offset(); offset++) {
-      var _ =
-          before(partition, offset + 1)
-              .flatMap(one -> parts.join(one.offset(), one.key(), one.value()));
+      var _ = before(partition, offset + 1).flatMap(one -> parts.join(one.journaled()));
     }
-    return parts.join(last.offset(), last.key(), last.value());
+    return parts.join(last.journaled());
   }
 
   private Optional<Fetched> before(TopicPartition partition, long offset) {

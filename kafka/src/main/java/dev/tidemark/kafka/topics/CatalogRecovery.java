@@ -91,7 +91,7 @@ public final class CatalogRecovery {
         record -> {
           for (Entry entry :
               parts
-                  .join(record.offset(), record.key(), record.value())
+                  .join(record.journaled())
                   .flatMap(whole -> BatchParser.parseIfIntact(whole.batch()))
                   .map(Batch::entries)
                   .orElse(List.of())) {

@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Test;
 
 /** Writes that are too much for PostgreSQL's decoding, or for an image. */
 class LargeWritesIT {
+  private static final String UNSENDABLE =
+      "INSERT INTO t VALUES (convert_from('\\xfefe', 'EUC_JP'))";
+
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
   private static final Duration PROMISED_LAG = Duration.ofSeconds(5);
@@ -85,26 +88,39 @@ class LargeWritesIT {
   /** Text that cannot be converted stands for a row over 1 GB, which ends the same way. */
   @Test
   void aChangeThatCannotBeSentCostsOtherTablesNoEvent() {
-    try (TestDatabase eastern = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING EUC_JP")) {
-      eastern.acceptedRisks.add("unconvertible_text");
-      eastern.execute("CREATE TABLE t (c text)", "CREATE TABLE other (id int)");
-      eastern.capture("t");
-      eastern.capture("other");
-
-      String unsendable = "INSERT INTO t VALUES (convert_from('\\xfefe', 'EUC_JP'))";
-      eastern.events();
+    try (TestDatabase eastern = eastern()) {
       eastern.execute(
           "INSERT INTO other VALUES (1)",
-          unsendable,
-          unsendable,
+          UNSENDABLE,
+          UNSENDABLE,
           "INSERT INTO other VALUES (2)",
-          "ALTER TABLE t ADD a int; " + unsendable + "; ALTER TABLE t ADD b int",
+          "ALTER TABLE t ADD a int; " + UNSENDABLE + "; ALTER TABLE t ADD b int",
           "INSERT INTO other VALUES (3)");
       List<LogRecorder.Event> events = eastern.events();
 
       assertThat(String.join("", events.stream().map(LargeWritesIT::letter).toList()))
           .matches("CUCU+(AU+){2,}C");
     }
+  }
+
+  @Test
+  @KnownIssue("a change that PostgreSQL cannot send takes its transaction's other rows with it")
+  void soItDoesInItsOwnTransaction() {
+    try (TestDatabase eastern = eastern()) {
+      eastern.execute(UNSENDABLE + "; INSERT INTO other VALUES (1)");
+
+      assertThat(eastern.events()).hasAtLeastOneElementOfType(LogRecorder.Changed.class);
+    }
+  }
+
+  private static TestDatabase eastern() {
+    TestDatabase eastern = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING EUC_JP");
+    eastern.acceptedRisks.add("unconvertible_text");
+    eastern.execute("CREATE TABLE t (c text)", "CREATE TABLE other (id int)");
+    eastern.capture("t");
+    eastern.capture("other");
+    eastern.events();
+    return eastern;
   }
 
   private static String letter(LogRecorder.Event event) {

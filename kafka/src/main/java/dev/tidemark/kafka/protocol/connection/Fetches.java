@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Journaled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +50,11 @@ public final class Fetches {
   private final Runnable recreateTopics;
 
   /** A transaction's marker has an empty value. */
-  public record Fetched(long offset, Slice key, Slice value, boolean hasPos) {}
+  public record Fetched(long offset, Slice key, Slice value, boolean hasPos) {
+    public Journaled journaled() {
+      return new Journaled(offset, key.length() == 0 ? null : key, value);
+    }
+  }
 
   public Fetches(BrokerClient brokerClient, Runnable recreateTopics) {
     this.brokerClient = brokerClient;
