@@ -1,0 +1,65 @@
+# The limits, judged again
+
+A review found that only two of 0.6.0's fourteen limits were shown to be beyond any fix. This page says where each stands, with some other cases that the journal had admitted.
+Most proofs give two histories that leave Tidemark the same bytes, of which one must go on by itself. "Left to try" means that nobody has built it, so the case is a bug and no limit.
+
+## Fixed or narrowed
+
+| case | see |
+|---|---|
+| A secret takes a captured name in a dump or an upgrade | [The gates' fix](bugs/tables-with-no-gate-went-by-names.md) |
+| Kafka and the source are restored to one moment | [A running node stops it](bugs/both-restored-under-a-running-node.md). With none, [the proof](restores.md#what-no-design-can-close) stands. |
+| A reader of the secret forges an upgrade's backlog | [It is refused](bugs/forged-backlog-was-believed.md). |
+| A forgotten table returns with fewer lanes | The manual's Python mirror had 146 rows for 100 on real processes. It now follows the rule for epochs, and had 100. |
+| An idle partition loses its last records | It was fixed meanwhile (`RefilledHoleTest.aRunningOwnerEndsAtAnIdlePartitionsLoss`). |
+| A failover goes back to before an upgrade | [Debuts](undone-tables.md#tables-of-earlier-releases) cover it. We did not run it again. |
+| A forgotten name counts from 1, a keyless `debezium` table's loss shows only in `fresh_seq`, and `verify` proves the output right | The manual was wrong in all three, and is corrected. |
+
+## The slot is dropped, and Kafka goes back by less than a confirmation
+
+We reproduced it on real processes at the first try. Kafka was copied, two inserts were emitted, the node was killed within 0.3 s, and the slot was dropped. After the restore, the `seq`s 1 and 2 came again with other rows, and `--wait-live` exited 0.
+
+In the other history the relay dies just before it appends those inserts, the broker restarts, and the slot is dropped. Both sides then hold the same bytes, and the fault model calls all three faults healed.
+
+| option | verdict |
+|---|---|
+| Note each confirmation in the source first | It would pass the marked test and close nothing, as records are emitted before they are confirmed. |
+| Note each commit before its append | The note is the same in both histories. |
+| Let `seq` jump at the gap | Consumers would still hold the lost rows, which no repair can subtract. |
+| Emit only what the source knows to be journaled | It closes the case. But each commit waits for another write to the source and another append, and output stops when the source does. Left to try. |
+| Stop for `--accept-gap` if the slot is missing and Kafka has restarted | It closes it too, as for a restarted source. But it narrows the fault model. |
+
+## No fix is possible
+
+| case | why |
+|---|---|
+| A sink strips the table's identifier | [Two rows have one slot](families.md#what-remains). |
+| Kafka and the source both forget the pipeline | That is byte for byte a first start. Only an `allow` for each restricted table of every new pipeline could stop it. `NewTablesTest` has a marked test. |
+| A lost base came from a fast clock | [Any base may be the lost one](restores.md#what-no-design-can-close). To refuse while the two clocks differ would hold up a recovery, and miss a single machine's clock. |
+| A dropped kept table's unread rows | They exist nowhere. It is announced. |
+| A replaced output function, or a catalog that is edited and put back | Neither the log nor a later look shows it. |
+| `destroy` beside a node that reaches neither Kafka nor the source | A stopped node looks the same, and the command must work when Kafka is gone for good. |
+
+## Left to try
+
+We ran the marked tests of the hidden rewrite and the lost request, which still fail. The others are judged by reading.
+
+| case | silent? | the fix, and its cost |
+|---|---|---|
+| A hidden rewrite | For seconds | Compare the table's file whenever `pgoutput` describes it again. The catalog shows only the present, so a relay that is behind would take each later honest rewrite for a hidden one. |
+| A hidden detach deletes a sibling's key | Yes | The same, for its parents. |
+| Kafka loses records and the next intent too | Yes | [Only a record outside Kafka](intents.md#what-is-left) tells. A doubt after every outage that is longer than the retention would mostly be false. |
+| After an upgrade from plain batches, an idle partition loses its last records | Yes | Save offsets that need no marker before them. |
+| A hole in `early` concerns a table that has left the reports | Only `early_seq` shows it | Give the shard a gap of its own. |
+| A client of 0.3.0 misses a dropped table's end | Yes | A higher version in the reports stops it, but also every library up to 0.6.0. To keep dropped tables would let the reports grow for ever. |
+| A stock sink skips Debezium's truncate event | Yes, unless it has the manual's `truncate.enabled` | Always stop for `--emptied`, which would take healing from every sink that obeys the event. |
+| Aborted records come again with other headers after an upgrade | Only to readers of uncommitted records | Refuse an upgrade after an unclean stop. |
+| A kept table is attached and detached between two lists | Yes; its rows stay in its own topic | Move by the log, and not by the list. |
+| Two lanes truncate one partition in mid-move | No row was wrong, by reading | Its seed no longer takes that course. Script it. |
+| A kept table's `TRUNCATE` in a gap, and its changes in `early` | No | A trigger on each kept table, and a replay of `early` that [may go negative](bugs/kept-table-lacked-its-last-rows.md). |
+| A kept table is made again during a halt | No | Ask for `--keep-rows`, as for one that is gone. |
+| Keys that a detached partition overwrote under an earlier release | No | Emit them again from the topic, while it has their records. |
+| `purge` of a shared topic | No | Copy all its tables afresh, and cut before the first copy. |
+| A waiting request goes with a crash and the slot | The command has exited 1 | Keep requests in the catalog. |
+| A reader of the secret repeats a waiting request | No | The same. |
+| No command takes the rows of a table that has left the reports | No | A mark that brings its lane back. `LeftRowsIT` tests the way around. |
