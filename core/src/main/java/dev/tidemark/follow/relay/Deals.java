@@ -4,12 +4,16 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,12 @@ final class Deals {
   /** The relations of which some shard gets every change, with the position to be reported. */
   private final Map<Long, Long> awaited = new HashMap<>();
 
+  /** Those that no lane follows. A table that is left out cannot always leave the source's log. */
+  private final Set<Long> retired = new HashSet<>();
+
+  /** Those that may be such, with the position to be reported. */
+  private final Map<Long, Long> mayRetire = new HashMap<>();
+
   private long nextMillis = Long.MIN_VALUE;
 
   /** {@code progress} must not wait. Reports from below {@code leastPos} prove nothing. */
@@ -50,6 +60,16 @@ final class Deals {
   void doubt(long relation, long pos) {
     deals.remove(relation);
     awaited.put(relation, Math.max(pos, leastPos));
+    retired.remove(relation);
+    expectRetirement(relation, pos);
+  }
+
+  void expectRetirement(long relation, long pos) {
+    mayRetire.put(relation, Math.max(pos, leastPos));
+  }
+
+  boolean isRetired(long relation) {
+    return retired.contains(relation);
   }
 
   /** The relay has read the log up to {@code readPos}. */
@@ -60,8 +80,8 @@ final class Deals {
     nextMillis = nowMillis + REVIEW_MILLIS;
     awaited.keySet().removeIf(relation -> routes.of(relation).length < 2);
     Map<Integer, Optional<Report>> reports = new HashMap<>();
-    new TreeMap<>(awaited)
-        .forEach((relation, pos) -> {
+    BiFunction<Long, Long, Map<Integer, List<LaneProgress>>> lanesSince =
+        (relation, pos) -> {
           Map<Integer, List<LaneProgress>> lanes = new TreeMap<>();
           for (int shard : routes.of(relation)) {
             reports
@@ -74,9 +94,28 @@ final class Deals {
                             .flatMap(id -> report.lanes().getOrDefault(id, List.of()).stream())
                             .toList()));
           }
-          Deal.among(relation, routes.of(relation), lanes)
-              .ifPresent(deal -> settle(relation, deal));
+          return lanes;
+        };
+    new TreeMap<>(awaited)
+        .forEach((relation, pos) ->
+            Deal.among(relation, routes.of(relation), lanesSince.apply(relation, pos))
+                .ifPresent(deal -> settle(relation, deal)));
+    new TreeMap<>(mayRetire)
+        .forEach((relation, pos) -> {
+          var lanes = lanesSince.apply(relation, pos);
+          if (lanes.size() == routes.of(relation).length) {
+            judge(relation, lanes.values().stream().flatMap(List::stream).toList());
+          }
         });
+  }
+
+  private void judge(long relation, List<LaneProgress> lanes) {
+    if (lanes.stream().noneMatch(lane -> lane.state() == TableState.PENDING)) {
+      mayRetire.remove(relation);
+    }
+    if (!lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)) {
+      retired.add(relation);
+    }
   }
 
   private void settle(long relation, Deal deal) {

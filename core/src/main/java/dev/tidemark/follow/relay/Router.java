@@ -57,8 +57,9 @@ final class Router implements LogListener {
     deal = deal != null && deal.holdsFor(layout) ? deal : null;
     int from = deal == null ? -1 : deal.ownerOf(before);
     int to = deal == null ? -1 : deal.ownerOf(after);
+    boolean retired = deals.isRetired(relation);
     for (int shard : routes.of(relation)) {
-      if (deal != null && shard != from && shard != to && !deal.needsAll(shard)) {
+      if (retired || (deal != null && shard != from && shard != to && !deal.needsAll(shard))) {
         batcher.spare(shard);
       } else {
         batcher.builder(shard, number).row(number, relation, layout, before, after);
@@ -96,6 +97,8 @@ final class Router implements LogListener {
       deals.doubt(start.relation(), pos);
     } else if (mark instanceof Mark.Created created) {
       deals.doubt(created.capture().shape().relation(), pos);
+    } else if (mark instanceof Mark.Retire retire && retire.listedAfter() == null) {
+      routes.relations(retire.placement()).forEach(one -> deals.expectRetirement(one, pos));
     }
     if (!gates.test(mark)) {
       return;

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The shards that get each relation's changes. A route lasts as long as its relation. */
 final class Routes {
@@ -59,6 +60,11 @@ final class Routes {
   /** Those whose lanes may follow it. */
   Set<Placement.Id> placements(long relation) {
     return placements.getOrDefault(relation, Set.of());
+  }
+
+  Stream<Long> relations(Placement table) {
+    Placement.Id id = table.id();
+    return placements.keySet().stream().filter(relation -> placements(relation).contains(id));
   }
 
   int[] of(long relation) {

@@ -3,6 +3,7 @@ package dev.tidemark.follow.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
@@ -15,6 +16,7 @@ import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.table.Capture;
@@ -79,6 +81,29 @@ class DealsTest implements JournalWriter {
     assertThat(insert()).isStrictlyBetween(ROWS, 2 * ROWS);
     report(2);
     assertThat(insert()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void noShardGetsTheRowsOfATableThatIsLeftOutUntilItStartsAgain() {
+    leaveOut();
+    assertThat(journalsARow()).isFalse();
+
+    beginRelay(BOOT);
+    report(0, 1, 2);
+    assertThat(journalsARow()).isFalse();
+
+    start(BY_ID, pos);
+    report();
+    assertThat(journalsARow()).isTrue();
+  }
+
+  @Test
+  @KnownIssue("a new relay journals a left-out table's rows until it has read the reports")
+  void notEvenJustAfterTheRelaysStart() {
+    leaveOut();
+    beginRelay(BOOT);
+
+    assertThat(journalsARow()).isFalse();
   }
 
   @Test
@@ -183,6 +208,19 @@ class DealsTest implements JournalWriter {
             .forEach(row -> router.change(RELATION, BY_ID.shape().layout(), null, row)));
     assertThat(emitted() - emitted).isEqualTo(ROWS);
     return journaled;
+  }
+
+  private void leaveOut() {
+    report(0, 1, 2);
+    Slice retire = Slice.of(new Mark.Retire(TABLE, pos, true, false, null).encode());
+    commit(() -> router.mark(retire));
+    report(0, 1, 2);
+  }
+
+  private boolean journalsARow() {
+    journaled = 0;
+    commit(() -> router.change(RELATION, BY_ID.shape().layout(), null, Samples.image("1", "a")));
+    return journaled > 0;
   }
 
   private long emitted() {
