@@ -25,6 +25,8 @@ An independent tester (a model) then wrote three scripts against the fix.
 - A partitioned table was swapped in, and the dropped one's partitions passed for its siblings, as roots go by name. A sibling must now have the same column names, and a drop takes the captured ones from its gate.
 - A partition was made after the rename and before the slot. It now waits if its names differ from those of a sighted sibling.
 
+The simulator found one more, in seed 13426. On a restored Kafka a coordinator sighted a table whose secret had moved, and the new epoch took that for a gate with its ids unchanged. A sight now gives no such link.
+
 | turned down | why |
 |---|---|
 | A shut gate before the slot | While any gate is shut, every new table waits. That would have hit a job that makes partitions during a first start. |

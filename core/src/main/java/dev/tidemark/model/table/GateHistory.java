@@ -114,6 +114,6 @@ public record GateHistory(
         purgeBelow == 0 ? 0 : Long.MAX_VALUE,
         0,
         null,
-        relation);
+        sighted == null ? relation : 0);
   }
 }

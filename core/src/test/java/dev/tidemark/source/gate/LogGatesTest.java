@@ -309,6 +309,17 @@ class LogGatesTest {
     assertThat(log.write(disguised)).isEqualTo("id");
   }
 
+  /** On a restored Kafka, a coordinator can take the pipeline for new until a relay halts it. */
+  @Test
+  void suchASightVouchesForNothingInANewEpoch() {
+    TableColumns late = table(8, "late<cards 1:id 2:old 3:pan");
+    log.reviseGates(
+        List.of(GateHistory.ofSight(8, log.all().latest().next(late, Occasion.Edit.plain(8)))));
+    log.stored.forgetRelations();
+
+    assertThat(log.edit(late).refusal()).contains("called id or old");
+  }
+
   @Test
   void anEarlierReleasesDefinitionHoldsItsTableBackOnlyIfADeniedNameIsFreeInIt() {
     log.alter(table(7, "cards 0:id 0:note 0:pan 0:more"));
