@@ -91,6 +91,7 @@ final class Excuses {
 
   private final Map<TableName, Set<Long>> freshBases = new HashMap<>();
 
+  private final Set<Long> gatedRelations = new HashSet<>();
   private boolean hasRefusedWrites;
 
   /** Whether a table waits because the first that its gate knows of it is a rename. */
@@ -174,11 +175,12 @@ final class Excuses {
 
   void gated(GateHistory record) {
     Gate gate = record.latest();
+    boolean isFirst = gate != null && gatedRelations.add(record.relation());
     if (gate == null || gate.cells().stream().noneMatch(Gate.Cell::waits)) {
       return;
     }
     renamedUngated |=
-        record.version() == 1
+        isFirst
             && database.wipes.stream()
                 .anyMatch(
                     wipe -> wipe.relation() == record.relation() && wipe.pos() == record.lastPos());
