@@ -15,6 +15,8 @@ An `Unsent` mark stands wherever rows may have been. At it a lane announces a ga
 | Start the stream again on the same connection | As far as I know `pgoutput`, its cache of publications can outlive an error. Not tried. |
 | Deliver the transaction's other rows | Publications are read as they were then, so the one table cannot be left out afterwards. |
 
+My first version did this only where the relay reads the spares anyway, which left out PostgreSQL 14. If the spare is younger than the change, the second stream fails before 18, and the slot is replaced.
+
 **Cost.** Two new WAL senders for each such transaction, each of which decodes from the slot's restart point. Every table is still repaired.
 If the error comes before the transaction's first message, rows are left out up to the next transaction with a message, such as a heartbeat.
 The slot is still replaced for other lasting errors, as a later tail might get past those and deliver other entries.

@@ -98,8 +98,9 @@ class LargeWritesIT {
           "INSERT INTO other VALUES (3)");
       List<LogRecorder.Event> events = eastern.events();
 
+      // PostgreSQL 14 sends empty transactions, so there each has a mark of its own.
       assertThat(String.join("", events.stream().map(LargeWritesIT::letter).toList()))
-          .matches("CUCU+(AU+){2,}C");
+          .matches("CUU?CU+(AU+){2,}C");
     }
   }
 

@@ -334,7 +334,7 @@ public final class PostgresTail implements LogTail {
     String cause =
         lastingErrors.judge(error, stream.pos(), System.nanoTime()).orElseThrow(() -> error);
     boolean unprintable = ServerErrors.isBadText(error) || ServerErrors.isTooLarge(error);
-    if (unprintable && readsSpares && !unsent.isLeavingOut()) {
+    if (unprintable && !unsent.isLeavingOut()) {
       LOG.warn(
           "PostgreSQL cannot send a row, as {}; its transaction has no events, and every table is repaired",
           cause);
