@@ -153,3 +153,13 @@ At caf5989f, 12 of the seeds from 0 to 99,999 failed. 8555 and 31667 were [lanes
 | 26056, 79056 | A kept table with two lanes is attached, loses a shard, and is dropped. The blank lane retires with rows in its digest and no `error`, while the other's are deleted. |
 | 73451 | After two new epochs, `--delete-rows` deletes five rows of a retired table that had four. |
 | 56106 | A commit is finished that was not torn, after the output went back. |
+
+80981 and 73451 have had their fixes since, as have the seeds in which [progress went back](bugs/kept-debt-reported-a-lost-seq.md). Just before 398e9070, 9 of the seeds from 0 to 99,999 failed.
+
+| seeds | what is known |
+|---|---|
+| 13426, 13831, 68602 | **A renamed secret leaked.** A coordinator sighted its table in a restored Kafka, and the new epoch trusted that. 947c36d6 is meant to fix it, and the sweep was not repeated. |
+| 20755 | The oracle's, and fixed. It knew a table's first gate by its version, which a sighting raises. |
+| 73786, 95726, 95991 | Open. `LanesOracle` takes any deletes at a retirement for an emptying, but a lane now [keeps the rows written since a truncate](bugs/detach-in-a-repair-took-later-rows.md). We traced the first. All three pass once the oracle allows that, which awaits a review. |
+| 88595 | Open. A kept table's empty lane lost records after it had retired, and got a `truncate`. The oracle then demands that the other lanes' rows go. The trace shows no wrong row. |
+| 84837 | Open, and not traced. After a new epoch a `debezium` table fails, as its partitions do not suit its key. |
