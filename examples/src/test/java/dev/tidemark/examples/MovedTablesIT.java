@@ -78,7 +78,10 @@ class MovedTablesIT {
 
   private void write() {
     while (!stopped.get()) {
-      server.execute("INSERT INTO day VALUES (" + (written.get() + 1) + ")");
+      // An insert locks the partition and then its parent, which can deadlock with a detach.
+      server.execute(
+          "BEGIN; LOCK ONLY scans IN ACCESS SHARE MODE; INSERT INTO day VALUES (%d); COMMIT"
+              .formatted(written.get() + 1));
       written.incrementAndGet();
     }
   }

@@ -230,6 +230,7 @@ class KafkaGoesBackIT {
   }
 
   private void allowOnceItWaits(String table) {
+    rig.watch().awaitJoined();
     Programs.await(table + " waits", () -> waits(table));
     rig.run("allow", "public." + table).succeeded();
   }
