@@ -43,6 +43,7 @@ class HostedKafkaIT extends OnGuardedKafka {
     assertThat(operator.ok("verify", "many", "large")).contains("300,003 rows");
 
     sql("UPDATE huge SET phone = '' WHERE id = 1");
+    operator.ok("resnapshot", "--fresh", "huge");
     await("huge", "live");
     operator.ok("verify", "huge");
   }

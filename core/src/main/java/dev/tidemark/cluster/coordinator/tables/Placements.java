@@ -122,9 +122,13 @@ final class Placements {
    * @param routed whether one's rows may reach the journal even before it is started
    */
   void place(
-      Collection<Listing> tables, Config config, boolean first, Predicate<TableName> routed) {
+      Collection<Listing> tables,
+      Predicate<Listing> due,
+      Config config,
+      boolean first,
+      Predicate<TableName> routed) {
     List<Listing> homeless = new ArrayList<>(tables);
-    homeless.removeIf(table -> placed.containsKey(table.name()));
+    homeless.removeIf(table -> placed.containsKey(table.name()) || !due.test(table));
 
     if (homeless.isEmpty()) {
       return;

@@ -151,10 +151,7 @@ public final class TableReconciler implements AutoCloseable {
     // A pipeline that began with no table is running by the time that one comes.
     boolean first = placements.isNew() && !hasListed;
     placements.place(
-        included.values().stream().filter(table -> first || mayBePlaced(table)).toList(),
-        config,
-        first,
-        this::isTrusted);
+        included.values(), table -> first || mayBePlaced(table), config, first, this::isTrusted);
     hasListed = true;
     placements.exhume(progress);
     UpgradedLeaves.confirm(included.values(), placements, session);
@@ -175,10 +172,9 @@ public final class TableReconciler implements AutoCloseable {
 
   /** The relay comes first, as it knows the parents that a table was made with. */
   private boolean mayBePlaced(Listing table) {
-    return placements.of(table.name()) == null
-        && (!config.topics().dependsOnParents()
-            || IntStream.range(0, shards)
-                .anyMatch(shard -> sightings.isReported(table, List.of(shard))));
+    return !config.topics().dependsOnParents()
+        || IntStream.range(0, shards)
+            .anyMatch(shard -> sightings.isReported(table, List.of(shard)));
   }
 
   /** Whether a new table's rows may reach the journal before anybody has looked at it. */

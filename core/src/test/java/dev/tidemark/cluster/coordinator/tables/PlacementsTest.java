@@ -28,7 +28,8 @@ class PlacementsTest {
     Listing hot = table("hot", 1, 1000);
     Placements placements = new Placements(new FakeWorld(), 16);
 
-    placements.place(List.of(hot, table("large", 2, 1_000_000)), config, true, _ -> true);
+    placements.place(
+        List.of(hot, table("large", 2, 1_000_000)), _ -> true, config, true, _ -> true);
 
     Placement placed = placements.of(hot.name());
     assertThat(placed.lanes()).isEqualTo(16);
