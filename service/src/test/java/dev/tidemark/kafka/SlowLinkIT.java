@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import static dev.tidemark.kafka.Observe.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.follow.journal.BatchParts;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.BrokerSettings;
@@ -55,12 +56,15 @@ class SlowLinkIT {
     List<Integer> sizes = new ArrayList<>();
     try (Pipeline pipeline = Observe.create(bootstrap, "p", properties);
         JournalWriter writer = pipeline.journalWriter();
+        BatchParts parts = new BatchParts();
         ShardLog log = pipeline.openShard(0, "a")) {
       writer.append(0, new byte[BATCH_BYTES]);
       await(() -> writer.durable() == 1);
       log.seek(-1);
       await(() -> {
-        log.poll(50).forEach(stored -> sizes.add(stored.batch().length()));
+        log.poll(50)
+            .forEach(
+                stored -> parts.join(stored).ifPresent(whole -> sizes.add(whole.batch().length())));
         return !sizes.isEmpty();
       });
     }
