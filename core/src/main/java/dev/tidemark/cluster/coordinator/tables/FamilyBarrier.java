@@ -134,7 +134,8 @@ final class FamilyBarrier {
     return new Debts(
         sight.isBehind(lanes)
             || owing.stream()
-                .anyMatch(lane -> Departures.holdsUpHeirs(lane) && leaves(lane.placement())),
+                .filter(lane -> leaves(lane.placement()))
+                .anyMatch(lane -> Departures.holdsUpHeirs(lane) || departures.hasReturned(lane)),
         owing.stream()
             .anyMatch(lane -> lane.state() != TableState.FAILED && leaves(lane.placement())),
         names(

@@ -99,6 +99,9 @@ class FamilyBarrierTest {
 
     assertThat(starts(older, List.of(), Attachment.NONE, shard.lane(), NEW, 7, List.of()))
         .isEqualTo(!answered);
+    assertThat(starts(older, List.of(), Attachment.NONE, shard.lane(), NEW, 8, List.of()))
+        .as("it is that leaf itself, renamed")
+        .isFalse();
   }
 
   @Test
@@ -235,17 +238,18 @@ class FamilyBarrierTest {
       long listedRelation,
       List<LaneProgress> own) {
     Capture newer = leaf("orders_1");
+    long relation = listedRelation == 8 ? 7 : 8;
     TableRecord record =
         TableRecord.of(newer.placement(), false)
-            .withRelation(8)
-            .with(own.isEmpty() ? null : new Admission(8, attachment, List.of()));
+            .withRelation(relation)
+            .with(own.isEmpty() ? null : new Admission(relation, attachment, List.of()));
     FakeWorld world = new FakeWorld();
     world.reports = true;
     world.write(List.of(admitted(older, ofOlder), record.withVersion(1)));
     world.lanes.put(older.name(), List.of(reported));
     Listing stayer =
         new Listing(older.name(), listedRelation, 1, 1, 0, false, parentsOfOlder, ofOlder);
-    Listing comer = new Listing(newer.name(), 8, 1, 1, 0, false, List.of(ROOT), attachment);
+    Listing comer = new Listing(newer.name(), relation, 1, 1, 0, false, List.of(ROOT), attachment);
 
     Placements placements = new Placements(world, 1);
     Sightings sightings = new Sightings(world, world);
