@@ -18,6 +18,7 @@ Independent testers (models) read the code and ran it on real processes. Each fi
 | The operator's tools | 4012d3a0 | 43 | 7 | Upgrades from 0.6.0 in mid-copy and mid-repair; two pipelines; restores |
 | The fixes for triggers and gates | 56d31e1e | 30 | 5, all holes in those fixes or caused by them | Swaps at every isolation level; restores of one schema |
 | The fixes for large changes and late markers | 58433a46 | 32 | 2, both caused by those fixes | Large rows through lost parts and kills |
+| The fixes for kept rows, parking and key swaps | 947c36d6 | 25 | 3, two of them caused by those fixes | Heirs of an asking leaf; parked lanes through a gap |
 
 The machine was overloaded for much of that time, so none of them judged lag. No fix's cost in speed has been measured.
 

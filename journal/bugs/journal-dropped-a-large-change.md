@@ -19,4 +19,6 @@ kept such an array, and the node ran out of memory. And a dead relay's parts hel
 
 **Cost.** A large batch takes a round trip for each part. One of several megabytes passes through the merger's disk. It is now compressed, like any other. Earlier releases cannot read such a journal.
 
+Under a hosted cap such a change is now parked, so its table needs `resnapshot --fresh` where it healed by a gap. `HostedKafkaIT` runs that command now. `SlowLinkIT` joins the parts, so no single record of it outlasts the time-out any more.
+
 **Test.** `SizeLimitsIT.theJournalTakesABatchOverTheBrokersLimit` and `andOneOverItsOwn`, which replace two that demanded the refusal. `BatchPartsTest`.
