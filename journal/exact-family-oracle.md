@@ -27,4 +27,10 @@ Topics that the config has given up are still not looked at, and no partition tr
 
 `FamilyShortcutsTest` plants the first three, and `ShortcutsTest` the last.
 
+Two more changes came later.
+
+- The operator answers `--delete-rows` only in runs with an even seed, and no longer in all. That excuses a lane's deletes only until it is next live, retired or asking.
+- `LanesOracle` took any deletes at a retirement for an emptying. It now follows each row. Some may stay only if one logged truncate or rename lies above all that any lane lost, and below all that this one keeps.
+  Seeds 73786, 95726 and 95991 of 07f37349 then passed. All three failed again when one lane was made to delete its later rows too. `FamilyShortcutsTest` plants lanes that keep their earlier ones.
+
 These holes are still open. After a lost history, any shard's gap excuses a partition's missing event. `Edges` lets announced rows go after two. `KeptRowsOracle` checks little after a restore, and `Stops` accepts two halts by their text.

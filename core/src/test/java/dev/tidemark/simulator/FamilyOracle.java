@@ -39,6 +39,8 @@ final class FamilyOracle implements Judge {
 
   private record Run(Oracle.LaneId lane, String topic) {}
 
+  private record PlacedLane(Placement.Id placement, int index) {}
+
   private record Event(TableName table, long pos) {}
 
   private final World world;
@@ -64,8 +66,8 @@ final class FamilyOracle implements Judge {
   /** Whether a history was lost, across which a root's new name looks like a detach. */
   boolean hasLost;
 
-  /** The placements whose rows an operator has had deleted. */
-  final Set<Placement.Id> deletedOnRequest = new HashSet<>();
+  /** The lanes whose rows an operator is having deleted, each with the answer's position. */
+  private final Map<PlacedLane, Long> deletedOnRequest = new HashMap<>();
 
   final Edges edges = new Edges();
   final LeftRowsOracle leftRows;
@@ -162,6 +164,16 @@ final class FamilyOracle implements Judge {
         sent);
   }
 
+  void deleteOnRequest(Placement table, long pos) {
+    for (int lane = 0; lane < table.lanes(); lane++) {
+      deletedOnRequest.put(new PlacedLane(table.id(), lane), pos);
+    }
+  }
+
+  private boolean isRequested(Oracle.Sent sent) {
+    return deletedOnRequest.containsKey(new PlacedLane(sent.placement().id(), sent.id().lane()));
+  }
+
   private Held add(Oracle.Sent sent) {
     Held held = new Held(relations.applyAsLong(sent), sent);
     leftRows.added(held);
@@ -170,7 +182,7 @@ final class FamilyOracle implements Judge {
 
   private void noteRemoval(Held was, Oracle.Sent by) {
     if (by.row().origin() == Change.Origin.REPAIR && by.row().after() == null) {
-      if (!deletedOnRequest.contains(by.placement().id())) {
+      if (!isRequested(by)) {
         leftRows.takenBack(was, relations.applyAsLong(by), by.row());
       }
     } else if (by.row().before() == null && by.row().after() != null) {
@@ -179,12 +191,7 @@ final class FamilyOracle implements Judge {
   }
 
   private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
-    edges.check(
-        sent,
-        setup.keepsOnDrop() && !deletedOnRequest.contains(sent.placement().id())
-            ? removed
-            : List.of(),
-        hasLost);
+    edges.check(sent, setup.keepsOnDrop() && !isRequested(sent) ? removed : List.of(), hasLost);
   }
 
   @Override
@@ -199,6 +206,14 @@ final class FamilyOracle implements Judge {
     }
     for (LaneProgress lane : report.lanes()) {
       leftRows.reported(report.pos(), lane);
+      // An answer is spent once its lane has settled, or asks again and may be told to keep.
+      if (lane.state() == TableState.LIVE
+          || lane.state() == TableState.RETIRED
+          || asksAboutKeptRows(lane)) {
+        deletedOnRequest.computeIfPresent(
+            new PlacedLane(lane.placement().id(), lane.lane()),
+            (_, pos) -> pos < report.pos() ? null : pos);
+      }
       TableName name = lane.placement().table();
       if (lane.eventsTo() == null || lane.state() == TableState.RETIRED) {
         followers

@@ -29,6 +29,17 @@ class FamilyShortcutsTest {
     assertCaught("merge/merger/SourceChanges", "lane.output.note(Rows.Fact.DISOWNED);", "");
   }
 
+  @Test
+  void onlyTheFirstLaneDeletesWhatATruncateOrARenameHasDisowned() throws Exception {
+    String disown = "lane.output.note(Rows.Fact.DISOWNED);";
+    List<String> edit =
+        List.of("merge/merger/SourceChanges", disown, "if (lane.index == 0) " + disown);
+    assertThat(
+            new Planted(folder)
+                .breaksAPromise(FamilySimulation.class, edit, "those of this one stay"))
+        .isTrue();
+  }
+
   private void assertCaught(String... edits) throws Exception {
     assertThat(new Planted(folder).breaksAPromise(FamilySimulation.class, List.of(edits))).isTrue();
   }

@@ -32,6 +32,7 @@ final class FamilySimulation {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final LostHistories losses;
   private final boolean losesLog;
+  private final boolean deletesRows;
   private int started;
 
   private FamilySimulation(long seed, Path spills) {
@@ -55,6 +56,7 @@ final class FamilySimulation {
             name ->
                 Optional.ofNullable(broker.tables.of(name)).map(TableRecord::leaving).isPresent());
     losesLog = world.chance(0.2);
+    deletesRows = seed % 2 == 0;
     losses = new LostHistories(setup, database, broker);
   }
 
@@ -85,7 +87,9 @@ final class FamilySimulation {
     repeat(world.pick(List.of(400, 1500, 20_000)), this::fail);
     repeat(world.pick(List.of(300, 20_000)), this::holdUp);
     repeat(2000, this::lose);
-    repeat(1500, this::deleteRows);
+    if (deletesRows) {
+      repeat(1500, this::deleteRows);
+    }
     if (setup.grows()) {
       world.after(
           world.random.nextInt(2000),
@@ -178,9 +182,9 @@ final class FamilySimulation {
     questions()
         .findFirst()
         .ifPresent(lane -> {
-          oracle.deletedOnRequest.add(lane.placement().id());
           world.count("leaf's rows deleted on request");
           mark(new Mark.Resnapshot(lane.placement(), false, lane.generation()));
+          oracle.deleteOnRequest(lane.placement(), database.pos);
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
@@ -7,17 +8,25 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.source.Description;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * Checks that a placement's lanes end alike: no retirement takes the rows of one and leaves those
- * of another. {@link EventOracle} checks that they deal rows out alike.
+ * of another. It may take from all of them only what a logged truncate or rename has disowned.
+ * {@link EventOracle} checks that they deal rows out alike.
  */
 final class LanesOracle {
   private static final class Table {
@@ -27,12 +36,22 @@ final class LanesOracle {
     /** The lanes whose rows a retirement has taken, and that have had no start since. */
     final Set<Integer> emptied = new HashSet<>();
 
+    /** Each lane's rows, with the positions of the records that brought their copies. */
+    final Map<Integer, Map<Slice, Deque<Long>>> rows = new HashMap<>();
+
+    /** The latest such position among the rows that a retirement has taken. */
+    long takenThrough;
+
     /** An operator's last word; null if there has been none. */
     Boolean keepsRows;
   }
 
+  /** {@code name} is null for a truncate. Other DDL wipes only the relation's other names. */
+  private record Wipe(long relation, long pos, TableName name) {}
+
   private final World world;
   private final Map<Placement.Id, Table> tables = new HashMap<>();
+  private final Set<Wipe> wipes = new HashSet<>();
   private int epoch;
 
   LanesOracle(World world) {
@@ -47,6 +66,11 @@ final class LanesOracle {
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Begin begin) {
         pos = begin.pos();
+      } else if (entry instanceof Entry.Truncate(long _, long relation)) {
+        wipes.add(new Wipe(relation, pos, null));
+      } else if (entry
+          instanceof Entry.Altered(_, long relation, Description.Usable(Shape now), _)) {
+        wipes.add(new Wipe(relation, pos, now.name()));
       } else if (entry instanceof Entry.Marked(long _, Mark.Retire retire)
           // A topic that the config gives up stays as it is, even in the middle of deletes.
           && !retire.equals(Mark.Retire.ofAbandoned(retire.placement(), retire.written()))) {
@@ -59,9 +83,29 @@ final class LanesOracle {
   }
 
   void committed(Oracle.Sent sent) {
-    if (sent.row().op() == Op.TRUNCATE
-        && table(sent.placement()).retirements.contains(sent.row().pos())) {
-      table(sent.placement()).emptied.add(sent.id().lane());
+    if (sent.early() || sent.placement().lanes() == 1) {
+      return;
+    }
+    Table table = table(sent.placement());
+    OutputRow row = sent.row();
+    int lane = sent.id().lane();
+    Map<Slice, Deque<Long>> rows = table.rows.computeIfAbsent(lane, _ -> new HashMap<>());
+    if (row.op() == Op.TRUNCATE) {
+      rows.clear();
+      if (table.retirements.contains(row.pos())) {
+        table.emptied.add(lane);
+        table.takenThrough = Long.MAX_VALUE;
+      }
+    }
+    for (long copy = 0; copy < row.count(); copy++) {
+      Long broughtAt = rows.containsKey(row.before()) ? rows.get(row.before()).poll() : null;
+      if (broughtAt != null
+          && table.retirements.stream().anyMatch(pos -> broughtAt < pos && pos <= row.pos())) {
+        table.takenThrough = Math.max(table.takenThrough, broughtAt);
+      }
+      if (row.after() != null) {
+        rows.computeIfAbsent(row.after(), _ -> new ArrayDeque<>()).add(row.pos());
+      }
     }
   }
 
@@ -94,12 +138,29 @@ final class LanesOracle {
     for (LaneProgress lane : retired) {
       Oracle.require(
           lane.digest().rows() == 0
+              || hasOnlyRowsSinceAWipe(table, lane)
               || (table.keepsRows == null ? mayHaveMissedATruncate(lane) : table.keepsRows),
           "the rows of the lanes %s have gone, and those of this one stay: %s",
           table.emptied,
           lane);
     }
     table.emptied.clear();
+  }
+
+  /** No lane may have lost such a row, and this one must say that it may lack some. */
+  private boolean hasOnlyRowsSinceAWipe(Table table, LaneProgress lane) {
+    LongSummaryStatistics left =
+        table.rows.getOrDefault(lane.lane(), Map.of()).values().stream()
+            .flatMap(Deque::stream)
+            .mapToLong(Long::longValue)
+            .filter(pos -> lane.debut() != null && pos >= lane.debut().pos())
+            .summaryStatistics();
+    return lane.error() != null
+        && left.getCount() == lane.digest().rows()
+        && wipes.stream()
+            .filter(wipe -> wipe.relation() == lane.relation())
+            .filter(wipe -> !lane.placement().table().equals(wipe.name()))
+            .anyMatch(wipe -> table.takenThrough < wipe.pos() && wipe.pos() <= left.getMin());
   }
 
   /** It has had no start since its shard's loss, and says that its rows may be out of date. */
@@ -112,6 +173,7 @@ final class LanesOracle {
     if (seen > epoch) {
       epoch = seen;
       tables.clear();
+      wipes.clear();
     }
     return seen == epoch;
   }

@@ -30,6 +30,12 @@ record Planted(Path folder) {
 
   boolean breaksAPromise(Class<?> simulation, List<String> edits)
       throws IOException, ReflectiveOperationException {
+    return breaksAPromise(simulation, edits, "");
+  }
+
+  /** Only a failure with these words counts. */
+  boolean breaksAPromise(Class<?> simulation, List<String> edits, String words)
+      throws IOException, ReflectiveOperationException {
     try (URLClassLoader planted = plant(edits)) {
       Method run =
           planted.loadClass(simulation.getName()).getDeclaredMethod("run", long.class, Path.class);
@@ -40,20 +46,21 @@ record Planted(Path folder) {
           .parallel()
           .forEach(_ -> {
             while (!caught.get() && next.get() < SEEDS) {
-              caught.compareAndSet(false, fails(run, next.getAndIncrement()));
+              caught.compareAndSet(false, fails(run, next.getAndIncrement(), words));
             }
           });
       return caught.get();
     }
   }
 
-  private boolean fails(Method run, long seed) {
+  private boolean fails(Method run, long seed, String words) {
     try {
       run.invoke(null, seed, folder);
       return false;
     } catch (InvocationTargetException e) {
       // Only the oracle's verdict counts, not a crash of the planted code.
-      return e.getCause().getCause() instanceof AssertionError;
+      return e.getCause().getCause() instanceof AssertionError
+          && e.getCause().getMessage().contains(words);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot run the simulation", e);
     }
