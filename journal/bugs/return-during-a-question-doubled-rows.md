@@ -6,8 +6,8 @@
 
 **Cause.** Since a leaf that asks no longer holds up its siblings, its own new name started too. A start takes over the rows of retired lanes only.
 
-**Fix.** It still holds its family up if its table is back in that topic.
+**Fix.** Its new name [waits for it](renamed-leaf-overtook-its-own-deletes.md).
 
-**Cost.** In that case new partitions wait for the answer, as they did in 0.6.0.
+**Cost.** That partition is `pending` until the answer, as it was in 0.6.0.
 
 **Test.** `FamilyBarrierTest.itWaitsForADetachedLeafUnlessThatAsksWhetherItsRowsStay`

@@ -25,7 +25,10 @@ final class LaneRetirer {
       }
       lane.endCopy();
     }
-
+    if (hasOnlyFollowed(lane)) {
+      // A detach that the mark tells of is that of an earlier table, under its next name.
+      lane.setVerdict(Verdict.SETTLED);
+    }
     boolean handsOver = retire.moves() && handsOver(lane);
     if (!retired) {
       lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
@@ -44,6 +47,17 @@ final class LaneRetirer {
     } else {
       settle(lane, retire, handsOver);
     }
+  }
+
+  /** Whether it has never had rows, and the log shows that its table has not left it. */
+  private static boolean hasOnlyFollowed(LaneState lane) {
+    LaneOutput output = lane.output;
+    return lane.verdict() == Verdict.OPEN
+        && lane.events().following()
+        && lane.isKnownToBeAttached()
+        && output.rows() == Rows.NONE
+        && !output.isStarted()
+        && !output.isInherited();
   }
 
   /** Across a lost history, nothing tells a kept table's new name from its drop. */

@@ -137,6 +137,18 @@ class ReturnsTest {
   }
 
   @Test
+  void norIfTheDetachedOneHadLeftTheNameBeforeAnyStart() {
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(new Mark.Created(LEAF, false, false, false, null));
+    Shape renamed = leaf("another", 0, 7).shape();
+    shard.commit(new Entry.Altered(1, 7, new Description.Usable(renamed), false));
+    shard.mark(new Mark.Created(leaf("leaf", 0, 8), false, false, false, null));
+    shard.mark(Mark.Retire.ofMove(LEAF.placement(), false, false));
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  @Test
   @KnownIssue("a kept json partition that comes back under another name leaves its old rows too")
   void oneInAFormatWithTruncatesEmptiesItsFormerName() {
     UnaryOperator<Capture> json =

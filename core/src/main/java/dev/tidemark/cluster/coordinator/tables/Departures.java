@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Knows which leaves have left their families, and keeps their deletes from a catch-all's rows. A
@@ -125,16 +124,6 @@ final class Departures {
         && requireNonNull(placements.record(leaf.table()))
             .parents()
             .equals(requireNonNull(listed.get(leaf.table())).parents());
-  }
-
-  /** Whether its table is in its topic again under another name, which must replace its rows. */
-  boolean hasReturned(LaneProgress lane) {
-    Placement former = lane.placement();
-    return listed.values().stream()
-        .filter(
-            table -> table.relation() == lane.relation() && !table.name().equals(former.table()))
-        .flatMap(table -> Stream.ofNullable(placements.of(table.name())))
-        .anyMatch(present -> present.topic().equals(former.topic()));
   }
 
   boolean isCatchAll(TableName name) {

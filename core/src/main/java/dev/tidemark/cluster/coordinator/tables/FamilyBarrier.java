@@ -49,13 +49,15 @@ final class FamilyBarrier {
    * @param forgetful the leaves that have yet to delete the keys which they emitted before a loss.
    *     Those may lie in any range.
    * @param paying those of them that are at work on it
+   * @param leavers the lanes that have left and have rows, even if they only ask about those
    */
   private record Debts(
       boolean departed,
       boolean deleting,
       Set<TableName> lagging,
       Set<TableName> forgetful,
-      Set<TableName> paying) {}
+      Set<TableName> paying,
+      List<LaneProgress> leavers) {}
 
   private static final long REST_MILLIS = 300;
 
@@ -99,14 +101,11 @@ final class FamilyBarrier {
         !PendingTable.written(pending.lanes())
             && pending.lanes().stream().anyMatch(lane -> lane.freshSeq() != 0);
     // Under another name, its own keys may await their deletes.
-    boolean ownsItsKeys =
-        admitted
-            && !table.attachment().catchAll()
-            && !placements.hadOtherName(table.relation(), table.name());
-    if (!placement.family()
-        || pending.record().leaving() != null
-        || (!pending.lanes().isEmpty()
-            && pending.lanes().stream().allMatch(LaneProgress::inherited))) {
+    boolean renamed = placements.hadOtherName(table.relation(), table.name());
+    boolean ownsItsKeys = admitted && !table.attachment().catchAll() && !renamed;
+    boolean hasOnlyDebts =
+        !pending.lanes().isEmpty() && pending.lanes().stream().allMatch(LaneProgress::inherited);
+    if (!placement.family() || pending.record().leaving() != null || (hasOnlyDebts && !renamed)) {
       return false;
     }
     if (!sightings.isReported(table, placement.shards())) {
@@ -115,11 +114,24 @@ final class FamilyBarrier {
     List<Long> positions = placement.shards().stream().map(progress::pos).toList();
     Debts owed =
         debts.computeIfAbsent(List.of(placement.topic(), positions), _ -> debts(placement));
+    boolean awaitsItself = owed.leavers().stream().anyMatch(lane -> isFormerSelf(lane, table));
+    if (awaitsItself || hasOnlyDebts) {
+      return awaitsItself;
+    }
     Predicate<TableName> isOther = other -> !other.equals(table.name());
     return (ownsItsKeys ? owed.deleting() : owed.departed())
         || ((!admitted || afresh) && owed.lagging().stream().anyMatch(isOther))
         || (pending.lanes().stream().noneMatch(LaneProgress::owesOldKeys)
             && (!admitted || afresh ? owed.forgetful() : owed.paying()).stream().anyMatch(isOther));
+  }
+
+  /** A lane that has only a debt reports no relation. */
+  private boolean isFormerSelf(LaneProgress lane, Listing table) {
+    TableName name = lane.placement().table();
+    return !name.equals(table.name())
+        && (lane.relation() == 0
+            ? placements.hadName(table.relation(), name)
+            : lane.relation() == table.relation());
   }
 
   private Debts debts(Placement family) {
@@ -130,21 +142,18 @@ final class FamilyBarrier {
             .filter(lane -> lane.placement().topic().equals(family.topic()))
             .toList();
     List<LaneProgress> owing = lanes.stream().filter(Departures::mayDelete).toList();
-
+    List<LaneProgress> leaving = owing.stream().filter(lane -> leaves(lane.placement())).toList();
     return new Debts(
-        sight.isBehind(lanes)
-            || owing.stream()
-                .filter(lane -> leaves(lane.placement()))
-                .anyMatch(lane -> Departures.holdsUpHeirs(lane) || departures.hasReturned(lane)),
-        owing.stream()
-            .anyMatch(lane -> lane.state() != TableState.FAILED && leaves(lane.placement())),
+        sight.isBehind(lanes) || leaving.stream().anyMatch(Departures::holdsUpHeirs),
+        leaving.stream().anyMatch(lane -> lane.state() != TableState.FAILED),
         names(
                 owing.stream()
                     .filter(lane -> lags(lane) && departures.isCatchAll(lane.placement().table())))
             .collect(toSet()),
         names(owing.stream().filter(LaneProgress::owesOldKeys)).collect(toSet()),
         names(owing.stream().filter(lane -> lane.owesOldKeys() && lane.state().hasCopy()))
-            .collect(toSet()));
+            .collect(toSet()),
+        leaving);
   }
 
   private boolean leaves(Placement table) {

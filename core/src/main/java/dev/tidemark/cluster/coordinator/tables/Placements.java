@@ -107,6 +107,10 @@ final class Placements {
     return names.containsKey(relation);
   }
 
+  boolean hadName(long relation, TableName name) {
+    return names.getOrDefault(relation, Set.of()).contains(name);
+  }
+
   boolean hadOtherName(long relation, TableName name) {
     return names.getOrDefault(relation, Set.of()).stream().anyMatch(other -> !other.equals(name));
   }
@@ -211,7 +215,7 @@ final class Placements {
    */
   boolean relate(TableName table, long relation) {
     offer(Stream.ofNullable(record(table)).map(record -> record.withRelation(relation)).toList());
-    return names.getOrDefault(relation, Set.of()).contains(table);
+    return hadName(relation, table);
   }
 
   /** Since it was read. A coordinator that was held up must not bring such a relation back. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.config.Config;
+import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
@@ -27,6 +29,7 @@ import dev.tidemark.source.Session.Listing;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +105,29 @@ class FamilyBarrierTest {
     assertThat(starts(older, List.of(), Attachment.NONE, shard.lane(), NEW, 8, List.of()))
         .as("it is that leaf itself, renamed")
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneWithADebtWaitsOnlyForThatOfItsFormerName(boolean renamed, @TempDir Path spills) {
+    List<LaneProgress> lanes =
+        Stream.of("older", "orders_1")
+            .map(name ->
+                new Debt(leaf(name).keepingOnDrop(), null, new Abandoned(1, null, false, 0)))
+            .map(debt -> MergerState.blank(0, false, List.of(debt), 1000))
+            .map(state -> new ScriptedMerger(spills, state).lane())
+            .toList();
+
+    assertThat(
+            starts(
+                leaf("older"),
+                List.of(),
+                Attachment.NONE,
+                lanes.getFirst(),
+                NEW,
+                renamed ? 8 : 7,
+                List.of(lanes.getLast())))
+        .isEqualTo(!renamed);
   }
 
   @Test
