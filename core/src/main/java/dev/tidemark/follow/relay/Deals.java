@@ -6,6 +6,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,8 @@ final class Deals {
   private static final int REVIEW_MILLIS = 200;
 
   private record Report(long pos, Map<Placement.Id, List<LaneProgress>> lanes) {}
+
+  final LeftOutTables leftOut;
 
   private final ProgressView progress;
   private final int epoch;
@@ -45,7 +49,8 @@ final class Deals {
   private long nextMillis = Long.MIN_VALUE;
 
   /** {@code progress} must not wait. Reports from below {@code leastPos} prove nothing. */
-  Deals(ProgressView progress, int epoch, long leastPos) {
+  Deals(ProgressView progress, Predicate<TableName> isIncluded, int epoch, long leastPos) {
+    leftOut = new LeftOutTables(progress, isIncluded);
     this.progress = progress;
     this.epoch = epoch;
     this.leastPos = leastPos;
@@ -113,9 +118,14 @@ final class Deals {
     if (lanes.stream().noneMatch(lane -> lane.state() == TableState.PENDING)) {
       mayRetire.remove(relation);
     }
-    if (!lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)) {
+    if (haveRetired(lanes)) {
       retired.add(relation);
+      leftOut.forget(relation);
     }
+  }
+
+  static boolean haveRetired(List<LaneProgress> lanes) {
+    return !lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED);
   }
 
   private void settle(long relation, Deal deal) {

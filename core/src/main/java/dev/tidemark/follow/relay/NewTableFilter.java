@@ -21,6 +21,11 @@ public interface NewTableFilter {
    */
   Map<Arrival, Mark> admit(List<Arrival> tables, Runnable fence);
 
+  /** By this node's config. */
+  default boolean includes(TableName name) {
+    return true;
+  }
+
   /** The log has described this relation under this name. */
   record Naming(long relation, TableName name) {}
 

@@ -104,7 +104,7 @@ public final class Relay implements AutoCloseable {
       // Until a shard has gone beyond what earlier relays wrote, it may compare their batches with
       // ours.
       long headPos = lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow();
-      Deals deals = new Deals(progress, epoch, Math.max(start, headPos + 1));
+      Deals deals = new Deals(progress, admission::includes, epoch, Math.max(start, headPos + 1));
       router = new Router(batcher, tail.gates()::passes, journal.shards(), routes, deals);
       listener =
           new NewTables(

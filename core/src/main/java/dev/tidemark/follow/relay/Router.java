@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands each entry of the log to the shards that need it. */
 final class Router implements LogListener {
+  private static final Slice NO_VALUES = Slice.of(new byte[0]);
+
   private final Batcher batcher;
   private final Predicate<Mark> gates;
 
@@ -61,6 +63,9 @@ final class Router implements LogListener {
     for (int shard : routes.of(relation)) {
       if (retired || (deal != null && shard != from && shard != to && !deal.needsAll(shard))) {
         batcher.spare(shard);
+      } else if (deals.leftOut.has(relation, routes)) {
+        // No lane takes a change in another layout for a row.
+        batcher.builder(shard, number).row(number, relation, ~layout, null, NO_VALUES);
       } else {
         batcher.builder(shard, number).row(number, relation, layout, before, after);
       }
@@ -85,6 +90,7 @@ final class Router implements LogListener {
     }
     if (dropped) {
       routes.remove(relation);
+      deals.leftOut.forget(relation);
     }
   }
 
@@ -95,8 +101,10 @@ final class Router implements LogListener {
     // Also if only another relay passes it on.
     if (mark instanceof Mark.Start start) {
       deals.doubt(start.relation(), pos);
+      deals.leftOut.mayStart(start.relation());
     } else if (mark instanceof Mark.Created created) {
       deals.doubt(created.capture().shape().relation(), pos);
+      deals.leftOut.mayStart(created.capture().shape().relation());
     } else if (mark instanceof Mark.Retire retire && retire.listedAfter() == null) {
       routes.relations(retire.placement()).forEach(one -> deals.expectRetirement(one, pos));
     }

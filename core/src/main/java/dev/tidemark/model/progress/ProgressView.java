@@ -21,6 +21,11 @@ public interface ProgressView {
     return reports(shards).flatMap(report -> report.lanes().stream());
   }
 
+  /** The same, but waiting for the reports where this one would show none yet. */
+  default ProgressView caughtUp() {
+    return this;
+  }
+
   /** The shard's position, or zero. Cheaper than {@link #shard}. */
   long pos(int shard);
 

@@ -3,7 +3,6 @@ package dev.tidemark.follow.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
@@ -19,6 +18,7 @@ import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
@@ -54,6 +54,7 @@ class DealsTest implements JournalWriter {
   private long pos = 10;
   private long appends;
   private int journaled;
+  private boolean isIncluded = true;
 
   @TempDir Path spills;
 
@@ -98,12 +99,49 @@ class DealsTest implements JournalWriter {
   }
 
   @Test
-  @KnownIssue("a new relay journals a left-out table's rows until it has read the reports")
   void notEvenJustAfterTheRelaysStart() {
     leaveOut();
     beginRelay(BOOT);
 
     assertThat(journalsARow()).isFalse();
+  }
+
+  @Test
+  void norIfItsShardsAreBehindOrItIsAltered() {
+    leaveOut();
+    commit(() -> {});
+    beginRelay(BOOT);
+    assertThat(journalsARow()).isFalse();
+
+    report(0, 1, 2);
+    commit(() -> router.altered(RELATION, new Description.Usable(BY_ID.shape()), false));
+    assertThat(journalsARow()).isFalse();
+    report(0, 1, 2);
+    assertThat(progress.lanes(TABLE)).allMatch(lane -> lane.state() == TableState.RETIRED);
+  }
+
+  @Test
+  void aStartThatNoReportShowsYetLosesNoChange() {
+    leaveOut();
+    isIncluded = true;
+    start(BY_ID, pos);
+    beginRelay(BOOT);
+
+    assertThat(insert()).isEqualTo(3 * ROWS);
+  }
+
+  @Test
+  void orHasAGapIfTheRelaysConfigStillLeavesItOut() {
+    leaveOut();
+    start(BY_ID, pos);
+    beginRelay(BOOT);
+
+    assertThat(journalsARow()).isFalse();
+    long withheld = pos;
+    report(0, 1, 2);
+    assertThat(progress.lanes(TABLE))
+        .hasSize(5)
+        .allMatch(lane -> lane.gap().from() < withheld && withheld <= lane.gap().to());
   }
 
   @Test
@@ -211,6 +249,7 @@ class DealsTest implements JournalWriter {
   }
 
   private void leaveOut() {
+    isIncluded = false;
     report(0, 1, 2);
     Slice retire = Slice.of(new Mark.Retire(TABLE, pos, true, false, null).encode());
     commit(() -> router.mark(retire));
@@ -231,7 +270,9 @@ class DealsTest implements JournalWriter {
     var lineages = Collections.nCopies(shards(), Fixtures.lineage(0, boot, pos, 4, 5));
     batcher = new Batcher(new Outbox(this, spills), lineages, pos, 1 << 20, () -> {});
     List<Route> routes = List.of(new Route(RELATION, TABLE));
-    router = new Router(batcher, _ -> true, shards(), routes, new Deals(progress, 0, pos));
+    router =
+        new Router(
+            batcher, _ -> true, shards(), routes, new Deals(progress, _ -> isIncluded, 0, pos));
   }
 
   private void start(Capture capture, long basis) {
@@ -260,7 +301,7 @@ class DealsTest implements JournalWriter {
     latest = BatchParser.parse(Slice.of(batch));
     for (Entry entry : latest.entries()) {
       mergers.get(shard).accept(entry);
-      journaled += entry instanceof Entry.Row ? 1 : 0;
+      journaled += entry instanceof Entry.Row row && row.after().length() > 0 ? 1 : 0;
       if (entry instanceof Entry.Begin begin) {
         lastTransactions[shard] = begin.pos();
       }

@@ -131,7 +131,7 @@ class OutboxTest {
               _ -> true,
               2,
               List.of(),
-              new Deals(new LatestProgress(), 1, 0));
+              new Deals(new LatestProgress(), _ -> true, 1, 0));
       List<Mark> marks =
           List.of(new Mark.PauseAll(false), Fixtures.start(capture, 1, 0, false, 0, 0));
       List<Integer> batches = new ArrayList<>();

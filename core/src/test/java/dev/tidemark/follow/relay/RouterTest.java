@@ -81,7 +81,12 @@ class RouterTest implements JournalWriter {
           new Batcher(outbox, List.of(lineage, lineage, lineage), 0, 1 << 20, () -> {});
       List<Route> routes = List.of(new Route(RELATION, FORMER), new Route(RELATION + 1, TAKEN));
       Router router =
-          new Router(batcher, _ -> true, shards(), routes, new Deals(new LatestProgress(), 1, 0));
+          new Router(
+              batcher,
+              _ -> true,
+              shards(),
+              routes,
+              new Deals(new LatestProgress(), _ -> true, 1, 0));
       router.begin(10, 5, 0);
       entry.accept(router);
       router.commit();

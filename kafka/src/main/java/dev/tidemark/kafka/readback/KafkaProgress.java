@@ -55,11 +55,11 @@ public final class KafkaProgress implements AutoCloseable {
 
   /** Does not wait, and is empty until it has caught up. */
   public ProgressView soFar() {
-    return new Asking(() -> running().caughtUp.isDone() ? view() : new LatestProgress());
+    return new Asking(this, () -> running().caughtUp.isDone() ? view() : new LatestProgress());
   }
 
   public ProgressView caughtUp() {
-    return new Asking(this::view);
+    return new Asking(this, this::view);
   }
 
   private ProgressView view() {
@@ -152,7 +152,13 @@ public final class KafkaProgress implements AutoCloseable {
     }
   }
 
-  private record Asking(Supplier<ProgressView> latest) implements ProgressView {
+  private record Asking(KafkaProgress topic, Supplier<ProgressView> latest)
+      implements ProgressView {
+    @Override
+    public ProgressView caughtUp() {
+      return topic.caughtUp();
+    }
+
     @Override
     public Optional<ShardProgress> shard(int shard) {
       return latest.get().shard(shard);

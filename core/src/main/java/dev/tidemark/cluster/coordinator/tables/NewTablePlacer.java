@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 public record NewTablePlacer(Config config, Catalog catalog, int shards) implements NewTableFilter {
 
   @Override
+  public boolean includes(TableName name) {
+    return config.includes(name);
+  }
+
+  @Override
   public Map<Arrival, Mark> admit(List<Arrival> tables, Runnable fence) {
     List<Arrival> included =
         tables.stream().filter(table -> config.includes(table.shape().name())).toList();
