@@ -84,6 +84,8 @@ public record Survey(Config config, Remains remains, Session session) {
     // With no halt, the operator knows of a loss that no node has seen.
     boolean wentBack =
         halt.map(one -> one.reason().equals(Halt.WENT_BACK)).orElse(true)
+            || (fate != KafkaFate.INTACT
+                && halt.filter(one -> one.reason().equals(Halt.MAY_HAVE_GONE_BACK)).isPresent())
             || remains.hasCatalogGoneBack()
             || fate == KafkaFate.RESTORED;
     boolean hasKeyedSinks =

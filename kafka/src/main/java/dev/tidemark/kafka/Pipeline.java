@@ -25,9 +25,11 @@ import dev.tidemark.kafka.readback.KafkaProgress;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.readback.SharedReads;
 import dev.tidemark.kafka.shard.Checkpoints;
+import dev.tidemark.kafka.shard.JournalEnds;
 import dev.tidemark.kafka.shard.KafkaJournalWriter;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
+import dev.tidemark.kafka.shard.StoredAppends;
 import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.topics.BrokerConfigs;
@@ -55,6 +57,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -63,6 +66,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's access to a pipeline's topics. Safe to share between threads. Opening it connects
@@ -84,6 +88,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   private final KafkaTopicReader topicReader;
   private final RunStore runs;
   private final Blobs blobs;
+  private final AtomicReference<@Nullable StoredAppends> latestAppends = new AtomicReference<>();
 
   private Pipeline(KafkaOptions options) {
     this.options = options;
@@ -197,6 +202,13 @@ public final class Pipeline implements Remains, AutoCloseable {
     return catalog;
   }
 
+  /**
+   * Does now what the next new table would wait for. Throws if the catalog turns out to be lost.
+   */
+  public void compareCatalog() {
+    catalog.compareWithOutput();
+  }
+
   /** Puts on record that a node starts with this config, unless the catalog is lost. */
   public void accept(Config config) {
     if (hasCatalog()) {
@@ -257,7 +269,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   }
 
   public JournalWriter journalWriter() {
-    return new KafkaJournalWriter(clients, topics);
+    return new KafkaJournalWriter(clients, topics, latestAppends);
   }
 
   /** Fences the shard's earlier owners. */

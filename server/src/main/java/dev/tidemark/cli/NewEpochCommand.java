@@ -33,8 +33,7 @@ final class NewEpochCommand implements Runnable {
 
   @Option(
       names = "--accept-gap",
-      description =
-          "Repairs the tables instead, if the source was only restarted without its slot.")
+      description = "Repairs the tables instead, if the slot is gone and nothing was restored.")
   private boolean acceptsGap;
 
   @Option(names = "--kafka-restored", description = "Says that Kafka may have lost records too.")

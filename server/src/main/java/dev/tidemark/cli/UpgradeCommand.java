@@ -48,6 +48,7 @@ final class UpgradeCommand implements Runnable {
       requireStopped(pipeline);
       if (Upgrade.isNeeded(store)) {
         carryOut(new Upgrade(config, store));
+        pipeline.compareCatalog();
       } else {
         terminal.say(config.name() + " needs no upgrade.");
       }

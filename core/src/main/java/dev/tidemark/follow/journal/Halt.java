@@ -18,6 +18,10 @@ public record Halt(String reason, List<Integer> shards, @Nullable Unproved unpro
   public static final String WENT_BACK =
       "Kafka has lost the end of the journal, or has been restored";
 
+  /** So does this, unless an operator knows better. */
+  public static final String MAY_HAVE_GONE_BACK =
+      "the source's slot is gone, and nothing shows that Kafka still has all that was captured";
+
   /** The source is known to share the journal's log only up to {@code provedPos}. */
   public record Unproved(long provedPos) {}
 
@@ -60,6 +64,8 @@ public record Halt(String reason, List<Integer> shards, @Nullable Unproved unpro
         .formatted(
             what,
             reason,
-            unproved == null ? "" : ", with --accept-gap if the source has not been restored");
+            unproved == null
+                ? ""
+                : ", with --accept-gap if neither the source nor Kafka has been restored");
   }
 }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     before 0.6.0 may count on one.
  * @param unrecorded no forgotten table whose ending lacks a debut came later than this; null if
  *     none has left rows
+ * @param askedPos where the gap ends that an operator was last asked to accept; zero if none was.
+ *     Once there is no halt, it has been accepted.
  */
 public record History(
     long seqBase,
@@ -23,7 +25,9 @@ public record History(
     @Nullable Halt halt,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shards shards,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean sized,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debut unrecorded) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debut unrecorded,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long askedPos) {
   public static final History UNBROKEN = new History(0, false, null, null);
 
   /** Of a pipeline that begins now. */
@@ -33,15 +37,29 @@ public record History(
     this(seqBase, isNew, halt, shards, false, null);
   }
 
+  public History(
+      long seqBase,
+      boolean isNew,
+      @Nullable Halt halt,
+      @Nullable Shards shards,
+      boolean sized,
+      @Nullable Debut unrecorded) {
+    this(seqBase, isNew, halt, shards, sized, unrecorded, 0);
+  }
+
+  public History askingAbout(long pos) {
+    return new History(seqBase, isNew, halt, shards, sized, unrecorded, pos);
+  }
+
   public History with(@Nullable Halt other) {
-    return new History(seqBase, isNew, other, shards, sized, unrecorded);
+    return new History(seqBase, isNew, other, shards, sized, unrecorded, askedPos);
   }
 
   public History with(long base, boolean isNewNow) {
-    return new History(base, isNewNow, halt, shards, sized, unrecorded);
+    return new History(base, isNewNow, halt, shards, sized, unrecorded, askedPos);
   }
 
   public History withShards(Shards others) {
-    return new History(seqBase, isNew, halt, others, sized, unrecorded);
+    return new History(seqBase, isNew, halt, others, sized, unrecorded, askedPos);
   }
 }

@@ -15,6 +15,11 @@ public interface JournalWriter extends AutoCloseable {
     return newestFirst(shard).findFirst();
   }
 
+  /** False only if something shows that Kafka has not been restored since the last batches. */
+  default boolean mayHaveGoneBack() {
+    return false;
+  }
+
   /** Appends in order, at any size. Blocks only while too many bytes are on their way. */
   void append(int shard, byte[] batch);
 

@@ -48,15 +48,16 @@ import java.util.stream.Stream;
  * part. Positions may not fall within an epoch, so the new log is passed over up to the journal's
  * furthest head, and all from the fork to there becomes a gap, which a repair then closes. If the
  * standby was from before the epoch, that is all of the epoch.
+ *
+ * <p>The slot also keeps a restore of Kafka from doing harm unseen: it sends the lost batches
+ * again, or shows that they were confirmed. Without it, a gap could hide records that consumers
+ * have had. So unless the journal is known to be whole, only an operator can let that gap pass.
  */
 final class RestoreDetector {
   private static final int WAIT_MILLIS = 100;
 
   /** Zero would say that all is proved. */
   private static final long NOTHING_PROVED = 1;
-
-  /** A Kafka that has gone back has no head to be found, and its journal may be long. */
-  private static final int MAX_LATE_BATCHES = 1000;
 
   private static final Halt RESTORED =
       Halt.ofAll("the source was restored, and lacks transactions that were captured");
@@ -145,11 +146,17 @@ final class RestoreDetector {
     Optional<Halt> loss = loss(binding, tail);
     if (loss.isPresent()) {
       // A command may reach the database by another address, and then knows it by its identity.
-      throw halt(binding.with(tail.identity()), loss.get());
+      throw halt(binding.with(tail.identity()), loss.get(), tail.start());
     }
     undone = heads.stream().filter(head -> head.forkPos(tail) != 0).toList();
     if (!undone.isEmpty() && forgottenDebuts(binding).anyMatch(debut -> isUndone(debut, tail))) {
       throw halt(binding, UNDONE_TABLE);
+    }
+    // What was confirmed in an earlier epoch says nothing of this one's positions.
+    long vouchedPos = predatesEpoch ? NOTHING_PROVED : confirmedPos(tail);
+    if (couldHideLostBatches(binding.history(), tail) && journal.mayHaveGoneBack()) {
+      var doubt = new Halt(Halt.MAY_HAVE_GONE_BACK, List.of(), new Halt.Unproved(vouchedPos));
+      throw halt(binding, doubt, tail.start());
     }
     heads.stream()
         .filter(head -> head.pos() > tail.start() && head.forkPos(tail) == 0)
@@ -160,10 +167,18 @@ final class RestoreDetector {
       // An earlier run's batch may still land above these, and the log may be gone by then.
       provedPos = heads.stream().mapToLong(Head::pos).max().orElseThrow();
     } else {
-      // What was confirmed in an earlier epoch says nothing of this one's positions.
-      provedPos = predatesEpoch ? NOTHING_PROVED : confirmedPos(tail);
+      provedPos = vouchedPos;
     }
     return revise(binding, address, tail, binding.boot(), binding.provedPos());
+  }
+
+  /** A journal that ends below what was confirmed is known to be lost, which its merger reports. */
+  private boolean couldHideLostBatches(History history, LogTail tail) {
+    return !history.isNew()
+        && tail.confirmedBefore() == 0
+        && history.askedPos() != tail.start()
+        && heads.stream()
+            .anyMatch(head -> tail.confirmedAtLeast() <= head.pos() && head.pos() < tail.start());
   }
 
   /** No lane is left to ask about these tables' rows, and only a new epoch brings one back. */
@@ -225,7 +240,6 @@ final class RestoreDetector {
   private void uncover(int shard, LogTail tail, Predicate<Head> isTrue) {
     journal
         .newestFirst(shard)
-        .limit(MAX_LATE_BATCHES)
         .flatMap(batch -> BatchParser.parseIfIntact(batch).stream())
         .filter(batch -> batch.lineage().epoch() == epoch())
         .map(Head::of)
@@ -387,12 +401,16 @@ final class RestoreDetector {
     }
   }
 
+  private HaltedException halt(Catalog.Binding binding, Halt halt) {
+    return halt(binding, halt, 0);
+  }
+
   /**
    * Only on the binding that was judged, as another relay may have seen a proof that is now gone.
    */
-  private HaltedException halt(Catalog.Binding binding, Halt halt) {
+  private HaltedException halt(Catalog.Binding binding, Halt halt, long gapEnd) {
     Halt both = binding.halt().map(earlier -> earlier.and(halt)).orElse(halt);
-    bind(binding.with(binding.history().with(both)));
+    bind(binding.with(binding.history().with(both).askingAbout(gapEnd)));
     return new HaltedException(both);
   }
 

@@ -141,7 +141,7 @@ class DealsTest implements JournalWriter {
     report(0, 1, 2);
     assertThat(progress.lanes(TABLE))
         .hasSize(5)
-        .allMatch(lane -> lane.gap().from() < withheld && withheld <= lane.gap().to());
+        .allMatch(lane -> lane.state() == TableState.PENDING && lane.eventsTo() < withheld);
   }
 
   @Test

@@ -56,6 +56,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   private List<Slice> late = List.of();
 
   private Map<TableName, Tombstone> buried = Map.of();
+  private boolean kafkaInDoubt;
 
   /** The second run of a source, whose log has one transaction, at the journal's head. */
   private record Tail(
@@ -277,6 +278,44 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
+  void butItHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack() {
+    kafkaInDoubt = true;
+    Tail tail = Tail.withNewSlot(1, 0, Timeline.NONE);
+
+    assertThat(halt(tail).sentence()).contains("slot is gone", "--accept-gap");
+    binding = binding.with(binding.history().with(null));
+
+    assertThat(relay(tail).epoch()).isOne();
+    assertThat(halt(new Tail(260, HEAD_TXID, "identity", 300, 1, 0, Timeline.NONE)).reason())
+        .as("at the next gap")
+        .isEqualTo(Halt.MAY_HAVE_GONE_BACK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250,180", "100,0"})
+  void anExpiredLogDoesNotAndNorDoesOneThatIsSentAgain(long start, long confirmedBefore) {
+    kafkaInDoubt = true;
+
+    relay(new Tail(start, HEAD_TXID, "identity", 300, 1, confirmedBefore, Timeline.NONE));
+
+    assertThat(binding.halt()).isEmpty();
+  }
+
+  /** Kafka had batches up to 240, which were emitted and not yet confirmed. */
+  @Test
+  @KnownIssue("an expired log hides a restore of Kafka to after the last confirmation")
+  void aRestoreOfKafkaIsNoticedThoughTheLogHasExpired() {
+    kafkaInDoubt = true;
+
+    halt(Tail.withNewSlot(1, 180, Timeline.NONE));
+  }
+
+  @Override
+  public boolean mayHaveGoneBack() {
+    return kafkaInDoubt;
+  }
+
+  @Test
   void aVoidSlotVouchesForTheLogUpToItsPositionEvenIfItsRelayDies() {
     for (long confirmedBefore : new long[] {180, 0}) {
       assertThat(relay(Tail.withNewSlot(2, confirmedBefore, Timeline.NONE)))
@@ -337,7 +376,6 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  @KnownIssue("the search for a head ends after 1,000 batches")
   void alsoUnderAThousand() {
     late = Collections.nCopies(1000, batch(Fixtures.lineage(1, 1, 0, 0, 0), 90));
     Tail restarted = new Tail(180, HEAD_TXID, "identity", 300, 2, 180, Timeline.NONE);

@@ -19,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +42,20 @@ public final class KafkaJournalWriter implements JournalWriter {
   /** The numbers of the appends that are on their way. */
   private final NavigableSet<Long> unstored = new ConcurrentSkipListSet<>();
 
+  private final StoredAppends own;
+  private final AtomicReference<@Nullable StoredAppends> latest;
   private long appends;
 
-  public KafkaJournalWriter(Clients clients, Topics topics) {
+  /** {@code latest} is of the last writer of this process that has stored anything. */
+  public KafkaJournalWriter(
+      Clients clients, Topics topics, AtomicReference<@Nullable StoredAppends> latest) {
+    this.latest = latest;
     this.topics = topics;
     brokerClients = clients.brokerClients();
     settings = clients.settings();
     encoders = clients.encoders();
     shards = topics.shardCounts().journaled();
+    own = new StoredAppends(shards);
     long batchBytes = clients.buffers().batchBytes();
     backlogBytes = BACKLOG_BATCHES * batchBytes;
     sender =
@@ -66,6 +73,13 @@ public final class KafkaJournalWriter implements JournalWriter {
   @Override
   public Stream<Slice> newestFirst(int shard) {
     return new NewestBatches(brokerClients, topics).of(shard);
+  }
+
+  @Override
+  public boolean mayHaveGoneBack() {
+    JournalEnds ends = new JournalEnds(brokerClients, topics);
+    StoredAppends earlier = latest.get();
+    return !ends.hasKeptALeader() && (earlier == null || !ends.areAsLeftBy(earlier));
   }
 
   @Override
@@ -123,11 +137,14 @@ public final class KafkaJournalWriter implements JournalWriter {
       }
       pendingBatch.whenStored(this::stored);
       sender.awaitRoom();
+      own.sent(partition.partition());
       sender.write(List.of(pendingBatch));
     }
 
     /** To throw ends the sender, before any later batch of the shard can leave a hole. */
     private void stored(long offset) {
+      own.stored(partition.partition(), offset);
+      latest.set(own);
       if (stored > 0 && offset != lastOffset + 1) {
         throw new PipelineException(
             "another write to %s came between the parts of a large batch".formatted(partition));

@@ -126,7 +126,7 @@ public final class KafkaCatalog implements Catalog {
    * has been started. The search can take long, so it does not hold the lock, and its result is
    * recorded for other processes.
    */
-  private void compareWithOutput() {
+  public void compareWithOutput() {
     CatalogState before;
     Optional<String> leadership;
     synchronized (this) {

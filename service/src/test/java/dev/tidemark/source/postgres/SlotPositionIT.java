@@ -2,7 +2,6 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
@@ -29,15 +28,6 @@ class SlotPositionIT {
         names.sql("SELECT pg_copy_logical_replication_slot('@name@_saved', '@name@')"),
         names.sql("SELECT pg_drop_replication_slot('@name@_saved')"));
     heartbeat();
-
-    assertThat(database.log().tail().confirmedAtLeast()).isEqualTo(confirmed);
-  }
-
-  @Test
-  @KnownIssue("a slot that is dropped by hand takes its last confirmations with it")
-  void theLastConfirmationOutlastsTheSlot() {
-    long confirmed = confirmAll();
-    dropTheSlot();
 
     assertThat(database.log().tail().confirmedAtLeast()).isEqualTo(confirmed);
   }
