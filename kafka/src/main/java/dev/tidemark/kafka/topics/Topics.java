@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import dev.tidemark.kafka.topics.TopicPlans.Layout;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
@@ -55,20 +56,11 @@ public final class Topics {
   /** The offsets that a partition holds, open transactions included. */
   public record Extent(long start, long end) {}
 
-  /** Set by the first topic. Both only rise. */
-  private record Layout(int shards, int replicas) {
-    static Layout of(TopicDescription topic) {
-      return new Layout(
-          topic.partitions().size(), Math.min(TopicSettings.REPLICAS, Replicas.of(topic)));
-    }
-  }
-
   private final KafkaOptions options;
   private final Clients clients;
   private final TopicNames names;
   private final Trimmer trimmer;
-  private final TopicPolicy policy;
-  private final Compaction compaction = new Compaction();
+  private final TopicPlans plans;
   private final AtomicInteger grownShards = new AtomicInteger();
   private final BrokerShortage shortage = new BrokerShortage(System::nanoTime);
 
@@ -87,7 +79,8 @@ public final class Topics {
     this.clients = clients;
     names = new TopicNames(options.name());
     trimmer = new Trimmer(clients.brokerClients());
-    policy = new TopicPolicy(clients, names.internal("trial"));
+    TopicPolicy policy = new TopicPolicy(clients, names.internal("trial"));
+    plans = new TopicPlans(options, names, policy, new Compaction(), this::maker);
     Runnable fixed = this::createFixed;
     Arrays.stream(Topic.values()).forEach(topic -> makers.put(names.of(topic), fixed));
   }
@@ -123,9 +116,9 @@ public final class Topics {
     ensure(
         Arrays.stream(Topic.values())
             .filter(topic -> topic != Topic.CHECKPOINTS)
-            .map(topic -> fixed(topic, wider))
+            .map(topic -> plans.fixed(topic, wider))
             .toList());
-    ensure(List.of(fixed(Topic.CHECKPOINTS, wider)));
+    ensure(List.of(plans.fixed(Topic.CHECKPOINTS, wider)));
     grownShards.accumulateAndGet(shards, Math::max);
   }
 
@@ -143,7 +136,7 @@ public final class Topics {
   public void createFixed() {
     requireRequests();
     Layout layout = layout();
-    ensure(Arrays.stream(Topic.values()).map(topic -> fixed(topic, layout)).toList());
+    ensure(Arrays.stream(Topic.values()).map(topic -> plans.fixed(topic, layout)).toList());
   }
 
   /** Throws if Kafka lacks a request that a node needs, as little else can be checked then. */
@@ -158,14 +151,14 @@ public final class Topics {
   }
 
   public void create(String name, int partitions, Map<String, String> settings) {
-    NewTopic topic = topic(name, partitions, Wish.of(layout().replicas(), settings, Map.of()));
+    NewTopic topic = plans.topic(name, partitions, Wish.of(layout().replicas(), settings, Map.of()));
     ensure(List.of(topic));
     makers.put(name, () -> create(name, partitions, settings));
   }
 
   /** Blobs last as long as the records that refer to them, so they get the settings of early. */
   public void createBlobs() {
-    ensure(List.of(topic(names.blobs(), 1, wish(Topic.EARLY, layout().replicas()))));
+    ensure(List.of(plans.topic(names.blobs(), 1, plans.wish(Topic.EARLY, layout().replicas()))));
     makers.put(names.blobs(), this::createBlobs);
   }
 
@@ -177,7 +170,7 @@ public final class Topics {
     if (options.alwaysReplicate() || replicas() < TopicSettings.REPLICAS) {
       return false;
     }
-    ensure(List.of(topic(name, partitions, Wish.of(1, settings, Map.of()))));
+    ensure(List.of(plans.topic(name, partitions, Wish.of(1, settings, Map.of()))));
     return true;
   }
 
@@ -216,58 +209,15 @@ public final class Topics {
   }
 
   public Compaction compaction() {
-    return compaction;
+    return plans.compaction();
   }
 
   List<NewTopic> wantedFor(List<Placement> placements) {
-    Layout layout = layout();
-    Map<String, NewTopic> topics = new LinkedHashMap<>();
-    for (Placement placement : placements) {
-      int partitions = placement.shared() ? layout.shards() : placement.lanes();
-      topics.computeIfAbsent(
-          placement.topic(),
-          name ->
-              new NewTopic(name, partitions, (short) layout.replicas())
-                  .configs(
-                      policy.fit(
-                          Wish.of(
-                              layout.replicas(),
-                              Map.of(),
-                              compaction.settings(name, options.topicSettings())))));
-    }
-    return List.copyOf(topics.values());
+    return plans.ofTables(placements, layout());
   }
 
-  /**
-   * Throws unless all can be written to. One that has Tidemark's settings is taken to be its own.
-   */
   private void ensure(List<NewTopic> wanted) {
-    // A request to create them would wait for the controller, even if all exist.
-    Set<String> present =
-        clients.brokerClients().use(on -> TopicMetadata.present(on, TopicMaker.names(wanted)));
-    TopicMaker.Outcome outcome =
-        maker().create(wanted.stream().filter(one -> !present.contains(one.name())).toList());
-    List<NewTopic> existing = outcome.existing();
-    wanted.stream().filter(one -> present.contains(one.name())).forEach(existing::add);
-    Map<String, TopicDescription> found = maker().awaitAll(TopicMaker.names(existing), _ -> true);
-    TopicAdopter adopter = new TopicAdopter(clients, this);
-    List<TopicDescription> strange =
-        adopter
-            .changes(existing, name -> outcome.refusals().put(name, TopicMaker.denial(name)))
-            .keySet()
-            .stream()
-            .map(found::get)
-            .toList();
-    for (String name : new ForeignTopicCheck(clients).begunByOthers(strange)) {
-      outcome.refusals().put(name, TableTopicSet.foreignness(name) + "; " + TableTopicSet.REMEDY);
-    }
-    Map<String, String> refusals =
-        outcome.refusals().isEmpty() ? adopter.adopt(existing, found) : outcome.refusals();
-    if (!refusals.isEmpty()) {
-      throw new PipelineException(refusals.values().iterator().next());
-    }
-    ids.putAll(outcome.created());
-    found.forEach((name, topic) -> ids.put(name, topic.topicId()));
+    ids.putAll(new OwnTopics(clients, this).ensure(wanted));
   }
 
   /** The id of a fixed topic, which is created anew if it has been deleted. */
@@ -439,7 +389,7 @@ public final class Topics {
   /** Nodes whose configurations differ race for one topic, and all follow the winner. */
   private Layout layout() {
     if (findLayout().isEmpty()) {
-      NewTopic first = fixed(Topic.CHECKPOINTS, new Layout(options.shards(), replicas()));
+      NewTopic first = plans.fixed(Topic.CHECKPOINTS, new Layout(options.shards(), replicas()));
       String refusal = maker().create(List.of(first)).refusals().get(first.name());
       if (refusal != null) {
         throw new PipelineException(refusal);
@@ -463,40 +413,10 @@ public final class Topics {
 
   /** The largest batch that the journal and staging are made to take. */
   public int messageBytes() {
-    return TopicSettings.messageBytes(fixed(Topic.JOURNAL, new Layout(1, replicas())).configs());
+    return TopicSettings.messageBytes(plans.fixed(Topic.JOURNAL, new Layout(1, replicas())).configs());
   }
 
-  /** Why Kafka would create no topic for a table, or none for the journal. */
   Optional<String> policyRefusal() {
-    int replicas = replicas();
-    return Stream.of(
-            wish(Topic.JOURNAL, replicas), Wish.of(replicas, Map.of(), options.topicSettings()))
-        .flatMap(wish -> policy.refusal(policy.fit(wish), replicas).stream())
-        .map(refusal -> String.valueOf(refusal.getMessage()))
-        .findFirst();
-  }
-
-  private NewTopic fixed(Topic topic, Layout layout) {
-    return topic(
-        names.of(topic), topic.partitions(layout.shards()), wish(topic, layout.replicas()));
-  }
-
-  private Wish wish(Topic topic, int replicas) {
-    Map<String, String> own =
-        Map.of(
-            TopicConfig.SEGMENT_BYTES_CONFIG,
-            String.valueOf(topic.segmentBytes()),
-            TopicConfig.FILE_DELETE_DELAY_MS_CONFIG,
-            "5000");
-    Map<String, String> chosen =
-        new HashMap<>(topic == Topic.EARLY ? options.topicSettings() : Map.of());
-    // The topic early has records of every table, and many have no key, so it cannot be compacted.
-    chosen.remove(TopicConfig.CLEANUP_POLICY_CONFIG);
-    return Wish.of(replicas, own, chosen);
-  }
-
-  private NewTopic topic(String name, int partitions, Wish wish) {
-    return new NewTopic(name, partitions, (short) wish.replicas())
-        .configs(policy.fit(wish, name, maker()));
+    return plans.refusal(replicas());
   }
 }
