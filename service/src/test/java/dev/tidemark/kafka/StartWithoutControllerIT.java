@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import org.apache.kafka.common.errors.PolicyViolationException;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -24,12 +25,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StartWithoutControllerIT {
   private static final String FREEZE = "freeze";
+  private static final String FORBID = "forbid";
 
   @Test
   void aNodeWhoseTopicsExistDoesNotWaitForIt(@TempDir Path directory) {
+    startDuringAFreeze(directory, "none");
+  }
+
+  @Test
+  void norIfAPolicyForbidsOneOfTheirSettings(@TempDir Path directory) {
+    startDuringAFreeze(directory, "file.delete.delay.ms");
+  }
+
+  private static void startDuringAFreeze(Path directory, String forbidden) {
     File frozen = directory.resolve("frozen").toFile();
     var settings =
-        Map.of("create.topic.policy.class.name", Freezer.class.getName(), FREEZE, frozen.getPath());
+        Map.of("create.topic.policy.class.name", Freezer.class.getName(), FREEZE, frozen.getPath(), FORBID, forbidden);
     List<Broker> brokers = Brokers.startCluster(directory, 3, settings);
     var options = new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
     Admin admin = Admin.create(Map.of("bootstrap.servers", options.bootstrap()));
@@ -55,14 +66,19 @@ class StartWithoutControllerIT {
    */
   public static final class Freezer implements CreateTopicPolicy {
     private File frozen;
+    private String forbidden;
 
     @Override
     public void configure(Map<String, ?> settings) {
       frozen = new File(settings.get(FREEZE).toString());
+      forbidden = settings.get(FORBID).toString();
     }
 
     @Override
     public void validate(RequestMetadata request) {
+      if (request.configs().containsKey(forbidden)) {
+        throw new PolicyViolationException(forbidden + " may not be set");
+      }
       if (request.topic().equals(FREEZE) && frozen.mkdir()) {
         new Semaphore(0).acquireUninterruptibly();
       }

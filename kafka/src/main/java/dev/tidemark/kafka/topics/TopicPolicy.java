@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.topics;
 
+import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.common.errors.TimeoutException;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -27,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  * which topics it would create, and none is. Safe to share between threads.
  */
 final class TopicPolicy {
+  private static final String TRIAL = "try out a topic's settings";
+  private static final int PATIENCE_MILLIS = 3000;
+
+  /** For this long, one unanswered trial stands for those of the other topics. */
+  private static final Duration SILENCE = Duration.ofSeconds(30);
+
   /** Records would be lost without these, so a refusal of one is final. */
   private static final Set<String> ESSENTIAL =
       Set.of(
@@ -64,6 +73,7 @@ final class TopicPolicy {
   private final String unusedName;
   private final Map<Wish, Map<String, String>> fitted = new ConcurrentHashMap<>();
   private final Map<String, Map<String, String>> inEffect = new ConcurrentHashMap<>();
+  private volatile long silentUntilNanos = System.nanoTime();
 
   TopicPolicy(Clients clients, String unusedName) {
     this.clients = clients;
@@ -80,7 +90,8 @@ final class TopicPolicy {
 
   /**
    * As above, but with no trial if the topic already has them all. A trial needs the controller,
-   * which brokers may not reach for most of a minute after it has moved.
+   * which brokers may not reach for most of a minute after it has moved. Meanwhile a topic that is safe
+   * keeps the settings that it has.
    */
   Map<String, String> fit(Wish wish, String topic, TopicMaker maker) {
     Map<String, String> all = wish.all();
@@ -91,6 +102,10 @@ final class TopicPolicy {
               .allMatch(key -> TopicSettings.value(found, key).equals(all.get(key)))
           && TopicSettings.changes(all, found).isEmpty()) {
         inEffect.put(topic, all);
+      } else if (found != null) {
+        return TopicSettings.ifSafe(all, found)
+            .filter(_ -> isControllerSilent(wish))
+            .orElseGet(() -> fit(wish));
       }
     }
     return all.equals(inEffect.get(topic)) ? all : fit(wish);
@@ -99,6 +114,18 @@ final class TopicPolicy {
   /** Why Kafka would not create a topic with these settings. */
   Optional<ApiException> refusal(Map<String, String> settings, int replicas) {
     return Optional.ofNullable(ask(settings, replicas).refusal());
+  }
+
+  private boolean isControllerSilent(Wish wish) {
+    if (System.nanoTime() - silentUntilNanos >= 0) {
+      var brief = new CreateTopicsOptions().timeoutMs(PATIENCE_MILLIS);
+      var answer = trial(wish.all(), wish.replicas(), brief).all().toCompletionStage();
+      if (!Futures.await(TRIAL, answer.handle((_, failure) -> failure instanceof TimeoutException).toCompletableFuture())) {
+        return false;
+      }
+      silentUntilNanos = System.nanoTime() + SILENCE.toNanos();
+    }
+    return true;
   }
 
   private Map<String, String> negotiate(Wish wish) {
@@ -145,17 +172,16 @@ final class TopicPolicy {
         || (refusal != null && refusal.getClass() == InvalidConfigurationException.class));
   }
 
+  private CreateTopicsResult trial(Map<String, String> settings, int replicas, CreateTopicsOptions options) {
+    NewTopic topic = new NewTopic(unusedName, 1, (short) replicas).configs(settings);
+    return clients.admin().createTopics(List.of(topic), options.validateOnly(true));
+  }
+
   private Answer ask(Map<String, String> settings, int replicas) {
-    var result =
-        clients
-            .admin()
-            .createTopics(
-                List.of(new NewTopic(unusedName, 1, (short) replicas).configs(settings)),
-                new CreateTopicsOptions().validateOnly(true));
-    String what = "try out a topic's settings";
-    ApiException refusal = Futures.refusal(what, result.all()).orElse(null);
-    boolean shown = Futures.refusal(what, result.config(unusedName)).isEmpty();
+    var result = trial(settings, replicas, new CreateTopicsOptions());
+    ApiException refusal = Futures.refusal(TRIAL, result.all()).orElse(null);
+    boolean shown = Futures.refusal(TRIAL, result.config(unusedName)).isEmpty();
     return new Answer(
-        shown ? Futures.await(what, result.config(unusedName)) : new Config(List.of()), refusal);
+        shown ? Futures.await(TRIAL, result.config(unusedName)) : new Config(List.of()), refusal);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,6 +76,20 @@ final class TopicSettings {
       changes.add(new AlterConfigOp(new ConfigEntry(flush, ""), AlterConfigOp.OpType.DELETE));
     }
     return changes;
+  }
+
+  /** What the topic itself has for the wanted keys. Empty unless it is safe to write to as it is. */
+  static Optional<Map<String, String>> ifSafe(Map<String, String> wanted, Config found) {
+    Map<String, String> own = new HashMap<>();
+    for (Map.Entry<String, String> setting : wanted.entrySet()) {
+      ConfigEntry entry = found.get(setting.getKey());
+      if (entry != null && isWeaker(entry, setting.getValue())) {
+        return Optional.empty();
+      } else if (isOwn(entry)) {
+        own.put(setting.getKey(), value(found, setting.getKey()));
+      }
+    }
+    return Optional.of(own).filter(_ -> areSet(found));
   }
 
   static int messageBytes(Map<String, String> settings) {
