@@ -1,5 +1,9 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.testing.Programs;
+import java.util.TreeSet;
+import java.util.Set;
 import static dev.tidemark.kafka.SavedRelease.PIPELINE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -128,6 +132,32 @@ class UpgradeIT {
     } else {
       assertThat(binding.history().unrecorded()).isNull();
     }
+  }
+
+  @Test
+  void aPartitionOfPlainBatchesIsWatchedThoughItStaysIdle() throws Exception {
+    new SavedRelease("0.4.0").restore(pipeline, admin);
+    upgrade(0, "--yes");
+    assertThat(topicsWithHoles()).isEmpty();
+
+    Map<String, Long> filled = ends();
+    filled.entrySet().removeIf(end -> !end.getKey().contains(".public.") || end.getValue() == 0);
+    broker.close();
+    filled.keySet().forEach(topic -> Programs.delete(directory.resolve("broker/data/" + topic + "-0")));
+    broker.restart();
+
+    assertThat(topicsWithHoles()).isNotEmpty().isEqualTo(filled.keySet());
+  }
+
+  private Set<String> topicsWithHoles() {
+    Set<String> topics = new TreeSet<>();
+    for (int shard = 0; shard < 2; shard++) {
+      try (ShardLog log = pipeline.openShard(shard, "node")) {
+        assertThat(log.recover()).isPresent();
+        topics.addAll(log.takeOver(List.of()).holes().topics());
+      }
+    }
+    return topics;
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.tidemark.merge.delivery;
 
+import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +41,19 @@ public final class CommitScan implements Scan {
     this.end = end;
     next = saved.offset() - 1;
     wentBack = end.lacks(saved);
+  }
+
+  /** Those of these ends that a takeover would find nothing wrong with, if they were saved. */
+  public static Map<Destination, Offsets.Next> soundAmong(
+      Map<Destination, Offsets.Next> ends, Consumer<Map<Destination, CommitScan>> read) {
+    Map<Destination, CommitScan> scans = new TreeMap<>();
+    ends.forEach((one, end) -> scans.put(one, new CommitScan(end, end)));
+    scans.values().removeIf(scan -> scan.from() < 0);
+    read.accept(scans);
+    Map<Destination, Offsets.Next> sound = new TreeMap<>(ends);
+    scans.values().removeIf(scan -> !scan.agrees());
+    sound.keySet().retainAll(scans.keySet());
+    return sound;
   }
 
   @Override

@@ -1,5 +1,11 @@
 package dev.tidemark.kafka.upgrade;
 
+import dev.tidemark.kafka.protocol.read.StoredBatch;
+import dev.tidemark.kafka.protocol.read.TailReader;
+import dev.tidemark.merge.delivery.CommitScan;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -78,7 +84,7 @@ final class KafkaOldShard implements OldStore.Shard {
 
       @Override
       public void commit() {
-        outlet.finish(offsets());
+        outlet.finish(offsets(outlet.flush()));
       }
 
       @Override
@@ -120,11 +126,35 @@ final class KafkaOldShard implements OldStore.Shard {
     });
   }
 
-  /** Nodes expect a commit's marker before each offset, so others are left to be found anew. */
-  private ProducerRecord<byte[], byte[]> offsets() {
+  /**
+   * Where the output will end after the commit. Nodes would take an end that follows an abort for a
+   * loss, so that is left to be found anew.
+   */
+  private SortedMap<Destination, Offsets.Next> presentEnds(Set<Destination> written) {
+    Map<Destination, Offsets.Next> saved = checkpoint.offsets().next();
+    Set<Destination> all = new HashSet<>(saved.keySet());
+    all.addAll(written);
+    Stream.of(Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS)
+        .forEach(topic -> all.remove(Destinations.of(topics.names().partition(topic, shard))));
+    return clients.brokerClients().use(client -> {
+      SortedMap<Destination, Offsets.Next> ends = new TreeMap<>();
+      Map<Destination, Offsets.Next> idle = new TreeMap<>();
+      Destinations.ends(client, all).forEach((one, end) -> {
+        if (written.contains(one)) {
+          ends.put(one, new Offsets.Next(end.topicId(), end.offset() + 1));
+        } else if (saved.getOrDefault(one, end).topicId() == end.topicId()) {
+          idle.put(one, end);
+        }
+      });
+      ends.putAll(CommitScan.soundAmong(idle, scans -> new TailReader<>(client, topics, scans, StoredBatch::showOutput).read()));
+      return ends;
+    });
+  }
+
+  private ProducerRecord<byte[], byte[]> offsets(Set<Destination> written) {
     boolean hold = !checkpoint.offsets().plain() && tails.arePassed();
     Offsets offsets =
-        new Offsets(hold ? checkpoint.offsets().next() : new TreeMap<>(), new TreeMap<>());
+        new Offsets(hold ? checkpoint.offsets().next() : presentEnds(written), new TreeMap<>());
     return new ProducerRecord<>(
         topics.names().of(Topic.CHECKPOINTS),
         shard,

@@ -1,5 +1,9 @@
 package dev.tidemark.kafka.upgrade;
 
+import dev.tidemark.kafka.protocol.connection.Destinations;
+import dev.tidemark.merge.delivery.Destination;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
   private final OldTails tails;
   private final @Nullable UpgradeWriter writer;
+  private final Set<Destination> written = new HashSet<>();
   private boolean pastTails;
 
   /** With no writer it only compares. */
@@ -45,6 +50,7 @@ final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
                 header -> record.headers().add(header.getKey().text(), bytes(header.getValue())));
         if (tails.lacks(to, record.headers().toArray()) && writer != null) {
           writer.write(record);
+          written.add(Destinations.of(to));
         }
       }
     }
@@ -55,6 +61,12 @@ final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
   public void commit(Collection<PendingBatch> pendingBatches, Runnable then) {
     write(pendingBatches);
     pastTails = tails.arePassed();
+  }
+
+  /** Returns the partitions that it has written to, once they have those records. */
+  Set<Destination> flush() {
+    requireNonNull(writer).flush();
+    return new HashSet<>(written);
   }
 
   void finish(ProducerRecord<byte[], byte[]> last) {

@@ -47,6 +47,10 @@ final class UpgradeWriter implements AutoCloseable {
     var _ = producer.send(record);
   }
 
+  void flush() {
+    producer.flush();
+  }
+
   void commit() {
     try {
       producer.commitTransaction();
