@@ -83,7 +83,7 @@ The first two were judged on paper.
 | Records that were being parked or drained | It [passes over them](bugs/late-marker-beside-parking.md). |
 | A state or a place, before their offsets | `CheckpointScan` does not count them. |
 
-Records beyond a saved offset look the same when the checkpoints have gone back. So they are left out only if one leader epoch has stored both the last commit and the successor's claim.
+Records beyond a saved offset look the same when the checkpoints have gone back. So they are left out only if one leader epoch has stored both the last commit and the successor's claim, or if [an intent shows whose they are](bugs/late-marker-and-an-election-stopped-a-shard.md).
 
 ## A tear and a second fault
 
@@ -97,7 +97,7 @@ An owner that dies just after its next transaction has opened would leave the sa
 
 ## What is left
 
-- A late marker, its owner's death before the manifest, and then an election for the checkpoints. The shard stops.
+- A late marker in a write that has no intent, its owner's death before the manifest, and then an election for the checkpoints. The shard stops.
 - The only committed part is denied at the takeover, and holds its partition's first records. They are sent again, with the same `seq` and bytes. Waiting for every aborted transaction's topics would hold a shard up after a plain death.
 - The only committed part has expired, in a partition with no saved offset or no election. Its records are sent again, with the same `seq` and bytes.
 - A report and its manifest go to their brokers at the same time. If the owner dies with only one stored, and a late marker commits that transaction, the report is lost or comes early. Ordering the two would cost each commit a round trip.

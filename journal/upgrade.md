@@ -32,7 +32,7 @@ The mirror needs no catalog, so that went.
 | Leave them out at `Output` | A repair's rows get their seqs only after `OutputSplitter` has reordered them, and a change of key is three records under one seq. |
 | **Decode the mirror's batches, drop what the topic has, and send the rest with a stock producer (chosen)** | About 150 lines, none in a node. |
 
-Such a shard saves no offsets, as nodes expect a commit's marker before each. Its partitions are watched again from their next write.
+Such a shard saves [its partitions' present ends](bugs/upgrade-left-plain-partitions-unwatched.md).
 
 **The embedded broker.** `up` does not upgrade by itself, as there is no way back and the set-up script must follow. `upgrade --dir D` starts the folder's broker,
 and refuses a folder that has none, which would get a new, empty one.

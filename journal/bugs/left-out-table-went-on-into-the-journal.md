@@ -1,4 +1,4 @@
-# A table that was left out went on into the journal (open in part)
+# A table that was left out went on into the journal
 
 **Found by** an independent tester (a model).
 
@@ -12,6 +12,10 @@
 
 **Cost.** Every relay reads the reports for a while after its start.
 
-**Still open.** Rows pass between a relay's start, or DDL on that table, and the next reports. `check` does not say that the table is still published. Its excluded columns stay out all the same.
+**A second fix.** Rows still passed between a relay's start, or DDL on that table, and the next reports. No relay can wait for that proof, as a shard may be far behind.
+Now, if its config leaves the table out and the last reports say that it has retired, it journals each change without its values (`LeftOutTables`). A lane that has started meanwhile takes that for a gap.
 
-**Test.** `DealsTest.noShardGetsTheRowsOfATableThatIsLeftOutUntilItStartsAgain`. The one after it is marked.
+**Its cost.** The first such change waits until the node has read the reports. A table that is included again gets a gap if a relay starts, on a node with the old config, between its start mark and its next report.
+`check` does not say that the table is still published.
+
+**Test.** `DealsTest.noShardGetsTheRowsOfATableThatIsLeftOutUntilItStartsAgain`. The four after it are for the second fix.

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import org.apache.kafka.common.errors.PolicyViolationException;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -19,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.server.policy.CreateTopicPolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,7 +40,13 @@ class StartWithoutControllerIT {
   private static void startDuringAFreeze(Path directory, String forbidden) {
     File frozen = directory.resolve("frozen").toFile();
     var settings =
-        Map.of("create.topic.policy.class.name", Freezer.class.getName(), FREEZE, frozen.getPath(), FORBID, forbidden);
+        Map.of(
+            "create.topic.policy.class.name",
+            Freezer.class.getName(),
+            FREEZE,
+            frozen.getPath(),
+            FORBID,
+            forbidden);
     List<Broker> brokers = Brokers.startCluster(directory, 3, settings);
     var options = new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
     Admin admin = Admin.create(Map.of("bootstrap.servers", options.bootstrap()));

@@ -1,9 +1,5 @@
 package dev.tidemark.kafka;
 
-import dev.tidemark.merge.shard.ShardLog;
-import dev.tidemark.testing.Programs;
-import java.util.TreeSet;
-import java.util.Set;
 import static dev.tidemark.kafka.SavedRelease.PIPELINE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +17,7 @@ import dev.tidemark.kafka.SavedRelease.Stored;
 import dev.tidemark.kafka.upgrade.KafkaOldStore;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
+import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.merge.shard.ShardRunner;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -29,6 +26,7 @@ import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.testbed.Brokers;
+import dev.tidemark.testing.Programs;
 import dev.tidemark.upgrade.OldStore;
 import dev.tidemark.upgrade.Upgrade;
 import java.io.PrintWriter;
@@ -40,7 +38,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -143,7 +143,9 @@ class UpgradeIT {
     Map<String, Long> filled = ends();
     filled.entrySet().removeIf(end -> !end.getKey().contains(".public.") || end.getValue() == 0);
     broker.close();
-    filled.keySet().forEach(topic -> Programs.delete(directory.resolve("broker/data/" + topic + "-0")));
+    filled
+        .keySet()
+        .forEach(topic -> Programs.delete(directory.resolve("broker/data/" + topic + "-0")));
     broker.restart();
 
     assertThat(topicsWithHoles()).isNotEmpty().isEqualTo(filled.keySet());

@@ -1,11 +1,11 @@
 package dev.tidemark.merge.delivery;
 
-import java.util.function.Consumer;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -64,6 +64,11 @@ final class CheckpointScan implements Scan {
     return committedUnder.equals(OptionalInt.of(leaderEpoch));
   }
 
+  /** Whether the transaction after the last commit was about to write to all of these. */
+  boolean intends(Set<Destination> partitions) {
+    return latest.intends(partitions);
+  }
+
   /**
    * A leader that has been replaced still answers reads, from its old copy, but can acknowledge no
    * write. So an owner believes only records among which it finds its claim.

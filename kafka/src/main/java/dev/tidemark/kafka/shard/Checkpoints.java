@@ -151,6 +151,10 @@ public final class Checkpoints {
       intents.addAll(partitions);
     }
 
+    boolean intends(Set<Destination> partitions) {
+      return intents.containsAll(partitions);
+    }
+
     Optional<Found> found() {
       Slice sealedState = records.get(STATE);
       Slice sealedPlace = records.get(PLACE);

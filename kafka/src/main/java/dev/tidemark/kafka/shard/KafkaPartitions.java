@@ -22,6 +22,7 @@ import dev.tidemark.merge.delivery.PartitionReader;
 import dev.tidemark.merge.delivery.Takeover;
 import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.delivery.Written;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -86,8 +87,16 @@ record KafkaPartitions(
 
   @Override
   public boolean leaveOut(Map<Destination, Written> ahead) {
-    if (checkpoints.hasKeptItsLeader()) {
-      ahead.forEach((one, at) -> leaveOut(partition(one), at));
+    // After an election, each must be one unbroken write that is known to have been begun.
+    boolean isWhole = checkpoints.hasKeptItsLeader();
+    if (!isWhole && !checkpoints.intends(ahead.keySet())) {
+      return false;
+    }
+    for (Map.Entry<Destination, Written> one : ahead.entrySet()) {
+      LongSummaryStatistics offsets = leaveOut(partition(one.getKey()), one.getValue());
+      if (!isWhole && offsets.getMax() - offsets.getMin() >= offsets.getCount()) {
+        return false;
+      }
     }
     return recordsAhead.unmatched().size() == ahead.size();
   }
@@ -102,7 +111,9 @@ record KafkaPartitions(
     }
   }
 
-  private void leaveOut(TopicPartition partition, Written at) {
+  /** Returns the offsets of those records. */
+  private LongSummaryStatistics leaveOut(TopicPartition partition, Written at) {
+    var offsets = new LongSummaryStatistics();
     outlet
         .reads()
         .exactly(
@@ -112,9 +123,11 @@ record KafkaPartitions(
             record -> {
               if (ForeignRecords.isOwn(record)) {
                 recordsAhead.expect(partition, LooseRecord.of(record));
+                offsets.accept(record.offset());
               }
               return true;
             });
+    return offsets;
   }
 
   @Override

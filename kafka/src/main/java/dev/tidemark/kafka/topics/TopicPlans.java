@@ -1,54 +1,28 @@
 package dev.tidemark.kafka.topics;
 
-import static java.util.Objects.requireNonNull;
-import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.Slice;
-import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.kafka.common.KafkaOptions;
-import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
-import dev.tidemark.kafka.protocol.connection.Clients;
-import dev.tidemark.kafka.protocol.connection.Fetches;
-import dev.tidemark.kafka.protocol.connection.Futures;
-import dev.tidemark.kafka.protocol.connection.RequiredRequests;
-import dev.tidemark.kafka.protocol.connection.TopicMetadata;
-import dev.tidemark.kafka.protocol.connection.Trimmer;
 import dev.tidemark.kafka.topics.TopicPolicy.Wish;
 import dev.tidemark.model.table.Placement;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.DeleteTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 
 /** Says how each of a pipeline's topics is to be made. Safe to share between threads. */
-record TopicPlans(KafkaOptions options, TopicNames names, TopicPolicy policy, Compaction compaction, Supplier<TopicMaker> maker) {
+record TopicPlans(
+    KafkaOptions options,
+    TopicNames names,
+    TopicPolicy policy,
+    Compaction compaction,
+    Supplier<TopicMaker> maker) {
   /** Set by the first topic. Both only rise. */
   record Layout(int shards, int replicas) {
     static Layout of(TopicDescription topic) {

@@ -1,12 +1,10 @@
 package dev.tidemark.kafka.topics;
 
-import org.apache.kafka.clients.admin.CreateTopicsResult;
-import org.apache.kafka.common.errors.TimeoutException;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +15,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +90,8 @@ final class TopicPolicy {
 
   /**
    * As above, but with no trial if the topic already has them all. A trial needs the controller,
-   * which brokers may not reach for most of a minute after it has moved. Meanwhile a topic that is safe
-   * keeps the settings that it has.
+   * which brokers may not reach for most of a minute after it has moved. Meanwhile a topic that is
+   * safe keeps the settings that it has.
    */
   Map<String, String> fit(Wish wish, String topic, TopicMaker maker) {
     Map<String, String> all = wish.all();
@@ -120,7 +120,11 @@ final class TopicPolicy {
     if (System.nanoTime() - silentUntilNanos >= 0) {
       var brief = new CreateTopicsOptions().timeoutMs(PATIENCE_MILLIS);
       var answer = trial(wish.all(), wish.replicas(), brief).all().toCompletionStage();
-      if (!Futures.await(TRIAL, answer.handle((_, failure) -> failure instanceof TimeoutException).toCompletableFuture())) {
+      if (!Futures.await(
+          TRIAL,
+          answer
+              .handle((_, failure) -> failure instanceof TimeoutException)
+              .toCompletableFuture())) {
         return false;
       }
       silentUntilNanos = System.nanoTime() + SILENCE.toNanos();
@@ -172,7 +176,8 @@ final class TopicPolicy {
         || (refusal != null && refusal.getClass() == InvalidConfigurationException.class));
   }
 
-  private CreateTopicsResult trial(Map<String, String> settings, int replicas, CreateTopicsOptions options) {
+  private CreateTopicsResult trial(
+      Map<String, String> settings, int replicas, CreateTopicsOptions options) {
     NewTopic topic = new NewTopic(unusedName, 1, (short) replicas).configs(settings);
     return clients.admin().createTopics(List.of(topic), options.validateOnly(true));
   }

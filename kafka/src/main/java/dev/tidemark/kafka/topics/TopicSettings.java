@@ -1,10 +1,10 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -78,7 +78,9 @@ final class TopicSettings {
     return changes;
   }
 
-  /** What the topic itself has for the wanted keys. Empty unless it is safe to write to as it is. */
+  /**
+   * What the topic itself has for the wanted keys. Empty unless it is safe to write to as it is.
+   */
   static Optional<Map<String, String>> ifSafe(Map<String, String> wanted, Config found) {
     Map<String, String> own = new HashMap<>();
     for (Map.Entry<String, String> setting : wanted.entrySet()) {

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import dev.tidemark.kafka.topics.TopicPlans.Layout;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
@@ -16,12 +15,12 @@ import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.protocol.connection.RequiredRequests;
 import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.kafka.protocol.connection.Trimmer;
+import dev.tidemark.kafka.topics.TopicPlans.Layout;
 import dev.tidemark.kafka.topics.TopicPolicy.Wish;
 import dev.tidemark.model.table.Placement;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +33,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.DeleteTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -42,7 +40,6 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -151,7 +148,8 @@ public final class Topics {
   }
 
   public void create(String name, int partitions, Map<String, String> settings) {
-    NewTopic topic = plans.topic(name, partitions, Wish.of(layout().replicas(), settings, Map.of()));
+    NewTopic topic =
+        plans.topic(name, partitions, Wish.of(layout().replicas(), settings, Map.of()));
     ensure(List.of(topic));
     makers.put(name, () -> create(name, partitions, settings));
   }
@@ -413,7 +411,8 @@ public final class Topics {
 
   /** The largest batch that the journal and staging are made to take. */
   public int messageBytes() {
-    return TopicSettings.messageBytes(plans.fixed(Topic.JOURNAL, new Layout(1, replicas())).configs());
+    return TopicSettings.messageBytes(
+        plans.fixed(Topic.JOURNAL, new Layout(1, replicas())).configs());
   }
 
   Optional<String> policyRefusal() {

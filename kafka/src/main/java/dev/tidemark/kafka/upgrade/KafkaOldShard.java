@@ -1,28 +1,28 @@
 package dev.tidemark.kafka.upgrade;
 
-import dev.tidemark.kafka.protocol.read.StoredBatch;
-import dev.tidemark.kafka.protocol.read.TailReader;
-import dev.tidemark.merge.delivery.CommitScan;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
+import dev.tidemark.kafka.protocol.read.StoredBatch;
+import dev.tidemark.kafka.protocol.read.TailReader;
 import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.delivery.CommitScan;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.upgrade.OldStore;
 import dev.tidemark.upgrade.RefusedException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -136,19 +136,26 @@ final class KafkaOldShard implements OldStore.Shard {
     all.addAll(written);
     Stream.of(Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS)
         .forEach(topic -> all.remove(Destinations.of(topics.names().partition(topic, shard))));
-    return clients.brokerClients().use(client -> {
-      SortedMap<Destination, Offsets.Next> ends = new TreeMap<>();
-      Map<Destination, Offsets.Next> idle = new TreeMap<>();
-      Destinations.ends(client, all).forEach((one, end) -> {
-        if (written.contains(one)) {
-          ends.put(one, new Offsets.Next(end.topicId(), end.offset() + 1));
-        } else if (saved.getOrDefault(one, end).topicId() == end.topicId()) {
-          idle.put(one, end);
-        }
-      });
-      ends.putAll(CommitScan.soundAmong(idle, scans -> new TailReader<>(client, topics, scans, StoredBatch::showOutput).read()));
-      return ends;
-    });
+    return clients
+        .brokerClients()
+        .use(client -> {
+          SortedMap<Destination, Offsets.Next> ends = new TreeMap<>();
+          Map<Destination, Offsets.Next> idle = new TreeMap<>();
+          Destinations.ends(client, all)
+              .forEach((one, end) -> {
+                if (written.contains(one)) {
+                  ends.put(one, new Offsets.Next(end.topicId(), end.offset() + 1));
+                } else if (saved.getOrDefault(one, end).topicId() == end.topicId()) {
+                  idle.put(one, end);
+                }
+              });
+          ends.putAll(
+              CommitScan.soundAmong(
+                  idle,
+                  scans ->
+                      new TailReader<>(client, topics, scans, StoredBatch::showOutput).read()));
+          return ends;
+        });
   }
 
   private ProducerRecord<byte[], byte[]> offsets(Set<Destination> written) {

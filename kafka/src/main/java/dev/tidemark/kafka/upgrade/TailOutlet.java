@@ -1,16 +1,16 @@
 package dev.tidemark.kafka.upgrade;
 
-import dev.tidemark.kafka.protocol.connection.Destinations;
-import dev.tidemark.merge.delivery.Destination;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
+import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
+import dev.tidemark.merge.delivery.Destination;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;

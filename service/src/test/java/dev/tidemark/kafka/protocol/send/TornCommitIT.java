@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.ByHand;
@@ -234,6 +235,69 @@ class TornCommitIT {
   }
 
   @Test
+  void anElectionAfterALateMarkerStopsNoShard() {
+    leaveAhead(1);
+    broker.restart();
+    goOn(2, 4);
+  }
+
+  @Test
+  @KnownIssue("a partition's first write has no intent, so it looks like lost checkpoints")
+  void notEvenAtAPartitionsFirstWrite() {
+    leaveAhead(0);
+    broker.restart();
+
+    assertThat(findings().overtaken()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("only the records of tables and of early are left out after a late marker")
+  void aSchemaThatALateMarkerHasCommittedComesOnce() {
+    TopicPartition schemas = names.partition(Topic.SCHEMAS, 0);
+    try (KafkaShardLog log = open("owner")) {
+      commitWhole(log, 0);
+      log.output().schema(lane, 1, 1);
+      markLate(log, schemas);
+    }
+    try (ShardLog log = open("successor")) {
+      log.output().schema(lane, 1, 1);
+      commitWhole(log, 1);
+    }
+
+    assertThat(Observe.committed(pipeline, schemas.topic(), 0)).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue("once its only commit marker has expired, a torn commit passes for an aborted one")
+  void aTornCommitIsFinishedThoughItsCommittedPartHasExpired() {
+    tear(1, SUBSETS - 1 - ALL_BUT_THE_TABLE);
+    restartAndExpire();
+
+    takeOverAt(1);
+  }
+
+  @Test
+  @KnownIssue("a commit with no manifest, as of an earlier release, cannot be finished")
+  void soIsOneWithNoManifest() {
+    try (ShardLog log = open("owner")) {
+      commitWhole(log, 1);
+    }
+    try (var producer = beginByHand()) {
+      for (var one : Observe.committed(pipeline, names.of(Topic.CHECKPOINTS), 0)) {
+        if (!Slice.of(one.key()).text().equals("manifest")) {
+          var _ = producer.send(new ProducerRecord<>(one.topic(), 0, one.key(), one.value()));
+        }
+      }
+      var _ = producer.send(new ProducerRecord<>(names.of(Topic.SCHEMAS), new byte[1]));
+      producer.flush();
+      commitIn(0b00001);
+      takeOverAt(1);
+    }
+
+    assertThat(Observe.committed(pipeline, names.of(Topic.SCHEMAS), 0)).hasSize(1);
+  }
+
+  @Test
   void aFirstWriteThatTheCheckpointsMayHaveLostStopsEachOwner() {
     leaveAhead(0);
     broker.restart();
@@ -326,12 +390,7 @@ class TornCommitIT {
       Observe.commit(pipeline, log, 1);
       Observe.commit(pipeline, log, 2);
     }
-    Map<String, Object> properties = pipeline.clientProperties();
-    properties.put("transactional.id", names.transactionalId(0));
-    try (var producer =
-        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
-      producer.initTransactions();
-      producer.beginTransaction();
+    try (var producer = beginByHand()) {
       for (var first : Observe.committed(pipeline, names.of(Topic.CHECKPOINTS), 0).subList(0, 3)) {
         var _ = producer.send(new ProducerRecord<>(first.topic(), 0, first.key(), first.value()));
       }
@@ -339,6 +398,16 @@ class TornCommitIT {
     }
 
     takeOverAt(2);
+  }
+
+  private KafkaProducer<byte[], byte[]> beginByHand() {
+    Map<String, Object> properties = pipeline.clientProperties();
+    properties.put("transactional.id", names.transactionalId(0));
+    var producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    producer.initTransactions();
+    producer.beginTransaction();
+    return producer;
   }
 
   /** Of three records, so many are in a whole commit, and a late marker commits the others. */
