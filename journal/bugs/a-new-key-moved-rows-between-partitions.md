@@ -34,10 +34,12 @@ An independent tester (a model) then found five more.
 
 **Cost.** A table with several partitions whose key is narrowed or replaced now needs an operator. So does one that gets `timestamptz` from `date`, or after an unrelated rewrite.
 
-A key that changed in the stop for an upgrade still moved rows, as the first audit took the new key for the one that had dealt them out. A table with rows and no record now goes by the key in its last schema (`UnrecordedDealings`).
-That costs a read of the schemas topic, but only if a lane does not report the present key.
+A key that changed in the stop for an upgrade still moved rows, as the first audit took the new key for the one that had dealt them out. So did one after the loss of both the catalog and the reports, and a namesake's once the catalog had let go of the name.
+Our first fix went by the key in the table's last schema, and guessed renames by a column's position. It stopped a table whose key was renamed while an earlier column was dropped.
 
-**What remains.** There is no record after the loss of both the catalog and a report of the table at work, and for a namesake with another key once the catalog has let go of the name.
-Rows can move then, which `verify` finds.
+Now a table's first lane writes its dealing, with the columns' ids, into its records in `schemas`, and a table with no record in the catalog goes by the last of those (`ToldDealings`). A lane that an earlier release started does so at its first DDL.
+With no such record, the key of the last schema holds, as earlier releases went by that. It costs a read of `schemas` for each batch that has such a table with a past.
+
+Seed 84837 of 07f37349 did not heal, as a table whose key's column had been renamed was swapped in for one that had the old name. The new epoch played no part. Another table's column now counts by its id and type, as a sibling's did.
 
 **Test.** `DealingsTest`, `NewKeysIT`, `JdbcSinkIT`.

@@ -92,6 +92,40 @@ class JdbcSinkIT {
     }
   }
 
+  @Test
+  void itOutlastsAPartitionedTablesTimeWithoutAKey() throws IOException {
+    rig.set("output.topic", Rig.NAME + ".{root}");
+    rig.set("tables.\"public.scans*\".partitions", 2);
+    server.execute("CREATE DATABASE " + JdbcSink.DATABASE);
+    server.execute(
+        """
+        CREATE TABLE scans (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+        CREATE TABLE scans_1 PARTITION OF scans FOR VALUES FROM (0) TO (100);
+        ALTER TABLE scans_1 REPLICA IDENTITY FULL;
+        INSERT INTO scans SELECT n, n FROM generate_series(1, 50) n
+        """);
+    rig.startNodes();
+    rig.run("status", "--wait-live", "150").succeeded();
+
+    server.execute(
+        "ALTER TABLE scans DROP CONSTRAINT scans_pkey",
+        "CREATE TABLE scans_2 PARTITION OF scans FOR VALUES FROM (100) TO (200); ALTER TABLE scans_2 REPLICA IDENTITY FULL");
+    rig.run("status", "--wait-live", "150").succeeded();
+    server.execute(
+        "INSERT INTO scans VALUES (1, -1), (2, 2), (150, 150); DELETE FROM scans WHERE id = 3");
+    rig.run("verify").succeeded();
+
+    server.execute(
+        "DELETE FROM scans WHERE amount IN (1, 2)", "ALTER TABLE scans ADD PRIMARY KEY (id)");
+    rig.run("status", "--wait-live", "150").succeeded();
+
+    try (JdbcSink sink = new JdbcSink(rig, server)) {
+      assertSameRows(sink, "scans_1");
+      assertSameRows(sink, "scans_2");
+    }
+    rig.run("verify").succeeded();
+  }
+
   /** The arguments are the table, its key's names, its key's columns and the four values. */
   private void forEachKey(String statements) {
     for (List<String> key : KEYS) {

@@ -9,6 +9,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -28,6 +30,7 @@ public final class SchemaJson {
   private static final int VERSION = 1;
   private static final String LAST_REPORT = "last_report";
   private static final String RELATIONS = "relations";
+  private static final String DEALING = "dealing";
 
   private SchemaJson() {}
 
@@ -58,6 +61,7 @@ public final class SchemaJson {
     if (lane.earlyShape() != null) {
       describe(lane.earlyShape(), json.putObject("early"));
     }
+    dealing(lane).ifPresent(one -> json.set(DEALING, JsonMapper.shared().valueToTree(one)));
     if (lane.lastReport() != null) {
       json.set(LAST_REPORT, JsonMapper.shared().readTree(ProgressJson.encode(lane.lastReport())));
     }
@@ -67,6 +71,36 @@ public final class SchemaJson {
     sink.key().write(Slice.utf8(capture.name().toString()));
     sink.value().write(Slice.of(JsonMapper.shared().writeValueAsBytes(json)));
     sink.finish(seq, pos);
+  }
+
+  /** A lane that an earlier release has started tells it only once DDL has changed its table. */
+  private static Optional<Dealing> dealing(Lane lane) {
+    Capture capture = lane.capture();
+    boolean isDealt = capture.hashes() != null && capture.hashes().dealt();
+    boolean isAltered = lane.earlyShape() != null && capture.shape().relation() != 0;
+    return lane.index() == 0 && (isDealt || isAltered) ? capture.dealing() : Optional.empty();
+  }
+
+  record Keys(Shape shape, @Nullable Dealing dealing) {}
+
+  /** Empty unless the record is of the first of a debezium table's several lanes. */
+  static Optional<Keys> keys(Slice value) {
+    JsonNode json = JsonMapper.shared().readTree(value.toArray());
+    if (json.path("lane").asInt(0) != 0
+        || json.path("lanes").asInt(1) == 1
+        || !format(json).hasKeyedSinks()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Keys(
+            shape(json),
+            json.has(DEALING)
+                ? JsonMapper.shared().treeToValue(json.get(DEALING), Dealing.class)
+                : null));
+  }
+
+  private static Format format(JsonNode json) {
+    return Format.valueOf(json.path("format").asString().toUpperCase(Locale.ROOT));
   }
 
   /** What progress last said of the lane, if this record is the one with which it was forgotten. */
@@ -146,8 +180,7 @@ public final class SchemaJson {
           JsonNode json = JsonMapper.shared().readTree(value.toArray());
           LaneProgress last = report.lanes().getFirst();
           // The report of a lane that was never started has no settings.
-          Format format = Format.valueOf(json.path("format").asString().toUpperCase(Locale.ROOT));
-          Settings settings = requireNonNullElse(last.settings(), Settings.of(format));
+          Settings settings = requireNonNullElse(last.settings(), Settings.of(format(json)));
           Capture capture = new Capture(shape(json), last.placement(), settings, List.of());
           return new Lane(capture, last.lane(), json.path("fresh_seq").asLong(0), report);
         });

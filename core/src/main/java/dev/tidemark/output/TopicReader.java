@@ -11,6 +11,7 @@ public interface TopicReader {
    * One Kafka record. A header that is missing or no number gives null or -1.
    *
    * @param lastSeq of the last row in the record
+   * @param key null also if it is a former one, as that does not tell rows apart
    * @param placement the version of its table's placement
    */
   record Stored(

@@ -19,7 +19,7 @@ import java.util.Set;
 final class LaneFunctions {
   private static final RowHasher WHOLE = new RowHasher(List.of());
 
-  private final Map<TableName, Map<List<Integer>, RowHasher>> named = new HashMap<>();
+  private final Map<TableName, Map<RowHasher.Cells, RowHasher>> named = new HashMap<>();
   private final Map<List<Integer>, RowHasher> byKey = new HashMap<>();
   private final Map<List<Object>, Capture> starts = new HashMap<>();
   private final Map<List<Object>, Set<RowHasher>> fitting = new HashMap<>();
@@ -28,10 +28,13 @@ final class LaneFunctions {
     if (capture.shape().key().isEmpty() && capture.hashes() != null) {
       List<Integer> places =
           capture.hashes().lane().stream().map(capture.shape()::placeOf).toList();
-      RowHasher.Cells cells = RowHasher.Cells.ofImage(places, 0);
+      RowHasher.Cells cells =
+          capture.hashes().dealt()
+              ? new RowHasher(places).laneCells()
+              : RowHasher.Cells.ofImage(places, 0);
       named
           .computeIfAbsent(capture.name(), _ -> new LinkedHashMap<>())
-          .computeIfAbsent(places, _ -> new RowHasher(cells, cells));
+          .computeIfAbsent(cells, _ -> new RowHasher(cells, cells));
     }
   }
 

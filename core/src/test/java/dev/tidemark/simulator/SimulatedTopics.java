@@ -45,7 +45,9 @@ record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
                 sent.row().seq(),
                 sent.row().pos(),
                 record.value(),
-                record.key().isEmpty() ? null : Slice.utf8(record.key()),
+                record.key().isEmpty() || record.headers().containsKey("former_key")
+                    ? null
+                    : Slice.utf8(record.key()),
                 sent.placement().version()));
       }
     }

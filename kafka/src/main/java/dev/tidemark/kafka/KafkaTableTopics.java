@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.coordinator.tables.TableTopics;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.topics.TableTopicSet;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +93,11 @@ public final class KafkaTableTopics implements TableTopics, AutoCloseable {
   @Override
   public Map<TableName, Shape> lastShapes() {
     return pipeline.lastShapes();
+  }
+
+  @Override
+  public void readSchemas(Consumer<Slice> visitor) {
+    pipeline.readSchemas(visitor);
   }
 
   @Override

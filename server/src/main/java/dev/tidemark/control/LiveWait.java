@@ -249,7 +249,9 @@ public final class LiveWait implements AutoCloseable {
   private boolean isLive(LaneProgress lane, Session.Listing table) {
     return lane.state() == TableState.LIVE
         && lane.relation() == table.relation()
-        && config.settings(table.name(), table.parents(), List.of(lane)).equals(lane.settings());
+        && config
+            .settings(table.name(), table.parents(), List.of(lane))
+            .areInForce(lane.settings());
   }
 
   private static boolean hasLayout(LaneProgress lane, Map<Long, Integer> layouts) {

@@ -355,6 +355,10 @@ public record LaneProgress(
     return settings != null && state != TableState.RETIRED;
   }
 
+  public boolean hasRowsInKeyedSinks() {
+    return digest.rows() != 0 && settings != null && settings.format().hasKeyedSinks();
+  }
+
   public boolean keepsOnDrop() {
     return settings != null && settings.keepOnDrop();
   }

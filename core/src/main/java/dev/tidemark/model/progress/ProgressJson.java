@@ -11,6 +11,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.SinkKey;
 import dev.tidemark.model.table.TableName;
 import java.util.HexFormat;
 import java.util.List;
@@ -206,6 +207,7 @@ public final class ProgressJson {
       @Nullable String pipeline,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
+      @Nullable SinkKey formerKey,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<NameReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
@@ -271,6 +273,7 @@ public final class ProgressJson {
           settings == null ? null : settings.pipeline(),
           settings != null && settings.plainKeys(),
           settings != null && settings.keyPrecision(),
+          settings == null ? null : settings.formerKey(),
           placement.parents().stream()
               .map(one -> new NameReport(one.schema(), one.table()))
               .toList(),
@@ -320,7 +323,8 @@ public final class ProgressJson {
                       ? requireNonNullElse(pipeline, Settings.nameIn(topic))
                       : null,
                   plainKeys,
-                  keyPrecision),
+                  keyPrecision,
+                  formerKey),
           generation,
           usedSeq == null ? seq : usedSeq,
           earlySeq,

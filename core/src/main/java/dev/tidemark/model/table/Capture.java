@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.RowHasher;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public record Capture(
     Settings settings,
     List<Integer> chunkColumns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowHashes hashes) {
-  /** The types of which the debezium format gives some unequal values alike. */
+  /** The types whose Kafka keys only a further member keeps distinct, which older records lack. */
   private static final Pattern BLURRED =
       Pattern.compile("interval( .*|\\(.*)?|time(\\(\\d\\))? with time zone|.*\\[]");
 
@@ -106,8 +107,28 @@ public record Capture(
 
   /** Whether its keys name it, as only the leaves of its table have keys, which may be equal. */
   public boolean qualifiesKeys() {
-    Attachment attachment = shape.attachment();
-    return placement.family() && attachment != null && !attachment.keyed();
+    return sinkKey().filter(SinkKey::qualified).isPresent();
+  }
+
+  /** Empty unless a sink can go by its records' keys. */
+  public Optional<SinkKey> sinkKey() {
+    return SinkKey.of(shape, placement)
+        .or(() ->
+            Optional.ofNullable(settings.formerKey()).filter(key -> key.in(shape).isPresent()))
+        .filter(_ -> settings.format().hasKeyedSinks());
+  }
+
+  /** Its shape, with the key that its records have. Rows may share that, if it is a former one. */
+  public Shape keyedShape() {
+    SinkKey former = settings.formerKey();
+    return former == null || !shape.key().isEmpty() ? shape : former.in(shape).orElse(shape);
+  }
+
+  /** How it deals out its keys, if it has several lanes and a sink can go by key. */
+  public Optional<Dealing> dealing() {
+    return placement.lanes() > 1 && sinkKey().isPresent()
+        ? Dealing.of(keyedShape(), 0, hasher().laneCells())
+        : Optional.empty();
   }
 
   /** Whether it may get the keys of another leaf of its family as soon as that one goes. */

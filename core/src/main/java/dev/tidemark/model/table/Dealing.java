@@ -101,13 +101,14 @@ public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
     return parts.stream().map(Part::name).toList();
   }
 
-  /** For the shape that it is {@linkplain #in in}. */
+  /** For the shape that it is {@linkplain #in in}, with its key or without. */
   public RowHashes hashes(Shape shape) {
     return new RowHashes(
         parts.stream().map(Part::id).toList(),
         parts.stream().filter(Part::verbatim).map(Part::id).toList(),
-        RowHashes.keyAxis(shape),
-        areRetyped(parts) ? parts.stream().map(Part::first).toList() : List.of());
+        RowHashes.axis(shape),
+        areRetyped(parts) ? parts.stream().map(Part::first).toList() : List.of(),
+        true);
   }
 
   private static Dealing fitted(Shape shape, long file, List<Part> parts) {
@@ -122,10 +123,11 @@ public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
   }
 
   /**
-   * A sink knows a column by its name, so the id counts only where that is gone from the key. A
-   * sibling's id shows a rename only if the table lacks the name, and the type is the same. A time
-   * that gains or loses its zone shifts by that of the session. Only a table that was not written
-   * anew shows that this was UTC.
+   * A sink knows a column by its name, so the id counts only where that is gone from the key. An id
+   * of another table counts only if this one lacks the name, and the type is the same. That may be
+   * no rename, but then the two have no Kafka key in common, and any dealing is right. A time that
+   * gains or loses its zone shifts by that of the session. Only a table that was not written anew
+   * shows that this was UTC.
    */
   private Optional<Part> find(Part part, Shape shape, boolean sameFile) {
     List<Column> key = shape.key().stream().map(shape.columns()::get).toList();
@@ -137,8 +139,7 @@ public record Dealing(long relation, long file, List<Part> parts, Fit fit) {
                 .filter(column -> column.id() == part.id())
                 .filter(column ->
                     relation == shape.relation()
-                        || (relation == 0
-                            && column.type().equals(part.type())
+                        || (column.type().equals(part.type())
                             && !shape.names().contains(part.name())))
                 .findFirst())
         .map(column -> Part.of(column, part.first(), part.verbatim()))

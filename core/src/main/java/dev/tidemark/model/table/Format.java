@@ -14,4 +14,9 @@ public enum Format {
   public boolean hasTruncate() {
     return this != DEBEZIUM;
   }
+
+  /** Whether stock sinks upsert and delete its records by their Kafka keys. */
+  public boolean hasKeyedSinks() {
+    return this == DEBEZIUM;
+  }
 }

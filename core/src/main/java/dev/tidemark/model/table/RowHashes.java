@@ -16,13 +16,22 @@ import java.util.Set;
  * @param verbatim those of {@code lane} in which a decimal's trailing zeros count
  * @param axis those that order a chunk's rows and cut chunks, for one generation
  * @param spellings in which those of {@code lane} are hashed; empty if each is in its own
+ * @param dealt whether those of {@code lane} are a {@link Dealing}'s. They are then hashed as a
+ *     key, also while the table has none.
  */
 public record RowHashes(
     List<Integer> lane,
     List<Integer> verbatim,
     List<Integer> axis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Spelling> spellings) {
+        List<Spelling> spellings,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dealt) {
+  /** For a table that has no dealing. */
+  public RowHashes(
+      List<Integer> lane, List<Integer> verbatim, List<Integer> axis, List<Spelling> spellings) {
+    this(lane, verbatim, axis, spellings, false);
+  }
+
   /**
    * A key goes by the order of its columns' names, as the leaves of one table, and a table that is
    * swapped in, number their columns differently.
@@ -32,21 +41,18 @@ public record RowHashes(
   public static RowHashes choose(Shape shape, Placement placement, List<String> laneColumns) {
     if (shape.key().isEmpty()) {
       return new RowHashes(
-          ids(shape, laneColumns(shape, laneColumns)),
-          List.of(),
-          ids(shape, shape.names()),
-          List.of());
+          ids(shape, laneColumns(shape, laneColumns)), List.of(), axis(shape), List.of());
     }
     List<String> key = shape.key().stream().map(shape.names()::get).toList();
-    List<Integer> axis = keyAxis(shape);
+    List<Integer> axis = axis(shape);
     LaneKey own = placement.laneKey();
     return own != null && Set.copyOf(own.columns()).equals(Set.copyOf(key))
         ? new RowHashes(ids(shape, own.columns()), ids(shape, own.verbatim()), axis, List.of())
         : new RowHashes(axis, List.of(), axis, List.of());
   }
 
-  static List<Integer> keyAxis(Shape shape) {
-    return ids(shape, keyNames(shape));
+  static List<Integer> axis(Shape shape) {
+    return ids(shape, shape.key().isEmpty() ? shape.names() : keyNames(shape));
   }
 
   static List<String> keyNames(Shape shape) {
@@ -61,16 +67,22 @@ public record RowHashes(
   }
 
   RowHasher hasher(Shape shape) {
+    boolean keyed = !shape.key().isEmpty();
     return new RowHasher(
-        cells(shape, axis, List.of(), List.of()), cells(shape, lane, verbatim, spellings));
+        cells(shape, keyed, axis, List.of(), List.of()),
+        cells(shape, keyed || dealt, lane, verbatim, spellings));
   }
 
   private static RowHasher.Cells cells(
-      Shape shape, List<Integer> ids, List<Integer> verbatim, List<Spelling> spellings) {
+      Shape shape,
+      boolean asKey,
+      List<Integer> ids,
+      List<Integer> verbatim,
+      List<Spelling> spellings) {
     List<Integer> places = places(shape, ids);
-    return shape.key().isEmpty()
-        ? RowHasher.Cells.ofImage(places, shape.columns().size())
-        : RowHasher.Cells.ofKey(places, Set.copyOf(places(shape, verbatim)), spellings);
+    return asKey
+        ? RowHasher.Cells.ofKey(places, Set.copyOf(places(shape, verbatim)), spellings)
+        : RowHasher.Cells.ofImage(places, shape.columns().size());
   }
 
   private static List<Integer> places(Shape shape, List<Integer> ids) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     that, so such a table is given new ones.
  * @param keyPrecision whether a key's schema gives a whole decimal a precision. Releases before
  *     0.7.0 gave none.
+ * @param formerKey that of the records of a debezium table which has lost its primary key. It comes
+ *     from the catalog, and not from the config.
  */
 public record Settings(
     Format format,
@@ -23,7 +25,34 @@ public record Settings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey formerKey) {
+
+  /** With no former key. */
+  public Settings(
+      Format format,
+      boolean stopOnSchemaChange,
+      boolean debeziumSchemas,
+      boolean tombstones,
+      boolean decimalStrings,
+      boolean compact,
+      boolean keepOnDrop,
+      @Nullable String pipeline,
+      boolean plainKeys,
+      boolean keyPrecision) {
+    this(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        keepOnDrop,
+        pipeline,
+        plainKeys,
+        keyPrecision,
+        null);
+  }
 
   /** With every option off. */
   public static Settings of(Format format) {
@@ -41,7 +70,8 @@ public record Settings(
         keeps,
         pipeline,
         plainKeys,
-        keyPrecision);
+        keyPrecision,
+        formerKey);
   }
 
   /** With another {@link #pipeline} and {@link #plainKeys}, which both shape its Kafka keys. */
@@ -56,7 +86,28 @@ public record Settings(
         keepOnDrop,
         name,
         plain,
-        keyPrecision);
+        keyPrecision,
+        formerKey);
+  }
+
+  public Settings withFormerKey(@Nullable SinkKey key) {
+    return new Settings(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        keepOnDrop,
+        pipeline,
+        plainKeys,
+        keyPrecision,
+        key);
+  }
+
+  /** For those of the config: whether a lane that reports the others has taken them up. */
+  public boolean areInForce(@Nullable Settings reported) {
+    return reported != null && equals(reported.withFormerKey(null));
   }
 
   /** Debezium settings that have no name stand for the topic's first word, and for plain keys. */

@@ -61,6 +61,11 @@ public record Shape(
     return new Shape(name, relation, layout, columns, key, indexes, omitted, priorColumns, other);
   }
 
+  Shape withKey(List<Integer> other) {
+    return new Shape(
+        name, relation, layout, columns, other, indexes, omitted, priorColumns, attachment);
+  }
+
   /** True if the source does not say. */
   public boolean isAttachedAs(Attachment other) {
     return attachment == null || attachment.equals(other);

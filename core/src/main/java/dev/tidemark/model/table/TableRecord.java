@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param tombstone where the name's next lanes go on from
  * @param questions those that lost histories have raised, one for each placement
  * @param dealing null until the table has had a key and several lanes in this debezium topic
+ * @param sinkKey that of its latest start in this topic; null if it had none, or it is not known
  */
 public record TableRecord(
     int version,
@@ -37,7 +38,8 @@ public record TableRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone tombstone,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Question> questions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Dealing dealing) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Dealing dealing,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey sinkKey) {
 
   /**
    * An operator must say whether a placement's kept rows stay. Its checkpoint has that too, but can
@@ -92,6 +94,7 @@ public record TableRecord(
         null,
         null,
         List.of(),
+        null,
         null);
   }
 
@@ -115,6 +118,7 @@ public record TableRecord(
               null,
               null,
               List.of(),
+              null,
               null);
     }
     return record.buried(placements.getLast());
@@ -195,7 +199,8 @@ public record TableRecord(
         reopens ? Leaving.KEEP : leaving,
         tombstone,
         all,
-        dealing);
+        dealing,
+        sinkKey);
   }
 
   private List<Placement> earlierAnd(Placement last) {
@@ -207,7 +212,7 @@ public record TableRecord(
   public TableRecord withVersion(int other) {
     return new TableRecord(
         other, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions, dealing);
+        questions, dealing, sinkKey);
   }
 
   public TableRecord withTopic(String topic) {
@@ -215,7 +220,7 @@ public record TableRecord(
     Tombstone dead = tombstone == null ? null : tombstone.in(other);
     return new TableRecord(
         version, other, relations, parents, first, admission, earlier, leaving, dead, questions,
-        dealing);
+        dealing, sinkKey);
   }
 
   public TableRecord withRelation(long relation) {
@@ -225,13 +230,13 @@ public record TableRecord(
   public TableRecord withParents(List<TableName> latest) {
     return new TableRecord(
         version, placement, relations, latest, first, admission, earlier, leaving, tombstone,
-        questions, dealing);
+        questions, dealing, sinkKey);
   }
 
   public TableRecord with(@Nullable Admission latest) {
     return new TableRecord(
         version, placement, relations, parents, first, latest, earlier, leaving, tombstone,
-        questions, dealing);
+        questions, dealing, sinkKey);
   }
 
   /** Whether only this record could tell a namesake how its topic's keys are dealt out. */
@@ -242,7 +247,13 @@ public record TableRecord(
   public TableRecord withDealing(Dealing latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions, latest);
+        questions, latest, sinkKey);
+  }
+
+  public TableRecord withSinkKey(@Nullable SinkKey latest) {
+    return new TableRecord(
+        version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
+        questions, dealing, latest);
   }
 
   /** For a start with this capture. */
@@ -253,7 +264,8 @@ public record TableRecord(
             ? RowHashes.laneColumns(shape, laneColumns())
             : List.of();
     return withRelation(shape.relation())
-        .with(new Admission(shape.relation(), shape.attachment(), columns));
+        .with(new Admission(shape.relation(), shape.attachment(), columns))
+        .withSinkKey(capture.sinkKey().orElse(null));
   }
 
   /** As {@link Admission#laneColumns}; empty if none are on record. */
@@ -284,7 +296,8 @@ public record TableRecord(
         leaving,
         (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead),
         left.isEmpty() ? List.of() : questions,
-        dealing);
+        dealing,
+        sinkKey);
   }
 
   /**
@@ -293,6 +306,7 @@ public record TableRecord(
    */
   public TableRecord movedTo(Placement wanted, Leaving rows, long seqBase) {
     Placement next = wanted.withVersion(placement.version() + 1, seqBase);
+    boolean staysInTopic = next.topic().equals(placement.topic());
     return new TableRecord(
         version,
         next,
@@ -304,7 +318,8 @@ public record TableRecord(
         rows,
         Tombstone.base(next, seqBase),
         questions,
-        next.topic().equals(placement.topic()) ? dealing : null);
+        staysInTopic ? dealing : null,
+        staysInTopic ? sinkKey : null);
   }
 
   /** The lanes of the placement that it left are gone. */
@@ -320,12 +335,13 @@ public record TableRecord(
         null,
         tombstone,
         questionOf(placement).stream().toList(),
-        dealing);
+        dealing,
+        sinkKey);
   }
 
   private TableRecord with(List<Long> others) {
     return new TableRecord(
         version, placement, others, parents, first, admission, earlier, leaving, tombstone,
-        questions, dealing);
+        questions, dealing, sinkKey);
   }
 }

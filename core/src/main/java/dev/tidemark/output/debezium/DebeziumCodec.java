@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DebeziumCodec implements Codec {
   public static final Slice PART = Slice.utf8("part");
+
+  /** The header of a record whose table has lost its key, so that other rows may share it. */
+  public static final Slice FORMER_KEY = Slice.utf8("former_key");
+
   private static final Slice NEW_KEY = Slice.utf8("__debezium.newkey");
   private static final Slice OLD_KEY = Slice.utf8("__debezium.oldkey");
   private static final Slice SNAPSHOT = Slice.utf8(",\"snapshot\":\"incremental\"");
@@ -49,6 +53,7 @@ public final class DebeziumCodec implements Codec {
   private final JsonObjects row;
   private final JsonObjects key;
   private final AmbiguousKeys ambiguousKeys;
+  private final boolean hasFormerKey;
   private final boolean compacted;
   private final boolean tombstones;
   private final ConnectSchemas schemas;
@@ -59,7 +64,8 @@ public final class DebeziumCodec implements Codec {
   private final Slice sourceOpening;
 
   public DebeziumCodec(Capture capture) {
-    shape = capture.shape();
+    shape = capture.keyedShape();
+    hasFormerKey = !shape.key().equals(capture.shape().key());
     Settings settings = capture.settings();
     List<Encoding> encodings =
         shape.columns().stream()
@@ -365,6 +371,9 @@ public final class DebeziumCodec implements Codec {
       if (otherKey != null) {
         // Kafka Connect reads headers with a converter of their own, which knows no schemas.
         sink.header(keyHeader, bareKey(otherKey));
+      }
+      if (hasFormerKey) {
+        sink.header(FORMER_KEY, 1);
       }
       sink.header(PART, part++);
       sink.finish(outputRow.seq(), outputRow.pos());

@@ -1,7 +1,6 @@
 package dev.tidemark.output.encoding;
 
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.arrow.ArrowCodec;
@@ -41,9 +40,8 @@ public final class Codecs {
     if (old.isCompacted() || next.isCompacted()) {
       return !DebeziumCodec.haveSameKeys(old, next);
     }
-    return old.settings().format() == Format.DEBEZIUM
-        && !old.shape().key().isEmpty()
-        && !DebeziumCodec.haveSameKeySchemas(old, next);
+    return !old.sinkKey().equals(next.sinkKey())
+        || (old.sinkKey().isPresent() && !DebeziumCodec.haveSameKeySchemas(old, next));
   }
 
   /** The codec of the early topic, whatever the table's format. */

@@ -9,6 +9,7 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.debezium.DebeziumCodec;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ public final class KafkaTopicReader implements TopicReader {
   private static final String PLACEMENT = Headers.PLACEMENT.text();
   private static final String POS = Headers.POS.text();
   private static final String LAST_SEQ = RecordSink.LAST_SEQ.text();
+  private static final String FORMER_KEY = DebeziumCodec.FORMER_KEY.text();
 
   private final CommittedReads reads;
   private final Topics topics;
@@ -79,7 +81,9 @@ public final class KafkaTopicReader implements TopicReader {
         number(lastSeq != null ? lastSeq : Headers.find(record, SEQ)),
         number(Headers.find(record, POS)),
         record.value() == null ? null : Slice.of(record.value()),
-        record.key() == null ? null : Slice.of(record.key()),
+        record.key() == null || Headers.find(record, FORMER_KEY) != null
+            ? null
+            : Slice.of(record.key()),
         Math.max(0, number(Headers.find(record, PLACEMENT))));
   }
 

@@ -1,22 +1,24 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Holds back the start of a debezium table that has lost its key, as a migration may add the next
- * one in a later commit. A copy in between would delete every key and emit rows with none, which a
- * sink that goes by key never gets past. The table's events go to early meanwhile.
- *
- * <p>Nothing shows that no key will come, so the wait ends by the clock. Each coordinator begins it
- * anew.
+ * Holds back the start of a debezium table that has just lost its key, as a migration may add the
+ * next one in a later commit. That spares its sinks the deletes and the copy in between, after
+ * which they would go by the {@linkplain LostKeys former key}. The table's events go to early
+ * meanwhile, so one that has no events until it is started does not wait. Each coordinator begins
+ * the wait anew.
  */
 final class AwaitedKeys {
   private static final long WAIT_MILLIS = 60_000;
@@ -24,24 +26,34 @@ final class AwaitedKeys {
 
   private final Map<TableName, Wait> waits = new HashMap<>();
 
-  private record Wait(long basis, long untilMillis) {}
+  /** {@code barrier} is the end of the last token before its time was up. */
+  private record Wait(long basis, long untilMillis, long barrier) {}
 
   /** The decision, unless it is a start that must wait. */
-  Decision review(PendingTable table, Decision decision, ToldShapes told, long nowMillis) {
-    if (!(decision.mark() instanceof Mark.Start start)
-        || table.lanes().stream().noneMatch(lane -> mayLoseItsKey(lane, start.capture()))) {
+  Decision review(
+      PendingTable table, Decision decision, LostKeys lost, Token token, long nowMillis) {
+    if (!(decision.mark() instanceof Mark.Start start)) {
       return decision;
     }
+    Shape next = start.capture().shape();
+    // No migration brings back a key that the config has excluded.
+    if (table.lanes().stream().anyMatch(LaneProgress::awaitsStart)
+        || table.lanes().stream().noneMatch(lane -> mayLoseItsKey(lane, next))
+        || lost.of(table, start.capture())
+            .filter(key -> Collections.disjoint(key.columns(), next.omitted()))
+            .isEmpty()) {
+      return decision;
+    }
+
     Wait wait = waits.get(table.name());
     if (wait == null || wait.basis() != table.basis()) {
-      boolean lost =
-          told.of(table.name())
-              .filter(last -> mayRegain(last, start.capture().shape()))
-              .isPresent();
-      wait = new Wait(table.basis(), lost ? nowMillis + WAIT_MILLIS : nowMillis);
-      waits.put(table.name(), wait);
+      wait = new Wait(table.basis(), nowMillis + WAIT_MILLIS, token.end());
+    } else if (nowMillis < wait.untilMillis()) {
+      wait = new Wait(wait.basis(), wait.untilMillis(), token.end());
     }
-    return nowMillis < wait.untilMillis()
+    waits.put(table.name(), wait);
+    // An open transaction may be building the key's index, and no copy could begin before its end.
+    return nowMillis < wait.untilMillis() || !token.seesAllBelow(wait.barrier())
         ? new Decision(decision.placement(), null, REST_MILLIS)
         : decision;
   }
@@ -50,18 +62,10 @@ final class AwaitedKeys {
     waits.remove(table);
   }
 
-  private static boolean mayLoseItsKey(LaneProgress lane, Capture next) {
-    return next.shape().key().isEmpty()
-        && !next.settings().format().hasTruncate()
-        && lane.state() == TableState.PENDING
-        && lane.settings() != null
-        && !lane.settings().format().hasTruncate()
-        && lane.relation() == next.shape().relation();
-  }
-
-  /** No migration brings back a key that the config has excluded. */
-  private static boolean mayRegain(Shape last, Shape present) {
-    return !last.key().isEmpty()
-        && last.key().stream().map(last.names()::get).noneMatch(present.omitted()::contains);
+  private static boolean mayLoseItsKey(LaneProgress lane, Shape next) {
+    return lane.state() == TableState.PENDING
+        && lane.hasRowsInKeyedSinks()
+        && requireNonNull(lane.settings()).formerKey() == null
+        && lane.relation() == next.relation();
   }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.SinkKey;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Description;
@@ -25,14 +26,16 @@ import java.util.stream.Stream;
 
 /**
  * Keeps each table's {@link Dealing} on record, ahead of the mark that goes by it. A coordinator
- * audits every table, so one that an earlier release began gets its record too.
+ * audits every table, so one that an earlier release began gets its record too, and its {@link
+ * SinkKey}.
  */
 final class Dealings {
   private final Config config;
   private final Placements placements;
   private final Session session;
   private final List<PendingTable> tables;
-  private final UnrecordedDealings unrecorded;
+  private final ToldShapes told;
+  private final boolean followsALoss;
   private final Map<Long, Long> files;
   private final Map<TableName, TableRecord> revised = new LinkedHashMap<>();
   private final Map<String, Set<Dealing>> families = new HashMap<>();
@@ -43,12 +46,14 @@ final class Dealings {
       Placements placements,
       Session session,
       ToldShapes told,
+      boolean followsALoss,
       List<PendingTable> tables) {
     this.config = config;
     this.placements = placements;
     this.session = session;
     this.tables = tables;
-    unrecorded = new UnrecordedDealings(told);
+    this.told = told;
+    this.followsALoss = followsALoss;
     files = readFiles();
   }
 
@@ -58,7 +63,7 @@ final class Dealings {
   }
 
   private static boolean mayApplyTo(Config config, Placement table) {
-    return table.lanes() > 1 && !config.table(table.table()).format().hasTruncate();
+    return table.lanes() > 1 && config.table(table.table()).format().hasKeyedSinks();
   }
 
   /** Why a table whose key has outgrown its dealing cannot go on in its topic. */
@@ -79,11 +84,10 @@ final class Dealings {
     steady.stream()
         .sorted(Comparator.comparing(table -> table.record().dealing() == null))
         .forEachOrdered(table -> {
-          if (descriptions.get(table.name()) instanceof Description.Usable(Shape shape)
-              && applyTo(config, table.placement(), shape)) {
-            Dealing dealing = choose(table, shape);
-            if (!dealing.equals(table.record().dealing())) {
-              revised.put(table.name(), table.record().withDealing(dealing));
+          if (descriptions.get(table.name()) instanceof Description.Usable(Shape shape)) {
+            TableRecord record = revise(table, shape);
+            if (!record.equals(table.record())) {
+              revised.put(table.name(), record);
             }
           }
         });
@@ -100,13 +104,33 @@ final class Dealings {
         .toList();
   }
 
+  private TableRecord revise(PendingTable table, Shape shape) {
+    TableRecord record = table.record();
+    // A start records its own key.
+    if (table.need() == RequiredAction.AUDIT
+        && record.sinkKey() == null
+        && config.table(table.name()).format().hasKeyedSinks()) {
+      record = record.withSinkKey(SinkKey.of(shape, table.placement()).orElse(null));
+    }
+    return applyTo(config, table.placement(), shape)
+        ? record.withDealing(choose(table, shape))
+        : record;
+  }
+
+  /** The catalog may have lost it, or let go of the name, or never have had it. */
+  private Optional<Dealing> unrecorded(PendingTable table) {
+    return followsALoss
+            || table.record().tombstone() != null
+            || table.lanes().stream().anyMatch(lane -> lane.seq() > 0 || lane.hasRowsInKeyedSinks())
+        ? told.dealingOf(table)
+        : Optional.empty();
+  }
+
   /** Leaves that had keys of their own may have dealt them out in several ways, which is none. */
   private Dealing choose(PendingTable table, Shape shape) {
     long file = fileOf(table, files);
     Dealing own =
-        Optional.ofNullable(table.record().dealing())
-            .or(() -> unrecorded.of(table, shape))
-            .orElse(null);
+        Optional.ofNullable(table.record().dealing()).or(() -> unrecorded(table)).orElse(null);
     Set<Dealing> siblings = siblings(table.placement(), shape);
     List<Dealing> earlier = Stream.concat(Stream.ofNullable(own), siblings.stream()).toList();
     List<Dealing> fitting =

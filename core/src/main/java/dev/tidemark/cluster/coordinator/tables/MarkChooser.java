@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the source says about a table into the mark that it needs, if any. */
@@ -78,10 +79,12 @@ final class MarkChooser {
     retryMillis.remove(table);
   }
 
+  /** {@code keyed} gives a capture the {@linkplain LostKeys key that its table has lost}. */
   Decision choose(
       PendingTable table,
       Description description,
       Catalog.Binding binding,
+      UnaryOperator<Capture> keyed,
       Supplier<List<TableName>> all) {
     if (table.need() == RequiredAction.STOP) {
       return refuse(table, RequiredAction.emptying(table.lanes()).orElseThrow());
@@ -100,7 +103,7 @@ final class MarkChooser {
       case Description.Usable(Shape shape) ->
           doubt(table, all)
               .map(reason -> refuse(table, reason))
-              .orElseGet(() -> accept(table, shape, binding));
+              .orElseGet(() -> accept(table, shape, binding, keyed));
       case Description.Refused refused -> refuse(table, refused.reason());
       case Description.Dropped _ -> new Decision(table.placement(), null, 0);
     };
@@ -112,7 +115,8 @@ final class MarkChooser {
     return neverStarted ? config.doubt(table.name(), all) : Optional.empty();
   }
 
-  private Decision accept(PendingTable table, Shape shape, Catalog.Binding binding) {
+  private Decision accept(
+      PendingTable table, Shape shape, Catalog.Binding binding, UnaryOperator<Capture> keyed) {
     if (shape.relation() != table.listing().relation()
         || !shape.isAttachedAs(table.listing().attachment())) {
       // It was replaced or moved after the list was made, and only the next list says what became
@@ -145,7 +149,8 @@ final class MarkChooser {
         dealing == null
             ? RowHashes.choose(shape, table.placement(), table.record().laneColumns())
             : dealing.hashes(shape);
-    Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
+    Capture capture =
+        keyed.apply(new Capture(shape, table.placement(), settings, chunkColumns, hashes));
     boolean isParked = PendingTable.isParked(table.lanes());
     // Every start has the base, as only a lane knows for certain whether it has started blank.
     Mark start =

@@ -118,7 +118,7 @@ enum RequiredAction {
           return RETRY;
         }
         case COPYING, REPAIRING, LIVE -> {
-          if (lane.relation() != listing.relation() || !settings.equals(lane.settings())) {
+          if (lane.relation() != listing.relation() || !settings.areInForce(lane.settings())) {
             return START;
           }
           // The first lane plans the copy, so none can finish once that one has.

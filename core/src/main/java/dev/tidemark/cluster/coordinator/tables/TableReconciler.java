@@ -349,7 +349,9 @@ public final class TableReconciler implements AutoCloseable {
   private List<Decision> choose(
       List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding, long nowMillis) {
     ToldShapes told = new ToldShapes(topics);
-    Dealings dealings = new Dealings(config, placements, session, told, batch);
+    Dealings dealings =
+        new Dealings(config, placements, session, told, binding.history().seqBase() > 0, batch);
+    LostKeys lostKeys = new LostKeys(placements, told);
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
 
@@ -363,8 +365,14 @@ public final class TableReconciler implements AutoCloseable {
                   table.listing().relation(),
                   descriptions.getOrDefault(table.name(), new Description.Dropped()));
           Decision decision =
-              markChooser.choose(table, families.review(table, description), binding, () -> names);
-          return barrier.review(table, awaitedKeys.review(table, decision, told, nowMillis));
+              markChooser.choose(
+                  table,
+                  families.review(table, description),
+                  binding,
+                  capture -> lostKeys.keep(table, capture),
+                  () -> names);
+          return barrier.review(
+              table, awaitedKeys.review(table, decision, lostKeys, sight.token(), nowMillis));
         })
         .toList();
   }

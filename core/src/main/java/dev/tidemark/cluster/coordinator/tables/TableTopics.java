@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The topics that tables are written to. */
 public interface TableTopics {
@@ -25,6 +27,9 @@ public interface TableTopics {
   default Map<TableName, Shape> lastShapes() {
     return Map.of();
   }
+
+  /** Visits the values in the schemas topic, each shard's in order. */
+  default void readSchemas(Consumer<Slice> visitor) {}
 
   /** Why the table's topic could not be made, or must not be written to, when it was last seen. */
   default Optional<String> refusal(Placement table) {

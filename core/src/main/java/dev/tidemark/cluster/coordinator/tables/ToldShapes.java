@@ -1,15 +1,18 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.ToldDealings;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The shapes that consumers were last told, for one batch. They are read once, if at all. */
+/** What the schemas topic says of each table, for one batch. It is read only when needed. */
 final class ToldShapes {
   private final TableTopics topics;
   private @Nullable Map<TableName, Shape> shapes;
+  private @Nullable ToldDealings dealings;
 
   ToldShapes(TableTopics topics) {
     this.topics = topics;
@@ -20,5 +23,16 @@ final class ToldShapes {
       shapes = topics.lastShapes();
     }
     return Optional.ofNullable(shapes.get(table));
+  }
+
+  /** How the records of its name in its topic were dealt out, also those of an earlier table. */
+  Optional<Dealing> dealingOf(PendingTable table) {
+    if (dealings == null) {
+      dealings = new ToldDealings();
+      topics.readSchemas(dealings::add);
+    }
+    boolean isAnnounced =
+        table.lanes().stream().anyMatch(lane -> lane.intake() != null && lane.settings() == null);
+    return dealings.of(table.placement(), isAnnounced);
   }
 }

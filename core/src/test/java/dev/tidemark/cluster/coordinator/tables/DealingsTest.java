@@ -7,14 +7,20 @@ import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.RowHashes;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
+import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,11 +79,119 @@ class DealingsTest {
   }
 
   @Test
-  @KnownIssue("a table that has no key for over a minute is copied without one")
-  void norIfTheSecondComesLate() {
+  void norWhileTheSecondIsBeingBuilt() {
     define(NARROW);
+    assertThat(withoutAKey(2)).isEmpty();
+    world.openTransactions.add(world.token().end() - 1);
 
     assertThat(withoutAKey(5 * LOOKS_IN_A_MINUTE)).isEmpty();
+
+    world.openTransactions.clear();
+    assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void ifTheSecondComesLateItsRecordsKeepTheFirst() {
+    Mark keyed = define(NARROW);
+
+    assertSameKeys(withoutAKey(5 * LOOKS_IN_A_MINUTE).getFirst(), keyed);
+  }
+
+  @Test
+  void soDoThoseOfAPartitionedTableAndOfItsNewLeaves() {
+    reconciler = coordinator("output.topic = 'n.{root}'");
+    Mark keyed = define(leaf("old", 7), NARROW, 1);
+
+    changeTheRoot(false);
+    world.lanes.clear();
+
+    assertSameKeys(define(leaf("old", 7), NARROW, 0), keyed);
+    assertSameKeys(define(leaf("new", 8), NARROW, 0), keyed);
+  }
+
+  @Test
+  void alsoIfAnEarlierReleaseBeganIt() {
+    reconciler = coordinator("output.topic = 'n.{root}'");
+    Mark keyed = define(leaf("old", 7), NARROW, 1);
+    revise(record -> record.withDealing(null).withSinkKey(null));
+    reconciler = coordinator("output.topic = 'n.{root}'");
+    settle();
+
+    changeTheRoot(false);
+    world.lanes.clear();
+
+    assertSameKeys(define(leaf("old", 7), NARROW, 0), keyed);
+  }
+
+  @Test
+  @KnownIssue("a table that has lost its key's column too is copied with no Kafka key")
+  void aSinkAlsoOutlastsTheLossOfTheKeysColumn() {
+    define(new Listing(TABLE, 7, 1, 1, 0), WIDE, 1);
+
+    alter(new Listing(TABLE, 7, 1, 1, 0), "2 depot integer", 0);
+
+    assertThat(
+            IntStream.range(0, 5 * LOOKS_IN_A_MINUTE).mapToObj(_ -> look()).flatMap(List::stream))
+        .noneMatch(mark -> mark instanceof Mark.Start start && start.capture().sinkKey().isEmpty());
+  }
+
+  @Test
+  void aGapDoesNotWaitForAKey() {
+    Mark keyed = define(NARROW);
+    assertThat(withoutAKey(2)).isEmpty();
+
+    world.lanes.computeIfPresent(
+        TABLE,
+        (_, lanes) ->
+            lanes.stream().map(lane -> lane.cutOff(1, TableState.PENDING, null, false)).toList());
+
+    assertThat(settle()).singleElement().satisfies(start -> assertSameKeys(start, keyed));
+  }
+
+  @Test
+  void aNamesakeDealsAsATableThatTheCatalogHasLetGo() {
+    List<Integer> before = lanes(define(NARROW), "#");
+    world.lanes.clear();
+    revise(record -> TableRecord.ofBuried(List.of(Tombstone.of(record.placement(), List.of()))));
+
+    assertThat(lanes(define(new Listing(TABLE, 8, 1, 1, 0), WIDE, 2), "#,7")).isEqualTo(before);
+  }
+
+  @Test
+  void aTableThatIsSwappedInMayHaveAnotherNameForTheKey() {
+    List<Integer> before = lanes(define(NARROW), "#");
+
+    assertThat(lanes(define(new Listing(TABLE, 8, 1, 1, 0), "1 number integer", 1), "#"))
+        .isEqualTo(before);
+  }
+
+  @Test
+  void aLaterKeyKeepsTheFirstDealingThoughTheCatalogHasLostIt() {
+    List<Integer> before = lanes(define(NARROW), "#");
+    define(WIDE);
+    forgetTheDealing();
+
+    assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
+  }
+
+  @Test
+  void aRenameBesideADropInTheStopForAnUpgradeMovesNoRow() {
+    Capture wide = ((Mark.Start) define("2 id integer")).capture();
+    List<Column> columns =
+        List.of(Samples.column("gone", "text").withId(1), wide.shape().columns().getFirst());
+    Shape old = new Shape(TABLE, 7, 1, columns, List.of(1), List.of());
+    RowHashes hashes = RowHashes.choose(old, wide.placement(), List.of());
+    forgetTheDealing();
+    world.schemas.clear();
+    alter(new Listing(TABLE, 7, 1, 1, 0), "2 number integer", 1);
+    world.tell(
+        new Lane(new Capture(old, wide.placement(), wide.settings(), List.of(), hashes), 0)
+            .describingEarly(1, world.shapes.get(TABLE)));
+
+    assertThat(define("2 number integer"))
+        .isInstanceOfSatisfying(
+            Mark.Start.class,
+            start -> assertThat(start.capture().hashes().lane()).containsExactly(2));
   }
 
   @Test
@@ -222,12 +336,7 @@ class DealingsTest {
     keyedRoot = false;
     define(leaf("one", 7), NARROW, 1);
     define(leaf("two", 8), ownKey, columns);
-    keyedRoot = true;
-    // As after the move with which each leaves and joins again.
-    world.write(
-        world.tables().values().stream()
-            .map(leaf -> leaf.with((TableRecord.Admission) null).withVersion(leaf.version() + 1))
-            .toList());
+    changeTheRoot(true);
 
     assertThat(define(leaf("two", 8), WIDE, 2)).isInstanceOf(Mark.Refuse.class);
   }
@@ -246,8 +355,32 @@ class DealingsTest {
   }
 
   private void forgetTheDealing() {
-    TableRecord record = world.tables().get(TABLE);
-    world.write(List.of(record.withDealing(null).withVersion(record.version() + 1)));
+    revise(record -> record.name().equals(TABLE) ? record.withDealing(null) : record);
+  }
+
+  /** As after the move with which each leaf leaves and joins again. */
+  private void changeTheRoot(boolean keyed) {
+    keyedRoot = keyed;
+    revise(leaf -> leaf.with((TableRecord.Admission) null));
+  }
+
+  private void revise(UnaryOperator<TableRecord> change) {
+    world.write(
+        world.tables().values().stream()
+            .map(record -> change.apply(record).withVersion(record.version() + 1))
+            .toList());
+  }
+
+  private static void assertSameKeys(Mark start, Mark earlier) {
+    assertThat(kafkaKey(start)).isEqualTo(kafkaKey(earlier)).isEqualTo("{\"id\":5}");
+    assertThat(lanes(start, "#")).isEqualTo(lanes(earlier, "#"));
+  }
+
+  private static String kafkaKey(Mark start) {
+    return new DebeziumCodec(((Mark.Start) start).capture())
+        .keys()
+        .apply(Samples.image("5"))
+        .text();
   }
 
   private Listing leaf(String name, long relation) {
@@ -267,6 +400,7 @@ class DealingsTest {
         .mapToObj(_ -> look())
         .flatMap(List::stream)
         .filter(mark -> mark.placement().table().equals(table.name()))
+        .filter(mark -> !(mark instanceof Mark.Revive))
         .findFirst()
         .orElseThrow();
   }

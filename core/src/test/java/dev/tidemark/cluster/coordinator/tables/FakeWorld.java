@@ -25,6 +25,9 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Recorder;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
@@ -46,6 +49,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A source, catalog and mergers that do just enough for a table keeper. */
@@ -54,6 +58,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Map<TableName, String> refusals = new HashMap<>();
   final Map<TableName, Shape> shapes = new HashMap<>();
   private final Map<TableName, Shape> told = new HashMap<>();
+  final List<Slice> schemas = new ArrayList<>();
   final List<TableName> released = new ArrayList<>();
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
   final Set<String> forbiddenTopics = new HashSet<>();
@@ -116,9 +121,21 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
       lanes.put(mark.placement().table(), states);
       if (mark instanceof Mark.Start start) {
         told.put(start.capture().name(), start.capture().shape());
+        tell(new Lane(start.capture(), 0));
       }
     }
     return marks;
+  }
+
+  void tell(Lane lane) {
+    Recorder out = new Recorder(lane.capture());
+    SchemaJson.write(lane, schemas.size() + 1, 0, out);
+    schemas.add(out.records.getFirst().value());
+  }
+
+  @Override
+  public void readSchemas(Consumer<Slice> visitor) {
+    schemas.forEach(visitor);
   }
 
   @Override

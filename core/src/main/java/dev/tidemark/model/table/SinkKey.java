@@ -1,0 +1,31 @@
+package dev.tidemark.model.table;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What the Kafka keys of a debezium table are made of.
+ *
+ * @param columns by name, which is how a sink knows them
+ * @param qualified see {@link Capture#qualifiesKeys}
+ */
+public record SinkKey(
+    List<String> columns, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean qualified) {
+  /** Empty if the table has no primary key. */
+  public static Optional<SinkKey> of(Shape shape, Placement table) {
+    Attachment attachment = shape.attachment();
+    return shape.key().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new SinkKey(
+                shape.key().stream().map(shape.names()::get).toList(),
+                table.family() && attachment != null && !attachment.keyed()));
+  }
+
+  /** The shape with these columns as its key. Empty if it lacks one. */
+  public Optional<Shape> in(Shape shape) {
+    List<Integer> places = columns.stream().map(shape.names()::indexOf).toList();
+    return places.contains(-1) ? Optional.empty() : Optional.of(shape.withKey(places));
+  }
+}
