@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.blob.Blob;
@@ -73,15 +74,31 @@ public final class Blobs {
 
   /** Returns once Kafka has it. */
   public void store(Blob.Piece piece) {
+    append(piece.table().toString(), Slice.utf8(key(piece.blob(), piece.index())), piece.bytes());
+  }
+
+  /** Appends these tables' pieces again, so that the topic's beginning may go. */
+  void carryOver(Set<String> tables) {
+    if (!tables.isEmpty()) {
+      forEach(record -> {
+        String table = Headers.text(record, Headers.TABLE);
+        if (tables.contains(table) && ForeignRecords.isOwn(record)) {
+          append(table, Slice.of(record.key()), Slice.of(record.value()));
+        }
+      });
+    }
+  }
+
+  private void append(String table, Slice key, Slice bytes) {
     if (!made) {
       topics.createBlobs();
       made = true;
     }
-    BatchBuilder batch = new BatchBuilder(clients.settings().compression(), piece.bytes().length());
-    batch.header(Headers.TABLE, Slice.utf8(piece.table().toString()));
+    BatchBuilder batch = new BatchBuilder(clients.settings().compression(), bytes.length());
+    batch.header(Headers.TABLE, Slice.utf8(table));
     // It belongs to no position, but this header is what marks a record as Tidemark's.
     batch.header(Headers.POS, 0);
-    batch.add(Slice.utf8(key(piece.blob(), piece.index())), piece.bytes());
+    batch.add(key, bytes);
     clients.brokerClients().append(partition, batch.build(), topics::createBlobs);
   }
 

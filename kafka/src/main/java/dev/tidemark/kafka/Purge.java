@@ -44,6 +44,7 @@ public final class Purge {
   private final Blobs blobs;
   private boolean leavesStaged;
   private List<String> losingBlobs = List.of();
+  private Set<String> keepingBlobs = Set.of();
 
   Purge(Clients clients, Topics topics, TableTopicSet tables, OldRecords old, Blobs blobs) {
     this.blobs = blobs;
@@ -73,7 +74,7 @@ public final class Purge {
     }
   }
 
-  /** Adds all of these tables' blobs, as nothing says which column one is of. */
+  /** Adds all of these tables' blobs, as nothing says which column one is of. Others stay. */
   public void includeBlobs(Set<String> names) {
     Map<String, LongSummaryStatistics> offsets = blobs.offsets();
     long last =
@@ -83,13 +84,15 @@ public final class Purge {
             .max()
             .orElse(-1);
     offsets.values().removeIf(own -> own.getMin() > last);
-    losingBlobs = List.copyOf(offsets.keySet());
+    losingBlobs = offsets.keySet().stream().filter(names::contains).toList();
+    offsets.keySet().removeAll(names);
+    keepingBlobs = Set.copyOf(offsets.keySet());
     if (last >= 0) {
       cuts.put(new TopicPartition(topics.names().blobs(), 0), last + 1);
     }
   }
 
-  /** The tables whose blobs a read must store again. */
+  /** The tables whose blobs go. */
   public List<String> losingBlobs() {
     return losingBlobs;
   }
@@ -160,6 +163,7 @@ public final class Purge {
     Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
     cuts.forEach(
         (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
+    blobs.carryOver(keepingBlobs);
     Futures.await("delete records", clients.admin().deleteRecords(request).all());
     await(delay, waiting);
     cuts.forEach(this::requireDeleted);

@@ -45,7 +45,7 @@ public final class TableTail {
 
   private final Set<Placement.Id> known = new HashSet<>();
 
-  /** Those of the tables that have several lanes. */
+  /** Those of the lanes, if there are several to be merged. */
   private final Set<Integer> shards = new HashSet<>();
 
   TableTail(
@@ -69,7 +69,7 @@ public final class TableTail {
               partition -> new TailedPartition(reads.skippingDeleted(), partition))
           .add(placement, lane);
     }
-    if (placement.lanes() > 1) {
+    if (placement.lanes() > 1 || first.size() > 1) {
       shards.addAll(placement.shards());
     }
   }

@@ -47,7 +47,7 @@ final class PurgeCommand implements Runnable {
         purge = plan.purge();
       }
       if (!purge.plan().isEmpty()) {
-        carryOut(purge);
+        carryOut(purge, plan.losingBlobs());
       } else if (doubts(plan).isEmpty()) {
         terminal.say(
             purge.leavesStaged()
@@ -91,7 +91,7 @@ final class PurgeCommand implements Runnable {
     terminal.out().flush();
   }
 
-  private void carryOut(Purge purge) {
+  private void carryOut(Purge purge, List<String> losingBlobs) {
     List<String> laggingConsumers = purge.laggingConsumers();
     if (delete && !laggingConsumers.isEmpty()) {
       throw new IllegalStateException("nothing was deleted, as " + laggingConsumers.getFirst());
@@ -101,10 +101,10 @@ final class PurgeCommand implements Runnable {
     }
     terminal.say(delete ? "Deleted:" : "To be deleted:");
     purge.plan().forEach(line -> terminal.say("  " + line));
-    if (!purge.losingBlobs().isEmpty()) {
+    if (!losingBlobs.isEmpty()) {
       terminal.say(
           "Afterwards, store the blobs of present rows again, with tidemark resnapshot "
-              + String.join(" ", purge.losingBlobs()));
+              + String.join(" ", losingBlobs));
     }
     if (!delete) {
       laggingConsumers.forEach(line -> terminal.say("In the way: " + line + "."));

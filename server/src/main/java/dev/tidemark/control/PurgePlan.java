@@ -14,6 +14,7 @@ import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.source.gate.ColumnLists;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,6 +46,11 @@ public final class PurgePlan {
   private final Set<String> renamedAside = new TreeSet<>();
   private final Set<String> endedTopics = new TreeSet<>();
   private final Set<String> usedTopics = new HashSet<>();
+  private final Set<String> livingNames = new HashSet<>();
+
+  /** Ended tables that have records. No read could store the blobs of those again. */
+  private final Set<String> irreplaceable = new HashSet<>();
+
   private final Map<Integer, Map<String, Long>> early = new TreeMap<>();
 
   /** For the {@code chosen} tables under all their names. Topics that are {@code kept} stay. */
@@ -81,10 +87,19 @@ public final class PurgePlan {
     Set<TableName> reused = reused(names);
     Map<TableName, Placement> living = living(config);
     living.values().forEach(table -> usedTopics.add(table.topic()));
+    living.keySet().forEach(name -> livingNames.add(name.toString()));
+    Map<TableName, Set<String>> told = lists.all().isEmpty() ? Map.of() : toldColumns();
     for (Placement table : new LinkedHashSet<>(routes.stream().map(Route::placement).toList())) {
       List<LaneProgress> lanes = pipeline.progress().lanes(table);
       boolean retired = lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED);
-      if ((anyOwed || !unheeded.isEmpty()) && !kept.contains(table.topic())) {
+      boolean gone = retired && !living.containsKey(table.table());
+      Set<String> listed = lists.of(table.table(), table.parents());
+      listed.retainAll(told.getOrDefault(table.table(), Set.of()));
+      boolean doubted = anyOwed || !unheeded.isEmpty() || (gone && !listed.isEmpty());
+      if (doubted && gone && hasRecords(table, List.of())) {
+        irreplaceable.add(table.table().toString());
+      }
+      if (doubted && !kept.contains(table.topic())) {
         if (retired && !goesOnIn(table, living.get(table.table()))) {
           ended(table, List.of());
           includeEarly(table, Long.MAX_VALUE);
@@ -129,9 +144,15 @@ public final class PurgePlan {
       purge.includeBlobs(
           early.values().stream()
               .flatMap(own -> own.keySet().stream())
+              .filter(not(irreplaceable::contains))
               .collect(Collectors.toSet()));
     }
     return purge;
+  }
+
+  /** The tables whose blobs a read must store again. */
+  public List<String> losingBlobs() {
+    return purge.losingBlobs().stream().filter(livingNames::contains).toList();
   }
 
   /** Those of dropped, renamed or excluded tables that still have records. */
@@ -172,6 +193,18 @@ public final class PurgePlan {
     return living;
   }
 
+  /** By table, every column that its records have had. */
+  private Map<TableName, Set<String>> toldColumns() {
+    Map<TableName, Set<String>> told = new HashMap<>();
+    pipeline.readSchemas(value ->
+        SchemaJson.shape(value)
+            .ifPresent(shape -> {
+              Set<String> names = told.computeIfAbsent(shape.name(), _ -> new HashSet<>());
+              shape.columns().forEach(column -> names.add(column.name()));
+            }));
+    return told;
+  }
+
   /** The names that several tables have had. */
   private static Set<TableName> reused(Map<Long, Set<TableName>> names) {
     Set<TableName> seen = new HashSet<>();
@@ -203,16 +236,20 @@ public final class PurgePlan {
 
   /** Any record may be an ended table's, but for those of the {@code present} lanes' copy. */
   private void ended(Placement table, List<LaneProgress> present) {
-    Map<Integer, Long> firstSeqs =
-        present.stream().collect(Collectors.toMap(LaneProgress::lane, LaneProgress::firstSeq));
-    if (IntStream.range(0, table.lanes())
-        .anyMatch(lane ->
-            purge.hasRecordsBefore(table, lane, firstSeqs.getOrDefault(lane, Long.MAX_VALUE)))) {
+    if (hasRecords(table, present)) {
       endedTopics.add(table.topic());
       if (!owed.isEmpty()) {
         exposed.add(table.table());
       }
     }
+  }
+
+  private boolean hasRecords(Placement table, List<LaneProgress> present) {
+    Map<Integer, Long> firstSeqs =
+        present.stream().collect(Collectors.toMap(LaneProgress::lane, LaneProgress::firstSeq));
+    return IntStream.range(0, table.lanes())
+        .anyMatch(lane ->
+            purge.hasRecordsBefore(table, lane, firstSeqs.getOrDefault(lane, Long.MAX_VALUE)));
   }
 
   private void live(

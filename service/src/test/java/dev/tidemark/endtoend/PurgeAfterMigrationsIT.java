@@ -3,6 +3,8 @@ package dev.tidemark.endtoend;
 import static dev.tidemark.endtoend.PurgeIT.topicsWithTheValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.blob.Blob;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.Programs;
@@ -11,6 +13,7 @@ import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
@@ -256,6 +259,59 @@ class PurgeAfterMigrationsIT {
       rig.run("purge", "--yes", "--keep", "scans").succeeded();
       assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
     }
+  }
+
+  @Test
+  void aDroppedTablesTopicIsNamedThoughAnotherHasAlwaysExcludedThatName() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      List.of("cards", "cards_old").forEach(secrets::createCards);
+      secrets.exclude(Map.of("cards", List.of("pan")));
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.sql("DROP TABLE cards_old");
+      secrets.exclude(Map.of("cards*", List.of("pan")));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+
+      CommandResult refused = rig.run("purge", "--yes");
+
+      assertThat(refused.code()).isOne();
+      assertThat(refused.err()).contains("rig.public.cards_old");
+    }
+  }
+
+  @Test
+  void aKeptTablesBlobOutlastsThePurgeOfALaterOne() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      List.of("cards", "kept").forEach(secrets::createCards);
+      rig.set("tables.\"public.kept\".on_drop", "keep");
+      Blob kept = addBlob(secrets, "kept");
+      rig.startNodes();
+      secrets.awaitLive();
+      Blob secret = addBlob(secrets, "cards");
+      secrets.sql("DROP TABLE kept");
+      secrets.awaitLive();
+      rig.set("tables.\"public.cards\".exclude_columns", List.of("pan"));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+
+      try (Pipeline pipeline = Pipeline.open(rig.config())) {
+        assertThat(pipeline.blobs().missing(Set.of(kept, secret))).isEmpty();
+        assertThat(rig.run("purge", "cards", "--yes").err()).contains("rig.public.kept");
+        rig.run("purge", "cards", "--yes", "--keep", "rig.public.kept").succeeded();
+
+        assertThat(pipeline.blobs().missing(Set.of(kept, secret))).containsExactly(secret);
+      }
+    }
+  }
+
+  private static Blob addBlob(Secrets secrets, String table) {
+    String text = "repeat('%c', 34000000)".formatted(table.charAt(0));
+    secrets.sql("INSERT INTO %s VALUES ('visible', %s)".formatted(table, text));
+    String hash = "SELECT encode(sha256(convert_to(%s, 'UTF8')), 'hex')".formatted(text);
+    return new Blob(secrets.server().query(hash), 34_000_000);
   }
 
   @Test

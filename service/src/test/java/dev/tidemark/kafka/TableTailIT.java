@@ -40,6 +40,25 @@ class TableTailIT extends OnOneBroker {
   }
 
   @Test
+  void theLeavesOfATableWaitForTheirSlowestShard() {
+    Placement fast = lane("t", Format.JSON).capture().placement();
+    Placement slow = lane("u", Format.JSON).capture().placement();
+    try (var producer = producer()) {
+      write(producer, slow, 1);
+      write(producer, fast, 3);
+      TableTail tail = pipeline.tail(List.of(fast, slow));
+      List<String> lines = new ArrayList<>();
+
+      tail.follow(Map::of, lines::add);
+      write(producer, slow, 2);
+      tail.extend();
+      tail.read(lines::add);
+
+      assertThat(lines).containsExactly("{1}", "{2}", "{3}");
+    }
+  }
+
+  @Test
   void itFollowsATableToItsNextPlacement() {
     Placement table = lane("t", Format.JSON).capture().placement();
     TableRecord moved = moved(TableRecord.of(table, false), topicOf("u"));
@@ -95,6 +114,7 @@ class TableTailIT extends OnOneBroker {
   private static void write(KafkaProducer<String, String> producer, Placement table, int number) {
     var record = new ProducerRecord<String, String>(table.topic(), "{" + number + "}");
     record.headers().add("table", table.table().toString().getBytes(UTF_8));
+    record.headers().add("pos", Integer.toString(number).getBytes(UTF_8));
     var _ = producer.send(record);
     producer.flush();
   }

@@ -51,6 +51,11 @@ public record Gate(
       return state == State.DENIED || state == State.UNLISTED;
     }
 
+    /** Whether it is denied, or was when it was dropped. */
+    public boolean withheld() {
+      return denied() || state == State.DROPPED;
+    }
+
     /** Whether images have it, unless the table waits. */
     public boolean captured() {
       return !unlogged && !denied();

@@ -63,7 +63,7 @@ public record GateRules(ColumnLists lists, GateView view) {
     }
     denyGenerated(table, cells);
     for (Cell gone : old.cells()) {
-      if (isWithheld(gone) && !has(table, gone.id())) {
+      if (gone.withheld() && !has(table, gone.id())) {
         cells.add(new Cell(gone.id(), gone.name(), State.DROPPED, true, false));
       }
     }
@@ -229,7 +229,7 @@ public record GateRules(ColumnLists lists, GateView view) {
     List<String> names = earlier.stream().map(Cell::name).toList();
     boolean doubted =
         names.equals(table.names())
-            ? former.cells().stream().anyMatch(one -> isWithheld(one) && names.contains(one.name()))
+            ? former.cells().stream().anyMatch(one -> one.withheld() && names.contains(one.name()))
             : former.guards();
     boolean hasSection = lists.hasSection(table.name(), table.parents());
     List<Cell> cells = new ArrayList<>();
@@ -253,15 +253,11 @@ public record GateRules(ColumnLists lists, GateView view) {
         .equals(table.columns().stream().map(one -> new Member(one.id(), one.name())).toList());
   }
 
-  private static boolean isWithheld(Cell cell) {
-    return cell.denied() || cell.state() == State.DROPPED;
-  }
-
   /** Whether the gate knows what became of a listed column that the table lacks. */
   private static boolean explains(Gate old, String name) {
     return old.cells().stream()
         .anyMatch(cell ->
-            cell.state() == State.UNLISTED || (cell.name().equals(name) && isWithheld(cell)));
+            cell.state() == State.UNLISTED || (cell.name().equals(name) && cell.withheld()));
   }
 
   /** One such as {@code lower(mail)} gives its input away. No input is itself generated. */

@@ -34,6 +34,7 @@ public final class GateView {
   private final Map<String, Integer> unlisted = new HashMap<>();
   private final Set<Long> shut = new HashSet<>();
   private final Set<Long> stopped = new HashSet<>();
+  private final boolean withheldEarlier;
 
   /** After all transactions up to {@code pos}. */
   GateView(List<GateHistory> stored, long pos, ColumnLists lists, Predicate<TableName> included) {
@@ -55,6 +56,10 @@ public final class GateView {
         count(gate, 1);
       }
     }
+    withheldEarlier =
+        former.values().stream()
+            .flatMap(history -> Stream.ofNullable(history.at(pos)))
+            .anyMatch(gate -> gate.cells().stream().anyMatch(Cell::withheld));
   }
 
   GateView of(List<GateHistory> stored, long pos) {
@@ -105,8 +110,9 @@ public final class GateView {
         .toList();
   }
 
+  /** A column that an earlier epoch saw dropped counts, as a restore may have brought it back. */
   boolean deniesAny() {
-    return !denied.isEmpty();
+    return !denied.isEmpty() || withheldEarlier;
   }
 
   boolean denies(String name) {

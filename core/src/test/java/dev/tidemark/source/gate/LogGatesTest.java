@@ -358,6 +358,19 @@ class LogGatesTest {
   }
 
   @Test
+  void theLastExcludedColumnStaysOutIfARestoreUndoesItsDrop() {
+    log.alter(table(7, "cards 1:id 2:note"));
+    log.configure(Map.of());
+    assertThat(log.all().latest().excludesAny()).as("new tables need no gate").isFalse();
+    log.stored.forgetRelations();
+    log.epoch++;
+    log.open(new LogStretch(200, 0, 0));
+
+    assertThat(log.write(CARDS)).startsWith("refused");
+    assertThat(log.edit(CARDS).refusal()).contains("tidemark allow s.cards");
+  }
+
+  @Test
   void aStartThatWasDecidedBeforeAGapWaitsForTheGateToOpen() {
     Capture capture =
         Samples.capture(
