@@ -1,0 +1,13 @@
+# `purge` deleted the only copy of a kept table's blobs
+
+**Found by** an independent tester (a model).
+
+**Seen.** A dropped table with `on_drop = "keep"` lost its row of 34 MB to the purge of another table, even with `--keep`. The printed `resnapshot` named the dropped table too, and so failed.
+
+**Cause.** All blobs share a partition, of which Kafka deletes only the beginning. `purge` counted on a read to store the others again. It also took an ended table's blobs before it had asked about that table.
+
+**Fix.** Other tables' pieces are appended again before the cut. An ended table's blobs go only once its records have gone, and the remedy names only tables that exist.
+
+**Cost.** A purge writes those blobs once more, and their retention starts anew. In return, their tables need no `resnapshot`.
+
+**Test.** `PurgeAfterMigrationsIT.aKeptTablesBlobOutlastsThePurgeOfALaterOne`.
