@@ -55,11 +55,10 @@ but maintenance. An index build that waits for a scan holds up nobody, so it is 
 | | For a moment, an advisory lock for starting the watchdog | Other reads only | They wait 2 s at most. |
 | The watchdog | A snapshot, for up to 100 ms at a time (4 ms on a standby), and no lock | Index builds and replay | Its next `COMMIT` |
 | The WAL sender | The slot's catalog horizon. Catalog locks for one look-up at a time. | Nobody | |
-| | While it makes the slot, a snapshot | Index builds | The end of the transactions that it waits for. The watchdog does not end it. |
 
 A read waits for its table's lock and for catalogs, 5 s at most; a read of many small tables waits for no table. The watchdog waits for a catalog only if its own
 cache of it was flushed. The WAL sender waits for catalogs without limit, as starting over could cost more. `HeldByReadsIT`, `GivingWayIT` and `StandbyIT`
-test a read's rows against a writer, except the advisory lock. The last row has no test.
+test a read's rows against a writer, except the advisory lock.
 
 The price is a `DO` statement that a DBA sees running for as long as the pipeline is connected.
 

@@ -12,3 +12,11 @@ unless it says that someone ended the sender (class 57). Of an outage between tw
 **Cost.** A fault that is not mended within the hour costs a gap. Until then output stands still, and `status` names the error. Each node counts for itself, and from zero after a restart.
 
 **Test.** `UndecodableLogIT.aValueThatIsTooDeepToPrintIsPassedOver`. `LastingErrorsTest` has the hour, which was not run on a real server.
+
+## It took later commits with it
+
+The third try replaced the slot. Such a value now costs [only its transaction](large-changes-have-no-event.md), and the test asks for the later commits and their DDL.
+Every tail gives the same entries as long as `max_stack_depth` stays the same.
+
+**Still open.** Errors in the catalog of that time come before the server looks at publications, so an empty one does not help. A stream could begin after that commit, but would lack its DDL, and later rows could then have the wrong names or let an excluded column out.
+`UndecodableLogIT.andCostsNoLaterCommit` is marked.

@@ -6,10 +6,10 @@
 
 **Cause.** A `SECURITY DEFINER` trigger fires for Tidemark's `ALTER PUBLICATION`, and failed it.
 
-**Fix.** A removal that fails is run again under the other `session_replication_role`. An addition is not, as the trigger may be meant to forbid it.
+**Fix.** A removal that fails is run again under the other `session_replication_role`. Any other command is only if the trigger has no search path and misses an object, as it may otherwise be meant to forbid that command.
 
-**Cost.** That trigger does not see the removal.
+**Cost.** That trigger does not see the command. While there is such a trigger, a migration of thousands of tables is slower, as each command of Tidemark's takes a subtransaction.
 
 **Still open.** The trigger is `ENABLE ALWAYS`, or the administrator may not change that setting.
 
-**Test.** `KeptRequestsIT.anExcludedTableLeavesThePublicationAllTheSame` and `AuditTriggersIT.itLeavesIfThatTriggerCanBeKeptFromFiring`.
+**Test.** `KeptRequestsIT.anExcludedTableLeavesThePublicationAllTheSame` and `AuditTriggersIT.itLeavesIfThatTriggerCanBeKeptFromFiring`, with `andANewTableJoinsIt`. `soItDoesIfThatTriggerAlwaysFires` is marked.

@@ -8,10 +8,12 @@
 
 **Fix.** While such log is unread, the relay refuses to start if a role can read the secret, unless the risk is accepted. The other remedy is to drop the slot, which is an announced gap.
 
+That first counted only roles with `LOGIN`, and the test's role was given that, which a reviewer (a model) rejected. Now any role counts, and the test has both.
+
 **Turned down.** Passing over the backlog unasked, which would lose events for every user with an honest analyst. A refusal by `upgrade`, as the backlog grows until the first relay runs.
 
 **Cost.** Such a pipeline needs a decision before its output goes on. `check` has already exited 1 for it.
 
-**What remains.** A role that has lost its membership since it forged. Its messages are byte for byte those of the old triggers.
+**What remains.** A role that has lost its membership since it forged. Its messages are byte for byte those of the old triggers, and the catalog keeps no former memberships. So only a stop or a gap at every such upgrade would cover it.
 
-**Test.** `InstallationUpgradeIT.butNotOneThatAReaderOfTheSecretHasForged`.
+**Test.** `InstallationUpgradeIT.butNotOneThatAReaderOfTheSecretHasForged`. `norOneThatAFormerReaderHas` is marked.

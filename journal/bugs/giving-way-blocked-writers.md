@@ -6,8 +6,8 @@
 
 **Cause.** The trigger took the full identity back by `ALTER TABLE`.
 
-**Fix.** If the primary key will do, a superuser's trigger writes the field itself, as [for a new table](trigger-locks-blocked-writers.md). A writer that has yet to notice only logs more than it must.
+**Fix.** A superuser's trigger writes the catalog's fields itself, as [for a new table](trigger-locks-blocked-writers.md). A writer that has yet to notice only logs more than it must.
 
-**Still open.** The identity must be another index, or the administrator is no superuser.
+**Still open.** An administrator who is no superuser has only `ALTER TABLE`, and its lock.
 
-**Test.** `OtherPublicationsIT.writersGoOnWhileAClashIsUncommitted`. `soTheyDoIfItsColumnsLackThePrimaryKey` is expected to fail.
+**Test.** `OtherPublicationsIT.writersGoOnWhileAClashIsUncommitted` and `soTheyDoIfItsColumnsLackThePrimaryKey`. `PlainAdministratorIT.norDoesAnUncommittedClash` is expected to fail.

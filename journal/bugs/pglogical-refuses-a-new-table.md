@@ -12,4 +12,4 @@
 
 **Still open.** All of it. The manual has steps that work.
 
-**Test.** None, as the tests' server lacks that extension.
+**Test.** `SourceHazardsIT.aNewTableCanJoinAReplicationSet` is marked. The tests' server lacks that extension, so it asks for the index that pglogical asks for.

@@ -1,4 +1,4 @@
-# The triggers can refuse DDL (open)
+# The triggers can refuse DDL (partly open)
 
 **Found by** a review of the manual, which said both that they can and that they cannot.
 
@@ -9,6 +9,9 @@ Only refusing harms no data, and PostgreSQL takes the last two locks itself.
 
 The first lock could go if the secret lay in sequences. But `pg_dump` writes a sequence's value, so every dump and every copy made from one would hold the production secret. That was not built.
 
-**Changed.** The manual no longer says that they cannot.
+**Fix,** for the first lock. A receipt proves a message by itself, so while the secret is locked the triggers log zeros in place of the signature. The relay ignores such a message unless it has a receipt.
+One question clears all commits that were visible before it, so a flood of forgeries costs few. The counter by which a rewrite is known cannot be signed then, and lies in a table.
 
-**Test.** `SourceHazardsIT.ddlGoesThroughWhileAJobRefreshesEveryView`, expected to fail.
+**Cost.** If such a message's receipt is lost from the table and the large object alike, its DDL is found only by the fingerprint. So the command is still refused while the large object cannot be used.
+
+**Test.** `SourceHazardsIT.ddlGoesThroughWhileAJobRefreshesEveryView`, and `UnsignedDdlIT`.

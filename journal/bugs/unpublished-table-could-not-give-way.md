@@ -10,7 +10,10 @@
 
 **Cost.** That includes a selected table whose owner chose the full identity, but only while PostgreSQL would refuse its updates. DDL on such a table is refused until its identity or the publication is changed.
 
-**Still open.** A table that is both left out and unreadable, if the administrator may not alter it or `pg_upgrade` brings the conflict. In the catalog it is the same as a table that Tidemark never touched.
-To cover it would be to refuse others' DDL, and to alter their tables when a node starts. A record of altered tables would lack those of earlier releases, and was not built.
+A table that is both left out and unreadable looks like one that Tidemark never touched. So a node that unpublishes a table notes its id in a comment, which outlasts a crash and `pg_upgrade`.
 
-**Test.** `OtherPublicationsIT.soItIsIfTheTableWasRevoked` and `orExcluded`. `orBoth` and `soItIsInOneThatIsExcludedToo` are marked.
+**Tried.** Noting every table that the patterns had selected. That took in tables which were never captured, and two tests failed.
+
+**Still open.** Such a table that left under an earlier release.
+
+**Test.** `OtherPublicationsIT`: `soItIsIfTheTableWasRevoked`, `orExcluded`, `orBoth` and `soItIsInOneThatIsExcludedToo`. `evenIfItLeftUnderAnEarlierRelease` is marked.

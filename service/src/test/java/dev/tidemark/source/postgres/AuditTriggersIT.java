@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
@@ -90,6 +92,22 @@ class AuditTriggersIT {
   }
 
   @Test
+  void andANewTableJoinsIt() {
+    audit("ddl_command_end", LOG_IT);
+
+    assertThatANewTableIsLogged();
+  }
+
+  @Test
+  @KnownIssue("an event trigger that always fires, and fails on Tidemark's DDL, fails a new table")
+  void soItDoesIfThatTriggerAlwaysFires() {
+    audit("ddl_command_end", LOG_IT);
+    database.execute(ALWAYS);
+
+    assertThatANewTableIsLogged();
+  }
+
+  @Test
   void otherDdlGoesThroughAndIsFollowed() {
     audit("ddl_command_end", LOG_IT);
 
@@ -128,6 +146,12 @@ class AuditTriggersIT {
         "CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN %s; END $$"
             .formatted(action),
         "CREATE EVENT TRIGGER audit ON " + event + " EXECUTE FUNCTION audit()");
+  }
+
+  private void assertThatANewTableIsLogged() {
+    administrator.run("CREATE TABLE u (n int); INSERT INTO u VALUES (1)");
+
+    assertThat(database.events()).hasAtLeastOneElementOfType(Changed.class);
   }
 
   private void assertUpdatable() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -141,16 +142,10 @@ class InstallationUpgradeIT {
             new Marked(Slice.of(new byte[] {1, 7})), new Marked(Slice.of(new byte[] {8})));
   }
 
-  @Test
-  void butNotOneThatAReaderOfTheSecretHasForged() throws IOException {
-    install("0.4.0", administrator.role());
-    administrator.setUp();
-    run("CREATE ROLE @name@_reader LOGIN IN ROLE pg_read_all_data");
-    database
-        .client()
-        .execute(
-            names.sql("SET ROLE @name@_reader"),
-            names.sql(ForgeryIT.FORGERY).formatted("M", "decode('0109', 'hex')"));
+  @ParameterizedTest
+  @ValueSource(strings = {"LOGIN", "NOLOGIN"})
+  void butNotOneThatAReaderOfTheSecretHasForged(String login) throws IOException {
+    forgeAMarkInTheBacklog(login);
 
     try {
       assertThatThrownBy(database::events).hasMessageContainingAll("_reader", "secret_readers");
@@ -160,6 +155,15 @@ class InstallationUpgradeIT {
       // The other tests share this server's roles.
       database.execute(names.sql("DROP ROLE @name@_reader"));
     }
+  }
+
+  @Test
+  @KnownIssue("a forgery in an old release's log is believed if no role can read the secret by now")
+  void norOneThatAFormerReaderHas() throws IOException {
+    forgeAMarkInTheBacklog("NOLOGIN");
+    run("REVOKE pg_read_all_data FROM @name@_reader");
+
+    assertThat(database.events()).doesNotContain(new Marked(Slice.of(new byte[] {1, 9})));
   }
 
   @Test
@@ -278,6 +282,17 @@ class InstallationUpgradeIT {
 
     assertThatThrownBy(database::log).hasMessageContaining("newer release");
     assertThatThrownBy(() -> administrator.run(script)).hasMessageContaining("newer release");
+  }
+
+  private void forgeAMarkInTheBacklog(String login) throws IOException {
+    install("0.4.0", administrator.role());
+    administrator.setUp();
+    run("CREATE ROLE @name@_reader " + login + " IN ROLE pg_read_all_data");
+    database
+        .client()
+        .execute(
+            names.sql("SET ROLE @name@_reader"),
+            names.sql(ForgeryIT.FORGERY).formatted("M", "decode('0109', 'hex')"));
   }
 
   private void assertFollowsFrom(Source source, long start) {

@@ -86,7 +86,7 @@ class KeptRequestsIT {
   @Test
   void norARelayWhoseRoleHasANewName() {
     database.execute(names.sql("COMMENT ON FUNCTION @name@.capture_role IS 'former'"));
-    addEventTrigger("INSERT INTO ddl_log VALUES (tg_tag)");
+    addEventTrigger("RAISE 'no'");
     request(1);
 
     assertThat(requests()).containsExactly(1);
@@ -95,7 +95,7 @@ class KeptRequestsIT {
   @Test
   void norARelayWithNewPatterns() {
     database.execute(names.sql("SELECT @name@.select_tables('{public.former}', '{}')"));
-    addEventTrigger("INSERT INTO ddl_log VALUES (tg_tag)");
+    addEventTrigger("RAISE 'no'");
     String included = names.sql("SELECT @name@.selection() ->> 'include'");
 
     assertThatCode(() -> database.source().tail("relay").close()).doesNotThrowAnyException();
@@ -136,6 +136,10 @@ class KeptRequestsIT {
     database.execute("CREATE TABLE t AS SELECT 1 AS n", "ALTER TABLE t REPLICA IDENTITY FULL");
     database.session().release(List.of(new TableName("public", "t")));
     addEventTrigger(action);
+    if (action.startsWith("INSERT")) {
+      // One that only lacks its search path is otherwise kept from firing.
+      database.execute("ALTER EVENT TRIGGER audit ENABLE ALWAYS");
+    }
 
     assertThat(database.describe("t").toString()).contains("Refused", "ddl_log");
 

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.LogRecorder;
@@ -37,6 +38,25 @@ class NewSlotIT {
   @Test
   void theFirstSlotHasItsChanges() {
     assertFollows(publishDuring(database::log));
+  }
+
+  @Test
+  void itsMakingHoldsUpNoIndexBuild() {
+    Client open = begin();
+    var relay = inBackground(database::log);
+    awaitBlockedBy(open);
+    // The driver's last query keeps its snapshot until another statement comes.
+    open.execute("SET lock_timeout = 0");
+
+    Throwable failure =
+        catchThrowable(() ->
+            database
+                .client()
+                .execute("SET lock_timeout = '10s'", "CREATE INDEX CONCURRENTLY ON t (id)"));
+
+    open.execute("COMMIT");
+    relay.join();
+    assertThat(failure).isNull();
   }
 
   @Test

@@ -37,6 +37,11 @@ class OtherPublicationsIT {
       CREATE TABLE middle PARTITION OF upper.root DEFAULT PARTITION BY RANGE (id);
       """;
 
+  private static final String FED =
+      """
+      CREATE TABLE fed (id int NOT NULL UNIQUE, n int, other int); INSERT INTO fed VALUES (1, 0, 2);
+      ALTER TABLE fed REPLICA IDENTITY USING INDEX fed_id_key
+      """;
   private static final String ATTACH = "ALTER TABLE middle ATTACH PARTITION people DEFAULT;";
 
   private static final String LISTED = "CREATE PUBLICATION theirs FOR TABLE people (id, mail)";
@@ -141,9 +146,18 @@ class OtherPublicationsIT {
   }
 
   @Test
-  @KnownIssue("nothing tells an excluded, unreadable table from one that was never captured")
   void soItIsInOneThatIsExcludedToo() {
     captureAndRevoke();
+
+    assertThat(identityAfterAnUpgradeThatExcludes("public.people")).isEqualTo("d");
+  }
+
+  @Test
+  @KnownIssue("nothing records the tables that left under a release before 0.7.0")
+  void evenIfItLeftUnderAnEarlierRelease() {
+    captureAndRevoke();
+    database.execute(
+        Names.of(database.name).sql("COMMENT ON FUNCTION @name@.former_tables IS NULL"));
 
     assertThat(identityAfterAnUpgradeThatExcludes("public.people")).isEqualTo("d");
   }
@@ -181,7 +195,6 @@ class OtherPublicationsIT {
   }
 
   @Test
-  @KnownIssue("nothing tells an excluded, unreadable table from one that was never captured")
   void orBoth() {
     captureAndRevoke();
     exclude("public.people");
@@ -204,7 +217,6 @@ class OtherPublicationsIT {
   }
 
   @Test
-  @KnownIssue("a table that gives way by another index than its key is locked until the commit")
   void soTheyDoIfItsColumnsLackThePrimaryKey() throws SQLException {
     database.execute("ALTER TABLE people ALTER mail SET NOT NULL, ADD UNIQUE (mail)");
     assertThatWritersGoOnBeside("mail");
@@ -229,38 +241,53 @@ class OtherPublicationsIT {
   })
   void aSubscriptionThatFillsACapturedTableGoesOn(boolean captured, String key) {
     try (TestDatabase publisher = new TestDatabase(SERVER)) {
-      String table =
-          """
-          CREATE TABLE fed (id int NOT NULL UNIQUE, n int, other int); INSERT INTO fed VALUES (1, 0, 2);
-          ALTER TABLE fed REPLICA IDENTITY USING INDEX fed_id_key
-          """;
-      publisher.execute(
-          table,
-          "CREATE PUBLICATION feed FOR TABLE fed",
-          "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
-      database.execute(
-          table,
-          key,
-          """
-          CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed
-          WITH (create_slot = false, copy_data = false, disable_on_error = true)
-          """
-              .formatted(SERVER.url(publisher.name)));
+      database.execute(FED, key);
+      subscribeTo(publisher);
       administrator.setUp();
       String asked = Names.of(database.name).sql("SELECT @name@.capturable('fed'::regclass)");
       boolean capturable = "t".equals(database.query(asked));
       Description description = capture("fed");
 
-      publisher.execute("UPDATE fed SET n = 1");
-      database.await("n = 1 OR NOT subenabled FROM fed, pg_subscription");
-      database.execute("DROP SUBSCRIPTION feed");
-
-      assertThat(database.query("SELECT n FROM fed")).isEqualTo("1");
+      assertThatAnUpdateComesFrom(publisher);
       assertThat(description instanceof Description.Usable).isEqualTo(captured);
       assertThat(description.toString().contains("filled by a subscription"))
           .isNotEqualTo(captured);
       assertThat(capturable).isEqualTo(captured);
     }
+  }
+
+  @Test
+  @KnownIssue("a later subscription that finds rows by an index halts on the full identity")
+  void soDoesOneThatIsMadeAfterTheSetUp() {
+    try (TestDatabase publisher = new TestDatabase(SERVER)) {
+      database.execute(FED);
+      administrator.setUp();
+
+      subscribeTo(publisher);
+
+      assertThatAnUpdateComesFrom(publisher);
+    }
+  }
+
+  private void subscribeTo(TestDatabase publisher) {
+    publisher.execute(
+        FED,
+        "CREATE PUBLICATION feed FOR TABLE fed",
+        "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+    database.execute(
+        """
+        CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed
+        WITH (create_slot = false, copy_data = false, disable_on_error = true)
+        """
+            .formatted(SERVER.url(publisher.name)));
+  }
+
+  private void assertThatAnUpdateComesFrom(TestDatabase publisher) {
+    publisher.execute("UPDATE fed SET n = 1");
+    database.await("n = 1 OR NOT subenabled FROM fed, pg_subscription");
+    database.execute("DROP SUBSCRIPTION feed");
+
+    assertThat(database.query("SELECT n FROM fed")).isEqualTo("1");
   }
 
   @Test
@@ -294,6 +321,9 @@ class OtherPublicationsIT {
   void aClashThatCannotGetItsLockFailsRatherThanTheWrites() {
     database.execute("ALTER TABLE people ALTER mail SET NOT NULL, ADD UNIQUE (mail)");
     administrator.setUp();
+    // A superuser needs no such lock.
+    loseTheRightToAlter();
+    database.execute("ALTER TABLE people OWNER TO admin_" + database.name);
     TestDatabase.Client reader = database.client().execute("BEGIN", "TABLE people");
 
     assertThatThrownBy(() -> administrator.run("CREATE PUBLICATION theirs FOR TABLE people (mail)"))

@@ -382,6 +382,8 @@ class OverlappingDdlIT {
         "ALTER TYPE mood ADD VALUE 'glad'"
       })
   void aCommandThatCannotBeLoggedIsRefusedAndWaitsForNoRefresh(String ddl) {
+    // With its large object, Tidemark does without the secret.
+    database.execute(Names.of(database.name).sql("SELECT lo_unlink(@name@.ledger())"));
     Client job = refreshJob();
     Client migration = database.client().execute("SET statement_timeout = '20s'");
 

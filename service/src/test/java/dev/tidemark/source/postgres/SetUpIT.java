@@ -91,13 +91,33 @@ class SetUpIT {
           .hasMessageContaining("only a superuser");
 
       secured.execute("CREATE TABLE " + quoted + " ()");
-      script
-          .substring(script.indexOf("-- To undo"))
-          .lines()
-          .skip(1)
-          .forEach(line -> secured.execute(line.substring("-- ".length())));
+      undo(script, secured);
       assertThat(inventory(secured)).isEqualTo(untouched);
     }
+  }
+
+  @Test
+  void theUndoLeavesTheFullIdentityToAnotherPipeline() {
+    database.execute("CREATE TABLE t (n int); CREATE TABLE u (n int)");
+    String script = database.source(SERVER.url(database.name), "first").admin().setUpScript();
+    database.execute(script);
+    database.capture("t");
+
+    undo(script, database);
+
+    assertThat(
+            database.query(
+                "SELECT string_agg(relname, ' ') FROM pg_class WHERE relreplident = 'f'"))
+        .isEqualTo("t");
+    assertThat(database.events()).isEmpty();
+  }
+
+  private static void undo(String script, TestDatabase in) {
+    script
+        .substring(script.indexOf("-- To undo"))
+        .lines()
+        .skip(1)
+        .forEach(line -> in.execute(line.substring("-- ".length())));
   }
 
   @Test

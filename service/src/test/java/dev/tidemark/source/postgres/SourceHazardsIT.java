@@ -17,6 +17,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What being set up for Tidemark can cost a database, and what its users can do to the output. */
 class SourceHazardsIT {
@@ -70,6 +72,17 @@ class SourceHazardsIT {
     assertThat(database.query("FETCH " + Names.quote(cursor))).isEqualTo(role);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TABLE u ()", "ALTER TABLE t ADD c int"})
+  void ddlLeavesTheSessionsLastValueAlone(String ddl) {
+    database.execute("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (START 7000))");
+    database.capture("t");
+
+    database.execute("INSERT INTO t DEFAULT VALUES", ddl);
+
+    assertThat(database.query("SELECT lastval()")).isEqualTo("7000");
+  }
+
   @Test
   void checkNamesARoleThatCanReadTheSecret() {
     String role = "analyst_" + database.name;
@@ -96,7 +109,34 @@ class SourceHazardsIT {
   }
 
   @Test
-  @KnownIssue("DDL is refused while another transaction holds a lock that the triggers need")
+  @KnownIssue("a detach that a superuser hides from the event triggers is found only afterwards")
+  void soIsAHiddenDetach() {
+    assumeTrue(SERVER.majorVersion() >= 17);
+    database.execute(
+        "CREATE TABLE whole (n int PRIMARY KEY) PARTITION BY LIST (n)",
+        "CREATE TABLE t PARTITION OF whole FOR VALUES IN (1)");
+    database.capture("t");
+
+    database.execute(
+        "SET event_triggers = off",
+        "ALTER TABLE whole DETACH PARTITION t",
+        "INSERT INTO t VALUES (2)");
+
+    assertThat(database.events()).hasExactlyElementsOfTypes(Altered.class, Changed.class);
+  }
+
+  /** The bundled server lacks pglogical, so this asks what that asks of a table. */
+  @Test
+  @KnownIssue("a new table has no index as its identity, which pglogical demands")
+  void aNewTableCanJoinAReplicationSet() {
+    database.session();
+
+    database.execute("CREATE TABLE t (n int PRIMARY KEY)");
+
+    assertThat(database.query("SELECT pg_get_replica_identity_index('t')")).isEqualTo("t_pkey");
+  }
+
+  @Test
   void ddlGoesThroughWhileAJobRefreshesEveryView() {
     database.execute("CREATE TABLE t (n int)");
     database.capture("t");

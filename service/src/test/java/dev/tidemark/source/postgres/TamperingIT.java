@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.postgres.connection.Names;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the log when the event triggers or the publication have been interfered with. */
 class TamperingIT {
@@ -66,6 +68,22 @@ class TamperingIT {
         "INSERT INTO t VALUES (1)",
         names.sql("ALTER PUBLICATION @name@ OWNER TO @name@"),
         names.sql("ALTER PUBLICATION @name@ OWNER TO postgres"));
+
+    assertThat(database.replay(shape)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"OWNER TO @name@", "DISABLE; ALTER EVENT TRIGGER @name@_end ENABLE ALWAYS"})
+  @KnownIssue("any change to one of Tidemark's event triggers costs the unread log")
+  void norDoesAHarmlessChangeToATrigger(String change) {
+    Names names = Names.of(database.name);
+    database.execute("CREATE TABLE t (id int)", names.sql("CREATE ROLE @name@ SUPERUSER"));
+    Shape shape = database.capture("t");
+    database.disconnect();
+
+    database.execute(
+        names.sql("ALTER EVENT TRIGGER @name@_end " + change), "INSERT INTO t VALUES (1)");
 
     assertThat(database.replay(shape)).hasSize(1);
   }

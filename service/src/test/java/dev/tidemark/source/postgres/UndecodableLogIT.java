@@ -1,8 +1,11 @@
 package dev.tidemark.source.postgres;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogTail;
@@ -10,7 +13,9 @@ import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.TestDatabase.Client;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.TcpProxy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +33,9 @@ class UndecodableLogIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
   private static final byte[] MARK = {1};
+
+  /** From an insert's type to the text of its only column. */
+  private static final int INSERT_HEADER_BYTES = 13;
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
   private Shape shape;
@@ -57,20 +65,8 @@ class UndecodableLogIT {
   void anErrorThatComesBackAtOnePlaceIsPassedOver() throws IOException {
     database.execute("INSERT INTO t VALUES (1)");
     long written = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
-    database.disconnect();
-    Path disk = Files.createDirectory(SERVER.dataDirectory().resolveSibling(database.name));
-    SERVER.giveToServer(disk);
-    SERVER.execute(
-        "CREATE TABLESPACE %s LOCATION '%s'".formatted(database.name, disk),
-        "ALTER DATABASE %s SET TABLESPACE %1$s".formatted(database.name));
-    database.session().mark(List.of(MARK));
-    Source source = database.source();
 
-    for (int tries = 0; tries < 3; tries++) {
-      try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
-        assertThatThrownBy(() -> log.through(MARK)).hasMessageContaining("could not map");
-      }
-    }
+    moveTheDatabaseAndFailThrice(() -> {});
 
     LogTail tail = database.log().tail();
     assertThat(tail.start()).isGreaterThan(written);
@@ -79,24 +75,85 @@ class UndecodableLogIT {
   }
 
   @Test
-  void aValueThatIsTooDeepToPrintIsPassedOver() {
-    database.execute("CREATE TABLE alerts (queries tsquery[])");
-    database.capture("alerts");
+  @KnownIssue("a change that the catalog cannot explain takes later commits with it")
+  void andCostsNoLaterCommit() throws IOException {
+    database.execute("INSERT INTO t VALUES (1)");
+
+    moveTheDatabaseAndFailThrice(() -> database.execute("INSERT INTO t VALUES (2)"));
+
+    assertThat(LogRecorder.readable(database.replay(shape), 1)).containsKey(List.of("2"));
+  }
+
+  private void moveTheDatabaseAndFailThrice(Runnable afterTheMove) throws IOException {
     database.disconnect();
-    database.execute(
-        "INSERT INTO alerts SELECT ARRAY[string_agg('w' || n, '|')::tsquery]"
-            + " FROM generate_series(1, 3000) n",
-        "ALTER DATABASE " + database.name + " SET max_stack_depth = '100kB'");
+    Path disk = Files.createDirectory(SERVER.dataDirectory().resolveSibling(database.name));
+    SERVER.giveToServer(disk);
+    SERVER.execute(
+        "CREATE TABLESPACE %s LOCATION '%s'".formatted(database.name, disk),
+        "ALTER DATABASE %s SET TABLESPACE %1$s".formatted(database.name));
+    afterTheMove.run();
     database.session().mark(List.of(MARK));
     Source source = database.source();
 
     for (int tries = 0; tries < 3; tries++) {
       try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
-        assertThatThrownBy(() -> log.through(MARK)).hasMessageContaining("stack depth");
+        assertThatThrownBy(() -> log.through(MARK)).hasMessageContaining("could not map");
       }
     }
+  }
 
-    assertThat(database.query("SELECT count(*) FROM pg_replication_slots")).isEqualTo("0");
+  @Test
+  void aValueThatIsTooDeepToPrintIsPassedOver() {
+    database.execute("CREATE TABLE alerts (queries tsquery[])");
+    database.capture("alerts");
+    database.execute("ALTER DATABASE " + database.name + " SET max_stack_depth = '100kB'");
+    database.disconnect();
+    database.events();
+    database.execute(
+        "SET max_stack_depth = '2MB'",
+        "INSERT INTO alerts SELECT ARRAY[string_agg('w' || n, '|')::tsquery]"
+            + " FROM generate_series(1, 3000) n",
+        "ALTER TABLE t ADD c int",
+        "INSERT INTO t VALUES (1)");
+
+    List<LogRecorder.Event> events = database.events();
+
+    assertThat(events.getFirst())
+        .matches(first ->
+            first instanceof LogRecorder.Marked marked
+                && Mark.decode(marked.mark()) instanceof Mark.Unsent);
+    assertThat(events)
+        .filteredOn(event -> !(event instanceof LogRecorder.Marked))
+        .hasExactlyElementsOfTypes(LogRecorder.Altered.class, LogRecorder.Changed.class);
+  }
+
+  /** A proxy turns an insert's type into one that no version sends. */
+  @Test
+  void aMessageThatTheDecoderDoesNotKnowCountsAsALastingError() {
+    database.disconnect();
+    database.execute("INSERT INTO imports VALUES ('odd one')");
+    database.session().mark(List.of(MARK));
+    try (TcpProxy proxy = new TcpProxy(SERVER.port())) {
+      proxy.watch(() ->
+          (_, bytes, length) -> {
+            int value = new String(bytes, 0, length, ISO_8859_1).indexOf("odd one");
+            if (value >= INSERT_HEADER_BYTES) {
+              bytes[value - INSERT_HEADER_BYTES] = '?';
+            }
+          });
+      String url = SERVER.url(database.name).replace(":" + SERVER.port(), ":" + proxy.port());
+      Source source = database.source(url, database.name);
+
+      for (int tries = 0; tries < 5; tries++) {
+        try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
+          assertThatThrownBy(() -> log.through(MARK))
+              .hasMessageContaining("unknown type")
+              .as("only errors that were judged have a state")
+              .matches(error -> ServerErrors.state((SourceException) error).equals("08P01"));
+        }
+        assertThat(database.query("SELECT count(*) FROM pg_replication_slots")).isEqualTo("1");
+      }
+    }
   }
 
   @Test

@@ -287,6 +287,17 @@ class UnlockedArrivalsIT {
   }
 
   @Test
+  @KnownIssue("after a grant has gone and come back, events resume only once a node has seen that")
+  void aGrantThatComesBackEndsItsGap() {
+    run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
+    assertThatAnInsertIsLogged("t");
+
+    run("REVOKE SELECT ON t FROM @", "GRANT SELECT ON t TO @");
+
+    assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
   void aRestoreMayAddATableToThePublicationThatHasIt() {
     run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
     String holder = database.query("SELECT quote_ident(pubname) FROM pg_publication_tables");
@@ -300,7 +311,6 @@ class UnlockedArrivalsIT {
   }
 
   @Test
-  @KnownIssue("a table whose identity only ALTER TABLE can change is locked until the swap commits")
   void anUncommittedSwapHoldsNoWriterUpWhateverTheIdentity() {
     makeAHiddenTable();
     run("ALTER TABLE hidden.t REPLICA IDENTITY USING INDEX t_pkey");
@@ -308,6 +318,25 @@ class UnlockedArrivalsIT {
     run("BEGIN", "ALTER SCHEMA hidden RENAME TO shown");
 
     assertThatNoException().isThrownBy(() -> other.execute("DELETE FROM hidden.t"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DEFAULT", "NOTHING", "USING INDEX t_pkey"})
+  void aTableThatTheCommitCannotTakeInHasItsFormerIdentityUntilANodeDoes(String identity) {
+    makeAHiddenTable();
+    run("ALTER TABLE hidden.t REPLICA IDENTITY " + identity);
+    String present =
+        "SELECT concat(relreplident, indisreplident) FROM pg_class JOIN pg_index ON indrelid = oid"
+            + " WHERE relname = 't'";
+    String former = database.query(present);
+    other.execute("BEGIN", "DELETE FROM hidden.t");
+
+    run("ALTER SCHEMA hidden RENAME TO shown");
+
+    assertThat(database.query(present)).isEqualTo(former);
+    other.execute("COMMIT");
+    session.capture(List.of(new TableName("shown", "t")));
+    assertThat(database.query(present)).isEqualTo("ff");
   }
 
   @Test
@@ -323,18 +352,36 @@ class UnlockedArrivalsIT {
   }
 
   @Test
-  @KnownIssue("a new table is not logged while other transactions hold every publication")
   void anyNumberOfOpenTransactionsMayMakeTables() {
-    assumeTrue(SERVER.majorVersion() >= 15);
-    for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
-      database
-          .client()
-          .execute("BEGIN", "CREATE TABLE u%d (); GRANT SELECT ON u%1$d TO %s".formatted(n, role));
-    }
+    holdEveryPublication();
 
     run("BEGIN", "CREATE TABLE t (n int)", "GRANT SELECT ON t TO @", "COMMIT");
 
     assertThatAnInsertIsLogged("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
+  void andFillThemAndDropThem(String level) {
+    holdEveryPublication();
+
+    run("BEGIN ISOLATION LEVEL " + level, "CREATE TABLE t (n int); CREATE TABLE v (n int)");
+    run("GRANT SELECT ON t, v TO @", "INSERT INTO t VALUES (1); INSERT INTO v VALUES (1)");
+    run("COMMIT", "DELETE FROM t", "DROP TABLE t, v");
+
+    assertThat(log.events(session)).filteredOn(LogRecorder.Changed.class::isInstance).hasSize(3);
+    assertThat(database.query("SELECT count(*) FROM pg_publication_rel")).isEqualTo("0");
+  }
+
+  /** The relay reads by it what it can of a transaction whose rows cannot be sent. */
+  @Test
+  void theLastSpareStaysEmptyWhileAnotherIsFree() {
+    for (int n = 0; n < 200; n++) {
+      run("CREATE TABLE u%d (); GRANT SELECT ON u%1$d TO @".formatted(n));
+    }
+
+    String count = "SELECT count(*) FROM pg_publication_tables WHERE pubname = '%s'";
+    assertThat(database.query(count.formatted(Names.of(database.name).lastSpare()))).isEqualTo("0");
   }
 
   @Test
@@ -346,6 +393,15 @@ class UnlockedArrivalsIT {
     run("PREPARE TRANSACTION 'u'", "ALTER SCHEMA hidden RENAME TO shown", "COMMIT PREPARED 'u'");
 
     assertThatAnInsertIsLogged("shown.u");
+  }
+
+  private void holdEveryPublication() {
+    assumeTrue(SERVER.majorVersion() >= 15);
+    for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
+      database
+          .client()
+          .execute("BEGIN", "CREATE TABLE u%d (); GRANT SELECT ON u%1$d TO %s".formatted(n, role));
+    }
   }
 
   private void makeAHiddenTable() {

@@ -1,7 +1,9 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
@@ -44,6 +46,14 @@ class UnloggedIT {
     run(command);
 
     assertThat(published()).isEqualTo("other");
+  }
+
+  @Test
+  @KnownIssue("SET UNLOGGED on a captured table is refused inside a function of LANGUAGE sql")
+  void soItDoesInAFunctionOfPlainSql() {
+    run("CREATE FUNCTION unlog() RETURNS void LANGUAGE sql AS 'ALTER TABLE t SET UNLOGGED'");
+
+    assertThatNoException().isThrownBy(() -> run("SELECT unlog()"));
   }
 
   @Test

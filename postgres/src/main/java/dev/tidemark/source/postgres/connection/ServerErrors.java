@@ -46,6 +46,11 @@ public final class ServerErrors {
     return Set.of("22021", "22P05").contains(state(error));
   }
 
+  /** PostgreSQL can store a value that it has not the stack to print. */
+  public static boolean isTooDeep(SourceException error) {
+    return state(error).equals("54001");
+  }
+
   /** PostgreSQL can store a row whose text would pass 1 GB, but cannot print it. */
   public static boolean isTooLarge(SourceException error) {
     return state(error).equals("54000")

@@ -25,18 +25,26 @@ public final class LastingErrors {
   private long lastNanos;
   private long lastedNanos;
 
-  /**
-   * Says what is wrong if the error will last. {@code pos} is that of the last commit before it.
-   */
-  synchronized Optional<String> judge(SourceException error, long pos, long nowNanos) {
+  /** Says why, if the server cannot print a row. */
+  static Optional<String> unprintable(SourceException error) {
     if (ServerErrors.isBadText(error)) {
       return Optional.of("its text has no UTF-8 equivalent");
     }
     if (ServerErrors.isTooLarge(error)) {
       return Optional.of("it is over 1 GB as text");
     }
-    if (ServerErrors.isIntervention(error)) {
-      return Optional.empty();
+    return ServerErrors.isTooDeep(error)
+        ? Optional.of("a value is nested too deeply for max_stack_depth")
+        : Optional.empty();
+  }
+
+  /**
+   * Says what is wrong if the error will last. {@code pos} is that of the last commit before it.
+   */
+  synchronized Optional<String> judge(SourceException error, long pos, long nowNanos) {
+    Optional<String> unprintable = unprintable(error);
+    if (unprintable.isPresent() || ServerErrors.isIntervention(error)) {
+      return unprintable;
     }
     boolean inTheLog =
         ServerErrors.isMissingFromCatalog(error) || ServerErrors.isCausedByData(error);

@@ -1,7 +1,6 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.source.LogListener;
-import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.postgres.connection.LogText;
@@ -102,7 +101,8 @@ final class LogDecoder implements AutoCloseable {
       case 'O', 'Y' -> {}
       // PostgreSQL 18 announces a large rollback, though it has sent nothing of that transaction.
       case 'A' -> {}
-      default -> throw new SourceException("pgoutput sent a message of unknown type " + type);
+      default ->
+          throw ImpasseException.undecodable("pgoutput sent a message of unknown type " + type);
     }
   }
 

@@ -8,6 +8,9 @@ import dev.tidemark.source.postgres.connection.Wire;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -19,11 +22,14 @@ import tools.jackson.core.JacksonException;
  * signature = SHA-256(secret | transaction id: 8 bytes | SHA-256(body))
  * </pre>
  *
- * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link TriggerMessage},
- * as is {@code A}; {@code E}, edits of gates; {@code U}, which says that a right was taken from the
- * role; {@code S}, which says that a table has joined a spare publication; and {@code G}, which
- * says that the event triggers no longer match the guard in its payload. The others list tables,
- * for {@link TransactionBuffer}.
+ * In place of the signature, one with a receipt may have zeros, and one with none a pass whose hash
+ * an earlier message {@code T} of its transaction has given.
+ *
+ * <p>The other kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link
+ * TriggerMessage}, as is {@code A}; {@code E}, edits of gates; {@code U}, which says that a right
+ * was taken from the role; {@code S}, which says that a table has joined a spare publication; and
+ * {@code G}, which says that the event triggers no longer match the guard in its payload. The
+ * others list tables, for {@link TransactionBuffer}.
  */
 public final class Messages {
   public static final int MAX_PAYLOAD_BYTES = Session.MAX_MARK_BYTES;
@@ -31,6 +37,7 @@ public final class Messages {
   private static final int VERSION = 1;
   private static final int SIGNATURE_BYTES = 32;
   private static final int HEADER_BYTES = SIGNATURE_BYTES + 2;
+  private static final byte[] UNSIGNED = new byte[SIGNATURE_BYTES];
 
   private final String prefix;
   private final Secrets secrets;
@@ -40,6 +47,11 @@ public final class Messages {
   private final MarkReader marks;
   private final Receipts receipts;
   private final MessageDigest sha256;
+
+  /** The hashes of the passes that count in the transaction at {@code ticketsPos}. */
+  private final Set<Slice> tickets = new HashSet<>();
+
+  private long ticketsPos;
 
   Messages(
       Names names,
@@ -78,26 +90,37 @@ public final class Messages {
     ByteReader content = new ByteReader(wire.read(length));
     byte[] signature = content.read(SIGNATURE_BYTES).toArray();
     Slice signed = content.rest();
-    if (!secrets.anyMatch(
-        txid, secret -> MessageDigest.isEqual(signature, sign(secret, txid, signed)))) {
+    if (commitPos != ticketsPos) {
+      tickets.clear();
+      ticketsPos = commitPos;
+    }
+    boolean proved = !tickets.isEmpty() && tickets.contains(Slice.of(sha256.digest(signature)));
+    if (Arrays.equals(signature, UNSIGNED)) {
+      if (!receipts.has(pos, txid)) {
+        return;
+      }
+    } else if (!proved
+        && !secrets.anyMatch(
+            txid, secret -> MessageDigest.isEqual(signature, sign(secret, txid, signed)))) {
       secretWatch.missigned(pos);
       return;
     }
     try {
-      obey(new ByteReader(signed), pos, commitPos, transaction);
+      obey(new ByteReader(signed), proved, pos, commitPos, transaction);
     } catch (JacksonException e) {
       throw new ImpasseException("a signed message cannot be parsed");
     }
   }
 
-  private void obey(ByteReader body, long pos, long commitPos, TransactionBuffer transaction) {
+  private void obey(
+      ByteReader body, boolean proved, long pos, long commitPos, TransactionBuffer transaction) {
     if (body.readByte() != VERSION) {
       throw new ImpasseException(
           "a newer release set the source up; upgrade Tidemark on this node");
     }
     int kind = body.readByte();
     Slice payload = body.rest();
-    if (kind != 'M' && kind != 'G') {
+    if (!proved && kind != 'M' && kind != 'G') {
       receipts.require(pos, commitPos);
     }
     switch (kind) {
@@ -112,6 +135,7 @@ public final class Messages {
       case 'N' -> transaction.addMissed(payload);
       case 'U' -> transaction.addRevocation();
       case 'V' -> transaction.addVouched(payload);
+      case 'T' -> tickets.add(Slice.of(payload.toArray()));
       case 'S' -> {
         if (!readsSpares) {
           throw new ImpasseException(

@@ -10,7 +10,6 @@ import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
@@ -333,8 +332,7 @@ public final class PostgresTail implements LogTail {
     SourceException error = ended.error;
     String cause =
         lastingErrors.judge(error, stream.pos(), System.nanoTime()).orElseThrow(() -> error);
-    boolean unprintable = ServerErrors.isBadText(error) || ServerErrors.isTooLarge(error);
-    if (unprintable && !unsent.isLeavingOut()) {
+    if (LastingErrors.unprintable(error).isPresent() && !unsent.isLeavingOut()) {
       LOG.warn(
           "PostgreSQL cannot send a row, as {}; its transaction has no events, and every table is repaired",
           cause);

@@ -1,8 +1,11 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.read.Snapshots;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +21,14 @@ final class Receipts {
   private final long sincePos;
   private final long judgedPos;
   private Set<Long> known = Set.of();
+  private @Nullable Blank blank;
+
+  /** No commit that the token sees has a receipt from the one position up to below the other. */
+  private record Blank(Token token, long fromPos, long toPos) {
+    boolean covers(long pos, long txid) {
+      return token.sees(txid) && pos >= fromPos && pos < toPos;
+    }
+  }
 
   /**
    * @param sincePos up to here the log is that of an earlier release, which left no receipts
@@ -47,9 +58,29 @@ final class Receipts {
     if (pos <= sincePos || commitPos <= judgedPos || known.contains(pos)) {
       return;
     }
-    known = Set.copyOf(database.query(question, row -> row.getLong(1), pos));
-    if (!known.contains(pos)) {
+    if (!lookUp(pos)) {
       throw new ImpasseException("a role that can read Tidemark's secret has forged a message");
     }
+  }
+
+  /** For a message with no signature. Any user can log those, so a flood costs few questions. */
+  boolean has(long pos, long txid) {
+    if (known.contains(pos)) {
+      return true;
+    }
+    if (blank != null && blank.covers(pos, txid)) {
+      return false;
+    }
+    Token before = Snapshots.parseToken(database.text("SELECT pg_current_snapshot()::text"));
+    if (lookUp(pos)) {
+      return true;
+    }
+    blank = new Blank(before, pos, known.stream().min(Long::compare).orElse(Long.MAX_VALUE));
+    return false;
+  }
+
+  private boolean lookUp(long pos) {
+    known = Set.copyOf(database.query(question, row -> row.getLong(1), pos));
+    return known.contains(pos);
   }
 }

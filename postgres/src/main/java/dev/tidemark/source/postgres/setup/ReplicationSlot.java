@@ -5,6 +5,7 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.OptionalLong;
+import org.postgresql.replication.LogSequenceNumber;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,10 +86,11 @@ public record ReplicationSlot(Database database, Names names) {
     LOG.info("Creating the replication slot {}, once open transactions end", names.object());
     database.setSilenceMillis(0);
     database.execute("SET lock_timeout = 0");
+    // The function that does the same would hold a snapshot, for which index builds wait.
     long start =
-        database.number(
-            "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot(?, 'pgoutput')",
-            names.object());
+        database.row(
+            names.sql("CREATE_REPLICATION_SLOT @name@ LOGICAL pgoutput NOEXPORT_SNAPSHOT"),
+            row -> LogSequenceNumber.valueOf(row.getString("consistent_point")).asLong());
     database.setSilenceMillis(Database.SILENCE_MILLIS);
     return start;
   }

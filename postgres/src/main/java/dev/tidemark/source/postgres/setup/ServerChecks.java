@@ -232,7 +232,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
    * Nodes run beside the others, or a grant to an analyst would stop the pipeline.
    */
   private void forgers(List<Problem> problems) {
-    for (String reader : secretReaders()) {
+    for (String reader : secretReaders(true)) {
       Problem risk =
           risk(
               SECRET_READERS,
@@ -243,9 +243,12 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     }
   }
 
-  /** For log that 0.5.0 or an earlier release has left, which only the secret vouches for. */
+  /**
+   * For log that 0.5.0 or an earlier release has left, which only the secret vouches for. A role
+   * that cannot log in counts too, as it may have done so then, or own a function that others call.
+   */
   public void requireNoForgers() {
-    List<String> readers = secretReaders();
+    List<String> readers = secretReaders(false);
     if (!readers.isEmpty() && !options.acceptedRisks().contains(SECRET_READERS)) {
       throw new SourceException(
           "%s can read Tidemark's secret, and so may have forged log that the earlier release has left unread; if you trust that none has, add \"%s\" to source.accept_risks, or else drop the slot %s, which costs a gap"
@@ -253,16 +256,18 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     }
   }
 
-  private List<String> secretReaders() {
+  private List<String> secretReaders(boolean onlyLogins) {
     return database.texts(
         """
         SELECT rolname::text FROM pg_roles r
-        WHERE rolcanlogin AND NOT rolsuper AND NOT rolreplication AND rolname <> current_user
+        WHERE (rolcanlogin OR NOT ?) AND NOT rolsuper AND NOT rolreplication
+          AND rolname NOT IN (current_user, 'pg_read_all_data')
           AND pg_has_role(r.oid, 'pg_read_all_data', 'MEMBER') AND EXISTS (
             SELECT FROM pg_proc p WHERE proname = 'pg_logical_emit_message'
               AND has_function_privilege(r.oid, p.oid, 'EXECUTE'))
         ORDER BY 1
-        """);
+        """,
+        onlyLogins);
   }
 
   private Problem risk(String name, String cause, String remedy) {

@@ -43,7 +43,9 @@ public final class SetUpScript {
     script.futureTables(server);
     script.tables(installation.names(), inventory);
     script.steps.add("RESET search_path;");
-    script.steps.add("\n-- To undo it, stop Tidemark and run these lines without their dashes.");
+    script.steps.add(
+        "\n-- To undo it, stop Tidemark and run these lines without their dashes."
+            + " If another pipeline stays, leave out those for the server, and for a role that it uses.");
     script.undo.forEach(line -> script.steps.add("-- " + line));
     return String.join("\n", script.steps) + "\n";
   }
@@ -159,10 +161,21 @@ public final class SetUpScript {
         undo.add("REVOKE SELECT ON %s FROM %s;".formatted(name, Names.quote(inventory.role())));
       }
       if (table.isOrdinary() && !table.fullIdentity()) {
-        undo.add("ALTER TABLE ONLY %s REPLICA IDENTITY %s;".formatted(name, table.identity()));
+        undo.add(restoreIdentity(name, table.identity()));
       }
     }
     steps.add(names.sql("CALL @name@.report_busy();"));
+  }
+
+  /** This pipeline's publications are gone by then, so any that has the table is another's. */
+  private static String restoreIdentity(String table, String identity) {
+    String body =
+        ("BEGIN IF NOT EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid"
+                + " WHERE pubname ^@ 'tidemark_' AND prrelid ="
+                + " (SELECT typrelid FROM pg_type WHERE oid = pg_typeof(NULL::%1$s)))"
+                + " THEN ALTER TABLE ONLY %1$s REPLICA IDENTITY %2$s; END IF; END")
+            .formatted(table, identity);
+    return "DO " + Names.literal(body) + ";";
   }
 
   private void add(String step, String reverse) {

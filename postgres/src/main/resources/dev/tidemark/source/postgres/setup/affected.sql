@@ -86,15 +86,26 @@ DECLARE
 BEGIN
   IF id IS NULL THEN
     RETURN NULL;
+  ELSIF @name@.secret_is_locked() THEN
+    RETURN (SELECT first_oid FROM @name@.tidemark_scratch_counters WHERE writer = pg_current_xact_id() AND @name@.mine(xmin));
   END IF;
   RETURN CASE WHEN note = @name@.signed(id) THEN id END;
 END $$;
 
--- The command may not concern Tidemark at all, so it is not held up for a secret that is locked.
+-- While the secret is locked, the counter is kept here instead. Nodes remove the rows with the receipts.
+CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_counters (writer xid8 PRIMARY KEY, first_oid bigint)
+WITH (vacuum_truncate = false);
+
+-- The command may not concern Tidemark at all, so it is not held up for a lock.
 CREATE OR REPLACE FUNCTION @name@.note_first_oid() RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
 BEGIN
-  IF @name@.first_oid() IS NULL THEN
+  IF @name@.first_oid() IS NOT NULL THEN
+    RETURN;
+  ELSIF @name@.secret_is_locked() THEN
+    INSERT INTO @name@.tidemark_scratch_counters VALUES (pg_current_xact_id(), @name@.next_oid()) ON CONFLICT DO NOTHING;
+    PERFORM set_config('@name@.first_oid', '0 kept', true);
+  ELSE
     PERFORM set_config('@name@.first_oid', coalesce(@name@.signed(@name@.next_oid()), ''), true);
   END IF;
 EXCEPTION WHEN lock_not_available OR undefined_table OR object_not_in_prerequisite_state THEN

@@ -27,9 +27,22 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.run(statement text) RETURNS void LANGUAGE plpgsql AS $$
+-- A trigger that fails only for want of the application's search path has forbidden nothing.
+-- Ending a subtransaction is slow after a large command, so none is begun in vain.
+CREATE OR REPLACE FUNCTION @name@.run(statement text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-  PERFORM @name@.run(statement, false);
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE NOT evtname ^@ 'tidemark_' AND evtenabled <> 'D' AND (
+       SELECT (prosecdef OR probin IS NOT NULL) AND concat(proconfig) !~ 'search_path='
+       FROM pg_proc WHERE oid = evtfoid)) THEN
+    PERFORM @name@.run(statement, false);
+    RETURN;
+  END IF;
+  BEGIN
+    PERFORM @name@.run(statement, false);
+  EXCEPTION WHEN undefined_table OR undefined_function OR undefined_object THEN
+    PERFORM @name@.run(statement, true);
+  END;
 END $$;
 
 -- Another's event trigger that fails may keep a table out of a publication, but not in it.

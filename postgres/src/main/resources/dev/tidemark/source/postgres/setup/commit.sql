@@ -1,6 +1,9 @@
 -- Runs tasks just before the application's transaction commits, by a deferred trigger on this table.
-CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_types (task text, ids oid[], some_ids oid[], round text)
-WITH (vacuum_truncate = false);
+--
+-- The transaction may be read-only by then, so that a task can log messages but write no receipts. So it
+-- has a random "pass", which no user sees, and whose hash is logged with a receipt beforehand.
+CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_types (
+  task text, ids oid[], some_ids oid[], round text, pass bytea) WITH (vacuum_truncate = false);
 
 CREATE OR REPLACE FUNCTION @name@.carry_out(task text, ids oid[], some_ids oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -16,8 +19,8 @@ BEGIN
     END IF;
   END IF;
   CASE task
-  WHEN 'announce' THEN
-    PERFORM @name@.follow('commit', array_to_string(ids, ', ')) WHERE writable OR ids[1] <> 'pg_class'::regclass;
+  WHEN 'announce', 'watch' THEN
+    PERFORM @name@.follow('commit', array_to_string(ids, ', ')) WHERE writable OR task = 'announce';
   WHEN 'retry' THEN
     PERFORM @name@.retry(ids, some_ids) WHERE writable;
   WHEN 'lock' THEN
@@ -34,21 +37,28 @@ CREATE OR REPLACE FUNCTION @name@.enqueue(task text, ids oid[], some_ids oid[]) 
 LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
 DECLARE
   place tid;
+  ticket bytea;
 BEGIN
-  INSERT INTO @name@.tidemark_scratch_types VALUES (task, ids, some_ids, concat(current_setting('@name@.round', true)))
-  RETURNING ctid INTO place;
+  INSERT INTO @name@.tidemark_scratch_types
+  VALUES (task, ids, some_ids, concat(current_setting('@name@.round', true)), sha256(uuid_send(gen_random_uuid())))
+  RETURNING ctid, sha256(pass) INTO place, ticket;
   DELETE FROM @name@.tidemark_scratch_types WHERE ctid = place;
+  IF task ~ 'announce|weigh|withdraw' THEN
+    PERFORM @name@.emit('T', ticket) WHERE @name@.latest('@name@.has_secret()')::boolean;
+  END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.at_commit(task text, ids oid[], some_ids oid[] DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  IF to_regclass('@name@.tidemark_scratch_types') IS NOT NULL THEN
+  IF current_setting('transaction_read_only')::boolean THEN
+    PERFORM @name@.carry_out(task, ids, some_ids);
+  ELSIF to_regclass('@name@.tidemark_scratch_types') IS NOT NULL THEN
     IF @name@.notes('hurry') = '{}' THEN
       SET CONSTRAINTS @name@.on_commit DEFERRED;
     END IF;
     PERFORM @name@.enqueue(task, ids, some_ids);
-  ELSIF task <> 'announce' THEN
+  ELSIF task NOT IN ('announce', 'watch') THEN
     PERFORM @name@.carry_out(task, ids, some_ids);
   END IF;
 EXCEPTION WHEN insufficient_privilege THEN
@@ -75,13 +85,20 @@ END $$;
 
 CREATE OR REPLACE FUNCTION @name@.on_commit() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
+DECLARE
+  shown text;
 BEGIN
   IF NEW.task = 'probe' THEN
     PERFORM @name@.note('probed', '{1}');
   ELSIF @name@.fired_early(NEW.round) THEN
     PERFORM @name@.at_commit(NEW.task, NEW.ids, NEW.some_ids);
   ELSE
+    -- Not by PERFORM, whose plan would hold the pass. Any user can have plans printed.
+    IF current_setting('transaction_read_only')::boolean THEN
+      shown := set_config('@name@.pass', encode(NEW.pass, 'hex'), true);
+    END IF;
     PERFORM @name@.carry_out(NEW.task, NEW.ids, NEW.some_ids);
+    PERFORM set_config('@name@.pass', '', true);
   END IF;
   RETURN NULL;
 END $$;
@@ -100,8 +117,9 @@ END $$;
 DO $$
 BEGIN
   -- Earlier releases had other columns.
-  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@name@.tidemark_scratch_types'::regclass AND attname = 'task') THEN
-    ALTER TABLE @name@.tidemark_scratch_types DROP catalog, DROP id, ADD task text, ADD ids oid[], ADD some_ids oid[], ADD round text;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@name@.tidemark_scratch_types'::regclass AND attname = 'pass') THEN
+    ALTER TABLE @name@.tidemark_scratch_types DROP IF EXISTS catalog, DROP IF EXISTS id, ADD IF NOT EXISTS task text,
+      ADD IF NOT EXISTS ids oid[], ADD IF NOT EXISTS some_ids oid[], ADD IF NOT EXISTS round text, ADD pass bytea;
   END IF;
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = '@name@.on_commit'::regproc) THEN
     CREATE CONSTRAINT TRIGGER on_commit AFTER INSERT ON @name@.tidemark_scratch_types

@@ -150,7 +150,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
   unlocked CONSTANT oid[] := CASE WHEN reason IN ('new', 'attached') THEN '{}'
                                   ELSE @name@.latest('@name@.unlocked(%L)', relations::text) END;
-  plain CONSTANT oid[] := CASE WHEN unlocked <> '{}' THEN @name@.with_identity(unlocked, 'd') END;
+  plain CONSTANT oid[] := CASE WHEN unlocked <> '{}' THEN @name@.latest('@name@.identities(%L)', unlocked::text) END;
   causes CONSTANT text[] :=
     ARRAY(SELECT @name@.adopt(relation, reason, relation <> ALL (unlocked)) FROM unnest(relations) relation);
 BEGIN

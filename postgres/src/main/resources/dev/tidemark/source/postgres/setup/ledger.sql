@@ -41,6 +41,25 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.number_at(bytes bytea, place int) RETURNS bigint
 LANGUAGE sql IMMUTABLE AS $$ SELECT ('x' || encode(substr(bytes, place + 1, 8), 'hex'))::bit(64)::bigint $$;
 
+-- As nextval(), which would change what lastval() gives the application. Any user can take an advisory
+-- lock, so it does without after a moment.
+CREATE OR REPLACE FUNCTION @name@.next_serial() RETURNS bigint LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+  serial bigint;
+BEGIN
+  -- This takes the sequence's own lock first, so that nothing waits under the other.
+  PERFORM pg_sequence_last_value('@name@.ledger_serial');
+  FOR nap IN 1..50 LOOP
+    -- No cancel comes in the middle of one expression, so the lock cannot be left behind.
+    serial := CASE WHEN NOT pg_try_advisory_lock(hashtext('@name@'), 2) THEN NULL
+                   ELSE setval('@name@.ledger_serial', coalesce(pg_sequence_last_value('@name@.ledger_serial'), 0) + 1)
+                     * pg_advisory_unlock(hashtext('@name@'), 2)::int END;
+    EXIT WHEN serial IS NOT NULL;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  RETURN coalesce(serial, nextval('@name@.ledger_serial'));
+END $$;
+
 -- The caller has a lock on the table of receipts, which keeps pack_ledger() away until it commits.
 CREATE OR REPLACE FUNCTION @name@.add_to_ledger(pos bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -48,7 +67,7 @@ DECLARE
   later bigint;
 BEGIN
   IF ledger.file IS NOT NULL THEN
-    later := nextval('@name@.ledger_serial') - ledger.serial;
+    later := @name@.next_serial() - ledger.serial;
     -- A job that sets every sequence must neither fail DDL nor make the object huge.
     IF later BETWEEN 1 AND 10000000 THEN
       PERFORM lo_lseek64(ledger.file, (ledger.length / 2048 + later) * 2048, 0);

@@ -34,12 +34,31 @@ BEGIN
   END IF;
 END $$;
 
+-- The tables that were once published, and may have kept the full identity. Unlike an
+-- unlogged table, a comment outlasts a crash, and pg_upgrade keeps both that and the tables' ids.
+CREATE OR REPLACE FUNCTION @name@.former_tables() RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN coalesce(obj_description('@name@.former_tables'::regproc, 'pg_proc'), '{}');
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.note_former_tables(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  tables CONSTANT oid[] := ARRAY(
+    SELECT oid FROM pg_class WHERE oid = ANY (relations || (SELECT @name@.former_tables())) AND relreplident = 'f');
+BEGIN
+  PERFORM @name@.run(format('COMMENT ON FUNCTION @name@.former_tables IS %L', tables), true)
+  WHERE NOT tables <@ @name@.former_tables();
+EXCEPTION WHEN OTHERS THEN
+  -- Another's event trigger has failed, which must not keep a table captured.
+  NULL;
+END $$;
+
 -- Takes REPLICA IDENTITY FULL back from each table that another publication now clashes with, and
 -- gives it a key as its identity. The application's writes matter more than the table's capture.
 -- A table with no key is left: PostgreSQL refuses its updates under any identity.
 -- The blamed publications are those that the running command concerns. For a clash with one of them
 -- any table gives way, as nothing records which ones Tidemark once gave that identity. If this role
--- may not alter a table that is captured, readable or selected, the command is refused instead.
+-- may not alter a table that is captured, readable or selected, or was captured, the command is refused instead.
 CREATE OR REPLACE FUNCTION @name@.give_way(relations oid[], blamed name[]) RETURNS void
 LANGUAGE plpgsql STABLE SET lock_timeout = '500ms'
 SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -48,6 +67,7 @@ DECLARE
   relation regclass;
   publication text;
   identity text;
+  chosen oid;
   alterable boolean;
   captured boolean;
   concerned boolean;
@@ -59,11 +79,12 @@ BEGIN
     CONTINUE WHEN publication IS NULL;
     captured := @name@.published(relation) IS NOT NULL;
     concerned := captured OR has_any_column_privilege(reader, relation, 'SELECT') IS TRUE
-      OR (@name@.listed(relation, 'include') AND NOT @name@.listed(relation, 'exclude'));
+      OR (@name@.listed(relation, 'include') AND NOT @name@.listed(relation, 'exclude'))
+      OR relation = ANY (@name@.former_tables());
     CONTINUE WHEN publication <> ALL (blamed) AND NOT concerned;
     -- The best key is one that every column list includes, and that has no generated column.
-    SELECT CASE WHEN indisprimary THEN 'DEFAULT' ELSE format('USING INDEX %I', relname) END
-    INTO identity FROM pg_index JOIN pg_class ON oid = indexrelid, LATERAL (
+    SELECT CASE WHEN indisprimary THEN 'DEFAULT' ELSE format('USING INDEX %I', relname) END, indexrelid
+    INTO identity, chosen FROM pg_index JOIN pg_class ON oid = indexrelid, LATERAL (
       SELECT array_agg(attname) AS names, count(*) FILTER (WHERE attnotnull) AS required,
         bool_or(attgenerated <> '') AS generated
       FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1])) key
@@ -91,7 +112,7 @@ BEGIN
     END IF;
     PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity))
     -- A writer that has yet to notice logs more than it must, so none need be shut out.
-    WHERE CASE identity WHEN 'DEFAULT' THEN NOT @name@.swap_identity(relation, 'f', 'd') ELSE true END;
+    WHERE NOT @name@.swap_identity(relation, 'f', CASE identity WHEN 'DEFAULT' THEN 'd' ELSE 'i' END::"char", chosen);
     -- The event triggers do this too, but may be off.
     PERFORM @name@.unpublish(relation);
     RAISE WARNING USING MESSAGE = format(CASE

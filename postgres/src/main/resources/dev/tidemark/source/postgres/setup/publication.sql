@@ -80,7 +80,7 @@ BEGIN
   END IF;
   BEGIN
     IF @name@.published(relation) IS NOT NULL THEN
-      PERFORM @name@.unpublish(relation);
+      PERFORM @name@.unpublish(relation), @name@.note_former_tables(ARRAY[relation]);
     END IF;
     IF wanted AND @name@.publishable(relation) THEN
       -- A copy may have been started just after the table left. It must hear that changes are missing.

@@ -22,6 +22,9 @@ BEGIN
   DELETE FROM @name@.tidemark_scratch_receipts WHERE pos <> 0 AND pos NOT BETWEEN
     (SELECT (restart_lsn - '0/0')::bigint FROM pg_replication_slots WHERE slot_name = '@name@')
     AND (SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint);
+  IF to_regclass('@name@.tidemark_scratch_counters') IS NOT NULL THEN
+    DELETE FROM @name@.tidemark_scratch_counters;
+  END IF;
   -- A standby's copy of the slot may be further back. This tells its relay what has been judged.
   PERFORM @name@.note_slot(false);
 END $$;

@@ -9,7 +9,7 @@ DECLARE
 BEGIN
   IF seen IS NULL OR concat(current_setting(setting, true)) = '' THEN
     PERFORM set_config(setting, coalesce('as ' || seen, 'renamed'), true);
-    PERFORM @name@.announce_at_commit('pg_class'::regclass, namespace);
+    PERFORM @name@.at_commit('watch', ARRAY['pg_class'::regclass::oid, namespace]);
   END IF;
 END $$;
 

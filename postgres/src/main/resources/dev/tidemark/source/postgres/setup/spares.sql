@@ -27,7 +27,7 @@ BEGIN
 END $$;
 
 -- Publishes a table in the first spare that is free, or else in the main publication. Writers may be
--- queued behind this transaction, so it waits only briefly, and returns false if all are busy. A
+-- queued behind this transaction, so it waits only briefly. If all are busy, slip_in() decides. A
 -- transaction with many tables keeps to the one that it holds, by a note that any user can write.
 CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass, again boolean) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
@@ -38,14 +38,15 @@ DECLARE
   publication text;
 BEGIN
   IF held = given_up THEN
-    RETURN false;
+    RETURN @name@.slip_in(relation);
   ELSIF held = ANY (usable) THEN
     -- No transaction can be in its way, but it takes turns with others to extend the catalog's files.
     SET LOCAL lock_timeout = '5s';
     PERFORM @name@.add_to(held, relation);
     RETURN true;
   END IF;
-  FOR publication IN SELECT one FROM unnest(usable) one ORDER BY one = '@name@', random() LOOP
+  -- A relay passes rows that cannot be sent by the last spare, so that stays empty if it can.
+  FOR publication IN SELECT one FROM unnest(usable) one ORDER BY one = '@name@', one = '@name@$@spares@', random() LOOP
     BEGIN
       PERFORM set_config('lock_timeout', '200ms', true) WHERE publication = '@name@';
       PERFORM @name@.add_to(publication, relation);
@@ -56,6 +57,30 @@ BEGIN
   END LOOP;
   -- The transaction's other tables need not wait in turn.
   PERFORM set_config('@name@.spare', given_up, true);
+  RETURN @name@.slip_in(relation);
+END $$;
+
+-- Writes the rows that ALTER PUBLICATION would, without its lock on the publication, as version 14 does.
+-- That lock keeps a publication's tables and schemas from clashing, and this one has no schemas.
+-- False unless the administrator is a superuser, and the transaction's snapshot shows the table's present row.
+CREATE OR REPLACE FUNCTION @name@.slip_in(relation oid) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+DECLARE
+  publication CONSTANT oid := @name@.latest($sql$SELECT oid FROM pg_publication WHERE pubname = '@name@'$sql$);
+  membership oid;
+BEGIN
+  -- This has every session, and the decoder, look the table's publications up again.
+  UPDATE pg_class SET relreplident = 'f' WHERE oid = relation AND relreplident = 'f';
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  membership := pg_nextoid('pg_publication_rel', 'oid', 'pg_publication_rel_oid_index');
+  INSERT INTO pg_publication_rel (oid, prpubid, prrelid) VALUES (membership, publication, relation);
+  INSERT INTO pg_depend (classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype)
+  SELECT 'pg_publication_rel'::regclass, membership, 0, catalog, id, 0, 'a'
+  FROM (VALUES ('pg_publication'::regclass, publication), ('pg_class', relation)) parts (catalog, id);
+  RETURN true;
+EXCEPTION WHEN insufficient_privilege OR serialization_failure OR lock_not_available THEN
   RETURN false;
 END $$;
 

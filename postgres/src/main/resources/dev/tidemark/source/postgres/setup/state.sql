@@ -91,19 +91,48 @@ BEGIN
   END IF;
 END $$;
 
+-- Whether another transaction has locked the secret, as a job that refreshes every view does. If none has,
+-- none can before this one ends. A user who forges the note can only fail their own command.
+CREATE OR REPLACE FUNCTION @name@.secret_is_locked() RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
+BEGIN
+  IF concat(current_setting('@name@.secret_lock', true)) = '' THEN
+    BEGIN
+      PERFORM FROM @name@.tidemark_state;
+      PERFORM set_config('@name@.secret_lock', 'ours', true);
+    EXCEPTION WHEN lock_not_available THEN
+      PERFORM set_config('@name@.secret_lock', 'theirs', true);
+    END;
+  END IF;
+  RETURN current_setting('@name@.secret_lock') = 'theirs';
+END $$;
+
 -- Any user may log a message. The signature covers the transaction id, so none can be replayed.
+-- In its place stands the pass of commit.sql if no receipt can be written, or zeros if the secret is
+-- locked. A relay ignores zeros that have no receipt, so that one must outlast a crash.
 CREATE OR REPLACE FUNCTION @name@.emit(kind text, payload bytea) RETURNS pg_lsn
 LANGUAGE plpgsql AS $$
 DECLARE
   body bytea := '\x01'::bytea || convert_to(kind, 'UTF8') || payload;
-  logged pg_lsn;
-BEGIN
-  logged := pg_logical_emit_message(true, '@name@',
-    sha256((SELECT secret FROM @name@.tidemark_state)
-           || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body);
   -- A mark proves itself, and a false alarm costs no more than any forgery that is found out.
   -- The triggers of an earlier release may call this in the middle of the script.
-  IF kind NOT IN ('M', 'G') AND to_regproc('@name@.add_receipt') IS NOT NULL THEN
+  receipted CONSTANT boolean := kind NOT IN ('M', 'G') AND to_regproc('@name@.add_receipt') IS NOT NULL;
+  unsigned boolean := false;
+  logged pg_lsn;
+BEGIN
+  IF receipted AND current_setting('transaction_read_only')::boolean AND current_setting('@name@.pass', true) <> '' THEN
+    RETURN pg_logical_emit_message(true, '@name@', decode(current_setting('@name@.pass'), 'hex') || body);
+  ELSIF receipted AND @name@.secret_is_locked() THEN
+    unsigned := @name@.ledger() IS NOT NULL;
+  END IF;
+  IF unsigned THEN
+    logged := pg_logical_emit_message(true, '@name@', decode(repeat('00', 32), 'hex') || body);
+  ELSE
+    logged := pg_logical_emit_message(true, '@name@',
+      sha256((SELECT secret FROM @name@.tidemark_state)
+             || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body);
+  END IF;
+  IF receipted THEN
     PERFORM @name@.add_receipt((logged - '0/0')::bigint);
   END IF;
   RETURN logged;

@@ -13,14 +13,29 @@ CREATE OR REPLACE FUNCTION @name@.with_identity(relations oid[], identity text) 
   SELECT @name@.latest('ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (%L) AND relreplident = %L)',
                        relations::text, identity)::oid[] $$;
 
+-- A row for each that lacks the full identity: the table, the code of its identity's letter, and its index or zero.
+CREATE OR REPLACE FUNCTION @name@.identities(relations oid[]) RETURNS oid[] LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(SELECT ARRAY[oid, relreplident::int::oid, coalesce(indexrelid, 0)]
+               FROM pg_class LEFT JOIN pg_index ON indrelid = oid AND indisreplident
+               WHERE oid = ANY (relations) AND relreplident <> 'f') $$;
+
 -- Writes what ALTER TABLE would, without that command's exclusive lock. False unless the administrator
--- is a superuser, and the transaction's snapshot shows the table's present row with the former identity.
-CREATE OR REPLACE FUNCTION @name@.swap_identity(relation oid, former "char", next "char") RETURNS boolean
-LANGUAGE plpgsql AS $$
+-- is a superuser, and the transaction's snapshot shows the table's present rows with the former identity,
+-- or any if that is null. A "key" that can no longer serve leaves the table as if that had been dropped.
+CREATE OR REPLACE FUNCTION @name@.swap_identity(relation oid, former "char", next "char", key oid DEFAULT 0)
+RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE pg_class SET relreplident = next WHERE oid = relation AND relreplident = former;
+  UPDATE pg_class SET relreplident = next WHERE oid = relation AND relreplident = coalesce(former, relreplident);
   IF NOT FOUND THEN
     RETURN false;
+  END IF;
+  UPDATE pg_index SET indisreplident = NOT indisreplident
+  WHERE indrelid = relation AND indisreplident <> (next = 'i' AND indexrelid = key AND NOT EXISTS (
+    SELECT FROM pg_attribute WHERE attrelid = relation AND attnum = ANY (indkey[:indnkeyatts - 1]) AND NOT attnotnull));
+  -- An old snapshot lacks the indexes that are younger.
+  IF NOT @name@.latest('ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = %s AND (indisreplident OR indexrelid = %s))',
+                       relation::text, key::text)::oid[] <@ ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = relation) THEN
+    RAISE serialization_failure;
   END IF;
   -- This changes nothing and blocks no writer, but has every pipeline's triggers unpublish the table.
   PERFORM @name@.run(format('ALTER TABLE ONLY %s RESET (tidemark)', relation::regclass), true) WHERE former = 'f';
@@ -31,22 +46,22 @@ END $$;
 
 CREATE OR REPLACE FUNCTION @name@.give_identity(relation oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT @name@.swap_identity(relation, 'd', 'f') THEN
+  IF NOT @name@.swap_identity(relation, NULL, 'f') THEN
     PERFORM @name@.require_lock(relation, 'ACCESS EXCLUSIVE');
     PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', relation::regclass));
   END IF;
 END $$;
 
--- "plain" are those that had the default identity before they were taken in.
+-- "plain" are their identities() from before they were taken in.
 CREATE OR REPLACE FUNCTION @name@.lock_at_commit(unlocked oid[], plain oid[], reason text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  altered CONSTANT oid[] := @name@.with_identity(plain, 'f');
+  altered CONSTANT oid[] := @name@.with_identity(plain[:][1:1], 'f');
   taken CONSTANT oid[] := ARRAY(
     SELECT DISTINCT unnest(altered || @name@.latest('@name@.followed(%L)', unlocked::text)::oid[]) ORDER BY 1);
 BEGIN
   IF taken <> '{}' THEN
-    PERFORM @name@.at_commit('last lock', taken, altered);
+    PERFORM @name@.at_commit('last lock', taken, plain);
     -- These had their names before, so what others write until the commit is owed a gap.
     PERFORM @name@.at_commit('last weigh', taken) WHERE reason IN ('granted', 'late');
   END IF;
@@ -59,16 +74,21 @@ BEGIN
 END $$;
 
 -- A writer that stays would go on logging keys alone, which would pass for whole rows. So its table
--- loses the identity too, if it is among the "altered".
+-- gets back the identity that "altered" has for it.
 CREATE OR REPLACE FUNCTION @name@.await_writers(relations oid[], altered oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   present CONSTANT oid[] := ARRAY(SELECT id FROM unnest(relations) id WHERE pg_relation_filenode(id) IS NOT NULL);
   busy oid[];
+  former oid[];
 BEGIN
   IF present <> '{}' AND NOT @name@.lock_all(present, 'SHARE', true) THEN
     busy := ARRAY(SELECT id FROM unnest(present) id WHERE NOT @name@.lock_all(ARRAY[id], 'SHARE', false));
     PERFORM @name@.emit_ids('L', busy), @name@.latest('@name@.unpublish_all(%L)', busy::text);
-    PERFORM @name@.swap_identity(id, 'f', 'd'), @name@.owe_identity(id) FROM unnest(busy) id WHERE id = ANY (altered);
+    FOR place IN 1..cardinality(altered) / 3 LOOP
+      former := ARRAY(SELECT unnest(altered[place:place]));
+      PERFORM @name@.swap_identity(former[1], 'f', former[2]::int::"char", former[3]), @name@.owe_identity(former[1])
+      WHERE former[1] = ANY (busy);
+    END LOOP;
   END IF;
 END $$;
 
@@ -102,7 +122,7 @@ BEGIN
   IF NOT FOUND OR @name@.publishable(relation) THEN
     RETURN;
   END IF;
-  exclusive := NOT has_table_privilege('pg_class', 'UPDATE') OR @name@.with_identity(ARRAY[relation], 'd') = '{}';
+  exclusive := NOT has_table_privilege('pg_class', 'UPDATE');
   users := @name@.users_of(relation, exclusive);
   FOR nap IN 1..30 LOOP
     EXIT WHEN brisk OR NOT patient;
