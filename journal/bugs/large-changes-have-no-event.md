@@ -15,6 +15,8 @@ An `Unsent` mark stands wherever rows may have been. At it a lane announces a ga
 | Start the stream again on the same connection | As far as I know `pgoutput`, its cache of publications can outlive an error. Not tried. |
 | Deliver the transaction's other rows | Publications are read as they were then, so the one table cannot be left out afterwards. |
 
+An independent tester (a model) found that one new table in 32 joined the last spare, and that its bad row then cost the slot. The tail now tries the spares from the last down, and new tables take that one last (`LargeWritesIT.alsoIfItsTableIsInTheLastSpare`).
+
 My first version did this only where the relay reads the spares anyway, which left out PostgreSQL 14. If the spare is younger than the change, the second stream fails before 18, and the slot is replaced.
 
 **Cost.** Two new WAL senders for each such transaction, each of which decodes from the slot's restart point. Every table is still repaired.

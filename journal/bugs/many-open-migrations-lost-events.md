@@ -8,8 +8,6 @@
 
 **Fix.** If all are busy, a superuser's trigger writes the three catalog rows itself, as version 14 does without that lock.
 
-**Also fixed.** Spares were chosen at random, so one new table in 32 joined the last, by which the relay passes rows that cannot be sent. Such a table's bad row would have cost the slot. That spare is now the last choice. Tables that 0.6.0 put there stay.
-
 **Still open.** An administrator who is no superuser has only the command. More spares would move the limit, and not end it.
 
 **Test.** `UnlockedArrivalsIT`: `anyNumberOfOpenTransactionsMayMakeTables`, `andFillThemAndDropThem` and `theLastSpareStaysEmptyWhileAnotherIsFree`. The first one's namesake in `PlainAdministratorIT` is marked.

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
@@ -12,6 +13,7 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.RowSink;
 import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.time.Duration;
 import java.util.List;
@@ -101,6 +103,23 @@ class LargeWritesIT {
       // PostgreSQL 14 sends empty transactions, so there each has a mark of its own.
       assertThat(String.join("", events.stream().map(LargeWritesIT::letter).toList()))
           .matches("CUU?CU+(AU+){2,}C");
+    }
+  }
+
+  @Test
+  void alsoIfItsTableIsInTheLastSpare() {
+    assumeTrue(SERVER.majorVersion() >= 15);
+    try (TestDatabase eastern = eastern()) {
+      Names names = Names.of(eastern.name);
+      eastern.execute(
+          names.sql("ALTER PUBLICATION @name@$" + Names.SPARE_PUBLICATIONS + " ADD TABLE t"),
+          UNSENDABLE,
+          "INSERT INTO other VALUES (1)",
+          "ALTER TABLE t ADD a int; " + UNSENDABLE,
+          "INSERT INTO other VALUES (2)");
+
+      assertThat(String.join("", eastern.events().stream().map(LargeWritesIT::letter).toList()))
+          .matches("UCU+AU+C");
     }
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables that arrive by a command which does not lock them, or beside another's locks. */
@@ -380,19 +381,67 @@ class UnlockedArrivalsIT {
       run("CREATE TABLE u%d (); GRANT SELECT ON u%1$d TO @".formatted(n));
     }
 
-    String count = "SELECT count(*) FROM pg_publication_tables WHERE pubname = '%s'";
-    assertThat(database.query(count.formatted(Names.of(database.name).lastSpare()))).isEqualTo("0");
+    assertThat(database.query("SELECT string_agg(pubname, ' ') FROM pg_publication_tables"))
+        .doesNotContain(Names.of(database.name).spare(Names.SPARE_PUBLICATIONS));
   }
 
   @Test
-  @KnownIssue("a prepared transaction misses a later change of its new table's schema")
+  @KnownIssue("a schema cannot be renamed while a prepared transaction has a new table in it")
   void aSchemaMayBeSwappedInBesideAPreparedTransaction() {
     makeAHiddenTable();
     run("BEGIN", "CREATE TABLE hidden.u (n int)", "GRANT SELECT ON hidden.u TO @");
 
-    run("PREPARE TRANSACTION 'u'", "ALTER SCHEMA hidden RENAME TO shown", "COMMIT PREPARED 'u'");
-
+    assertThat(failureBesideAPreparedTransaction("ALTER SCHEMA hidden RENAME TO shown")).isNull();
     assertThatAnInsertIsLogged("shown.u");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER SCHEMA s RENAME TO hidden, true",
+    "ALTER SCHEMA s RENAME TO hidden, false",
+    "REVOKE USAGE ON SCHEMA s FROM @, true",
+    "REVOKE USAGE ON SCHEMA s FROM @, false"
+  })
+  void butNoRowLeavesASchemaThatIsClosedBesideOne(String close, boolean tableFirst) {
+    String create = "CREATE TABLE s.u (n int); GRANT SELECT ON s.u TO @";
+    run("CREATE SCHEMA s", "GRANT USAGE ON SCHEMA s TO @", "SET search_path = s, hidden");
+    run("BEGIN", tableFirst ? create : close);
+
+    Throwable failure = failureBesideAPreparedTransaction(tableFirst ? close : create);
+    if (failure != null) {
+      assertThat(failure).hasMessageContainingAll("has yet to commit", "Try again");
+      run(tableFirst ? close : create.replace("s.u", "u"));
+    }
+    run("INSERT INTO u VALUES (1)");
+
+    assertThat(log.events(session))
+        .as("the last word on the table is not that it can be read under its former name")
+        .filteredOn(LogRecorder.Altered.class::isInstance)
+        .map(event ->
+            ((LogRecorder.Altered) event)
+                .now()
+                .usableShape()
+                .map(shape -> shape.name().schema())
+                .orElse(""))
+        .matches(schemas -> schemas.isEmpty() || !schemas.getLast().equals("s"));
+  }
+
+  @Test
+  void aPreparedGrantOrAdvisoryLockKeepsNoTableOutOfASchema() {
+    String key = "~@name@.plan_key('public'::regnamespace)";
+    run("BEGIN", "GRANT USAGE ON SCHEMA public TO pg_monitor", "CREATE TABLE u ()");
+    assertThat(failureBesideAPreparedTransaction("CREATE TABLE v ()")).isNull();
+
+    run("BEGIN", "SELECT pg_advisory_xact_lock(" + Names.of(database.name).sql(key) + ")");
+    assertThat(failureBesideAPreparedTransaction("CREATE TABLE w ()")).isNull();
+  }
+
+  /** Prepares the open transaction, and commits it after the command. */
+  private Throwable failureBesideAPreparedTransaction(String command) {
+    run("PREPARE TRANSACTION 'u'");
+    Throwable failure = catchThrowable(() -> run(command));
+    run("COMMIT PREPARED 'u'");
+    return failure;
   }
 
   private void holdEveryPublication() {

@@ -41,13 +41,13 @@ public record Names(String object) {
   /** The main publication and the spares, with commas. No pipeline's object has a {@code $}. */
   public String publications() {
     return IntStream.rangeClosed(1, SPARE_PUBLICATIONS)
-        .mapToObj(number -> ", " + object + "$" + number)
+        .mapToObj(number -> ", " + spare(number))
         .collect(Collectors.joining("", object, ""));
   }
 
-  /** It has a table only if all the others were in use at once. */
-  public String lastSpare() {
-    return object + "$" + SPARE_PUBLICATIONS;
+  /** They count from 1. */
+  public String spare(int number) {
+    return object + "$" + number;
   }
 
   /** How the {@code application_name} of each of this pipeline's connections begins. */

@@ -28,10 +28,10 @@ import org.slf4j.LoggerFactory;
  * Takes the slot over, reads {@code pgoutput}, and confirms.
  *
  * <p>The server ends a stream at a row that it cannot print, and does not say whose that is. A
- * second stream then reads that transaction by the last spare publication, which has no tables, so
- * that its DDL and marks still come. A third goes on after it. The rows that are left out depend
- * only on the log, so every tail delivers the same. Each stream needs a new connection, as the
- * server keeps what it knew of publications beyond an error.
+ * second stream then reads that transaction by a spare publication that lacks its table, so that
+ * its DDL and marks still come. A third goes on after it. The rows that are left out depend only on
+ * the log, so every tail delivers the same. Each stream needs a new connection, as the server keeps
+ * what it knew of publications beyond an error.
  */
 public final class PostgresTail implements LogTail {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresTail.class);
@@ -320,7 +320,7 @@ public final class PostgresTail implements LogTail {
 
   private String publications() {
     return unsent.isLeavingOut()
-        ? names.lastSpare()
+        ? names.spare(unsent.spare())
         : readsSpares ? names.publications() : names.object();
   }
 
@@ -332,7 +332,8 @@ public final class PostgresTail implements LogTail {
     SourceException error = ended.error;
     String cause =
         lastingErrors.judge(error, stream.pos(), System.nanoTime()).orElseThrow(() -> error);
-    if (LastingErrors.unprintable(error).isPresent() && !unsent.isLeavingOut()) {
+    boolean unprintable = LastingErrors.unprintable(error).isPresent();
+    if (unprintable && !unsent.isLeavingOut()) {
       LOG.warn(
           "PostgreSQL cannot send a row, as {}; its transaction has no events, and every table is repaired",
           cause);
@@ -342,17 +343,17 @@ public final class PostgresTail implements LogTail {
       } else {
         unsent.beginAfter(stream.pos());
       }
-      gates.abandon();
-      replaceStream(ended.byServer, stream.pos());
-      return;
+    } else if (!unprintable || !unsent.tryNextSpare()) {
+      Wire wire = stream.stop(ended.byServer);
+      wire.execute(slot.keepPositionSql());
+      wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
+      throw new SourceException(
+          "a part of the log cannot be read (%s), so the log is passed over and every table repaired"
+              .formatted(cause),
+          error);
     }
-    Wire wire = stream.stop(ended.byServer);
-    wire.execute(slot.keepPositionSql());
-    wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
-    throw new SourceException(
-        "a part of the log cannot be read (%s), so the log is passed over and every table repaired"
-            .formatted(cause),
-        error);
+    gates.abandon();
+    replaceStream(ended.byServer, stream.pos());
   }
 
   private void replaceStream(boolean endedByServer, long after) {

@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.source.postgres.connection.Names;
 
 /**
  * The stretch of the log that a tail reads without its rows, and the marks that say so. The server
@@ -11,6 +12,7 @@ final class UnsentRows {
   private static final long NONE = Long.MAX_VALUE;
 
   private boolean leavingOut;
+  private int spare;
   private long place = NONE;
   private long untoldAbove = NONE;
 
@@ -23,12 +25,23 @@ final class UnsentRows {
   /** The server has not said which transaction it is, so it lasts through the next that comes. */
   void beginAfter(long pos) {
     leavingOut = true;
+    spare = Names.SPARE_PUBLICATIONS;
     place = NONE;
     untoldAbove = Math.min(untoldAbove, pos);
   }
 
   boolean isLeavingOut() {
     return leavingOut;
+  }
+
+  /** The number of the spare publication by which the stretch is read. */
+  int spare() {
+    return spare;
+  }
+
+  /** For when that one has the row's table. Returns false if none is left. */
+  boolean tryNextSpare() {
+    return --spare > 0;
   }
 
   /** Inside the stretch's last commit record. */

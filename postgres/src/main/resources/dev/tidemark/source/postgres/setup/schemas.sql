@@ -31,7 +31,21 @@ BEGIN
     AND @name@.allows(coalesce(nspacl, acldefault('n', nspowner)), reader, 'USAGE');
 END $$;
 
+-- Whether another transaction has the turn, and has altered a table or else the schema, as one with a right to it has.
+CREATE OR REPLACE FUNCTION @name@.turn_is_rightful(namespace oid, key bigint, changer boolean) RETURNS boolean
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  RETURN (changer OR EXISTS (SELECT FROM pg_namespace WHERE oid = namespace AND xmax <> '0' AND @name@.running(xmax)))
+    AND EXISTS (
+      SELECT FROM pg_locks WHERE granted AND pid IS DISTINCT FROM pg_backend_pid()
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      GROUP BY virtualtransaction
+      HAVING bool_or(locktype = 'advisory' AND objsubid = 1 AND classid::bigint << 32 | objid::bigint = key)
+        AND bool_or(NOT changer OR mode = 'AccessExclusiveLock'));
+END $$;
+
 -- Keeps the two commits apart. Any user can take an advisory lock, so a commit goes on without it.
+-- But a rightful holder, such as a prepared transaction, has had its last look, so nobody would tell of the table.
 CREATE OR REPLACE FUNCTION @name@.take_turn(namespace oid, changer boolean) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
 DECLARE
@@ -45,7 +59,11 @@ BEGIN
   -- Naming a table brings the server's caches of the catalog up to date.
   EXECUTE 'SELECT FROM pg_namespace LIMIT 0';
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-  NULL;
+  IF @name@.latest('@name@.turn_is_rightful(%s, %s, %L)', namespace::text, key::text, changer::text)::boolean THEN
+    RAISE object_in_use USING HINT = 'Try again once that has ended.', MESSAGE = format(
+      'Tidemark cannot follow this command while a transaction that has %s the schema %s has yet to commit',
+      CASE WHEN changer THEN 'put a table into' ELSE 'renamed or closed' END, namespace::regnamespace);
+  END IF;
 END $$;
 
 -- Those in the schema that this transaction has made, renamed or moved there.
@@ -88,6 +106,8 @@ DECLARE
   seen CONSTANT text := current_setting('@name@.schema_' || namespace, true);
 BEGIN
   PERFORM set_config('@name@.schema_' || namespace, '', true);
-  PERFORM @name@.take_turn(oid, @name@.mine(xmin)) FROM pg_namespace WHERE oid = namespace;
+  PERFORM @name@.take_turn(oid, @name@.mine(xmin) AND (
+    seen ^@ 'as ' AND has_schema_privilege(@name@.capture_role(), oid, 'USAGE')) IS NOT TRUE)
+  FROM pg_namespace WHERE oid = namespace;
   PERFORM @name@.latest('@name@.settle_schema(%s, %L)', namespace::text, seen);
 END $$;
