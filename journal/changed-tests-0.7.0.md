@@ -43,3 +43,26 @@ P1 to P5 are unchanged in their wording. These are narrower:
 ## What was done about it
 
 The four rejected excuses of the simulator were taken out again, so the seeds that need them fail. `KeptPartitionsIT` keeps its wait, as it would otherwise fail now and then. Its race is in the known issues, with no marked test yet.
+
+## Later changes
+
+By an independent reviewer (a model), who wrote none of them, read the diffs and ran nothing. Changes that are not listed add cases, remove a mark from an unchanged case, or follow a signature.
+
+| commit | change | verdict | why |
+|---|---|---|---|
+| Join the journal's parts in the test of a slow link | `SlowLinkIT` | **Rejected** | Its zeros now go compressed, in parts of 640 KiB. No request outlasts the time-out, so it no longer tests `PatientSelector`. One must, in each direction. |
+| Size a later table against all others | `HostedKafkaIT` runs `resnapshot --fresh`. | **Rejected** | The table used to heal with no operator, and the test and manual were fitted to that loss. It needs a fix, or the old case marked and a known issue. |
+| Keep a table's Kafka keys and their partitions when it loses its key | The marked `DealingsTest.norIfTheSecondComesLate` is replaced. | **Rejected** in part | The sink no longer stops, but the manual now lets it lack rows. That needs a marked test and a known issue. |
+| The same | `LaneFunctions`, `SimulatedTopics` | As strict | They follow the new dealing and the real reader. |
+| Go on after a late marker though the checkpoints have a new leader | A dropped slot and a restart of Kafka need an operator. | **Rejected** in part | The stop replaces a wrong answer, but both faults are promised to heal. It needs a known issue. "Mark the healed faults that still need an operator" has the test. |
+| Stop where a dropped slot could hide a restore of Kafka | A marked case of `SlotPositionIT` is deleted. `FirstPlacementIT` | Rightly corrected | `DroppedSlotIT` asserts the promise itself, and the remainder is marked. The harder placement is back, marked. |
+| Take two races out of tests | `MovedTablesIT`, `KafkaGoesBackIT` | Rightly corrected | The deadlock was between the test's own statements, and `allow` needs a node. The assertions stand. |
+| Read past an unsendable row on PostgreSQL 14 too | `LargeWritesIT` allows two marks for two transactions. | Rightly corrected, but wide | Every event is still demanded. Only 14 needs the second mark. |
+| End the excuse for requested deletes, and follow lanes' rows | `LanesOracle`, `FamilyOracle`, `FamilySimulation` | Rightly corrected | The new excuse needs a logged wipe, an `error` and an exact count, and has a planted bug. The old one now ends. Odd seeds try only "keep", so an old odd one that passes proves nothing. |
+| Journal no value of a left-out table after a relay's start | `DealsTest` is unmarked, and counts only rows with values. | Rightly corrected | The values were the leak, and it is the config that leaves a table out. |
+| Let more migrations through the triggers, with their events | `OtherPublicationsIT`, `OverlappingDdlIT`, `KeptRequestsIT` | As strict | Their set-up changed so that the same fault still occurs. What only a superuser is spared stays marked in `PlainAdministratorIT`. |
+| The same | `UndecodableLogIT`, `InstallationUpgradeIT` | Stricter | Later commits must have events, and a role without `LOGIN` is tried again. |
+| Pass a bad row by any spare, and miss no prepared table | `UnlockedArrivalsIT`; more DDL is refused. | As strict | The refusal replaces a leak, and the marked case still demands the event. |
+| Give no cut while a table's records are parked | `ParkedLaneTest`; a parked table holds up cuts of rows. | Rightly corrected | It demanded the cuts that the marked case shows to be wrong. The cost is recorded. |
+| Save losses and the start of schemas with a commit's place | A case of `LateMarksTest` is deleted. `Stops`, `HolesTest` | Stricter | The case read a flag that has gone with its halt. So has the oracle's excuse. |
+| Let index builds pass a scan that one has already ended | `LargeRowsIT`, `FakeTable` | As strict | The load is heavier, and a shared snapshot keeps its id. |
