@@ -47,7 +47,7 @@ final class RoleSupervisor {
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
   private volatile int relayEpoch;
-  private Shards shards;
+  private volatile Shards shards;
   private @Nullable Assignment assignment;
   private @Nullable CoordinatorRoles coordinatorRoles;
 
@@ -185,7 +185,13 @@ final class RoleSupervisor {
               this::leased,
               () -> {
                 ShardRunner runner = merger(shard);
-                return new Run(runner::step, () -> runner.finish(Clock::nowMillis), runner::close);
+                return new Run(
+                    nowMillis -> {
+                      runner.setBudget(shardBytes());
+                      runner.step(nowMillis);
+                    },
+                    () -> runner.finish(Clock::nowMillis),
+                    runner::close);
               },
               () -> {}));
     }
@@ -227,9 +233,13 @@ final class RoleSupervisor {
             pipeline.catalog(),
             () -> pipeline.openShard(shard, self),
             reading.planning(shard),
-            new MemoryBudgets(budgets.heapBytes(), pipeline.shards()).shardBytes(),
+            shardBytes(),
             config.node().spillDirectory())
         .withListener(RoleSupervisor::log);
+  }
+
+  private long shardBytes() {
+    return new MemoryBudgets(budgets.heapBytes(), shards.merged()).shardBytes();
   }
 
   private static void log(TableEvent event) {

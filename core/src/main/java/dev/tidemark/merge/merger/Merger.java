@@ -250,6 +250,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return shard.spills.directory();
   }
 
+  public void setBudget(long bytes) {
+    shard.spills.setBudget(bytes);
+  }
+
   public long spilledBytes() {
     return shard.spills.spilledBytes();
   }

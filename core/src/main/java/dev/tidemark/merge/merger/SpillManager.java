@@ -19,7 +19,7 @@ final class SpillManager {
 
   private static final int PARKED_IN_MEMORY_BYTES = 4 << 10;
 
-  private final long budgetBytes;
+  private long budgetBytes;
   private final Path directory;
   private final Set<WindowBuffer> backlogs = new LinkedHashSet<>();
   private long heldBytes;
@@ -27,10 +27,15 @@ final class SpillManager {
   private @Nullable SharedSpill file;
   private @Nullable SpillFile parking;
 
-  /** Half of the budget holds windows, and half folds one. */
   SpillManager(long budgetBytes, Path directory) {
-    this.budgetBytes = budgetBytes / 2;
     this.directory = directory;
+    setBudget(budgetBytes);
+  }
+
+  /** Half of the budget holds windows, and half folds one. */
+  void setBudget(long bytes) {
+    budgetBytes = bytes / 2;
+    spillExcess();
   }
 
   Path directory() {
@@ -81,7 +86,13 @@ final class SpillManager {
 
   void resized(long deltaBytes) {
     heldBytes += deltaBytes;
-    while (deltaBytes > 0 && heldBytes > budgetBytes) {
+    if (deltaBytes > 0) {
+      spillExcess();
+    }
+  }
+
+  private void spillExcess() {
+    while (heldBytes > budgetBytes) {
       spill(Collections.max(backlogs, Comparator.comparingLong(WindowBuffer::heldBytes)));
     }
   }

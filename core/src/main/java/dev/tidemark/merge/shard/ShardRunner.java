@@ -212,6 +212,11 @@ public final class ShardRunner implements AutoCloseable {
     return merger.emitted();
   }
 
+  /** For a share of the heap that has shrunk, as there are more shards now. Call between steps. */
+  public void setBudget(long bytes) {
+    merger.setBudget(bytes);
+  }
+
   /** The bytes of windows that this run has spilled to disk. */
   public long spilledBytes() {
     return merger.spilledBytes();
