@@ -2,8 +2,6 @@ package dev.tidemark.bytes;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4BlockInputStream;
 import net.jpountz.lz4.LZ4BlockOutputStream;
@@ -29,20 +27,24 @@ public final class Envelope {
   private Envelope() {}
 
   public static byte[] seal(int version, Slice... body) {
-    List<Slice> parts = sealInParts(version, body);
-    ByteWriter out = new ByteWriter(parts.stream().mapToInt(Slice::length).sum());
-    parts.forEach(out::write);
+    PackedBytes parts = new PackedBytes();
+    for (Slice part : body) {
+      parts.append(PackedBytes.of(part));
+    }
+    PackedBytes sealed = seal(version, parts);
+    ByteWriter out = new ByteWriter(sealed.length());
+    sealed.forEach(out::write);
     return out.array();
   }
 
   /** For a body that is too large to copy. */
-  public static List<Slice> sealInParts(int version, Slice... body) {
-    List<Slice> parts = new ArrayList<>(List.of(body));
-    parts.addFirst(Slice.of(new byte[] {(byte) version}));
+  public static PackedBytes seal(int version, PackedBytes body) {
+    PackedBytes sealed = PackedBytes.of(Slice.of(new byte[] {(byte) version}));
+    sealed.append(body);
     ByteWriter end = new ByteWriter(Integer.BYTES);
-    end.writeInt(checksum(parts));
-    parts.add(end.slice());
-    return parts;
+    end.writeInt(checksum(sealed));
+    sealed.append(PackedBytes.of(end.slice()));
+    return sealed;
   }
 
   /**
@@ -50,26 +52,34 @@ public final class Envelope {
    * errors.
    */
   public static Slice open(String what, int version, Slice sealed) {
+    return open(what, version, PackedBytes.of(sealed)).whole();
+  }
+
+  public static PackedBytes open(String what, int version, PackedBytes sealed) {
     if (!isIntact(sealed)) {
       throw new DamagedDataException(what + " fails its checksum");
     }
-    ByteReader body = new ByteReader(new ByteReader(sealed).read(sealed.length() - Integer.BYTES));
-    int found = body.readByte();
+    int found = version(sealed.range(0, 1).whole());
     if (found < 1 || found > version) {
       throw new IllegalStateException(
           "%s has format version %d and this release reads %d; upgrade Tidemark on this node"
               .formatted(what, found, version));
     }
-    return body.rest();
+    return sealed.range(1, sealed.length() - 1L - Integer.BYTES);
   }
 
   /** Whether these bytes are an envelope, of whatever version. */
   public static boolean isIntact(Slice sealed) {
+    return isIntact(PackedBytes.of(sealed));
+  }
+
+  public static boolean isIntact(PackedBytes sealed) {
     if (sealed.length() <= Integer.BYTES) {
       return false;
     }
-    ByteReader in = new ByteReader(sealed);
-    return checksum(List.of(in.read(sealed.length() - Integer.BYTES))) == in.readInt();
+    int end = sealed.length() - Integer.BYTES;
+    return checksum(sealed.range(0, end))
+        == new ByteReader(sealed.range(end, Integer.BYTES).whole()).readInt();
   }
 
   public static byte[] sealJson(int version, Object value) {
@@ -109,7 +119,7 @@ public final class Envelope {
     return new ByteReader(sealed).readByte();
   }
 
-  private static int checksum(List<Slice> content) {
+  private static int checksum(PackedBytes content) {
     CRC32C crc = new CRC32C();
     content.forEach(part -> crc.update(part.array(), part.offset(), part.length()));
     return (int) crc.getValue();

@@ -8,6 +8,7 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.blob.Blob;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Tag;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 class LargeRowsIT {
   @ParameterizedTest
@@ -41,6 +46,92 @@ class LargeRowsIT {
       awaitALargerHeap(rig);
 
       assertThat(rig.assertExact().recopies()).isZero();
+    }
+  }
+
+  @Test
+  void oneThatALargeRelayHasPassedLeavesASmallMerger() {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(2)
+            .heapMegabytes(256)
+            .set("shards", 2)
+            .set("output.format", "arrow")
+            .build()) {
+      TestNode large = rig.nodes().getFirst();
+      TestNode small = rig.nodes().getLast();
+      large.setEnvironment(Map.of("_JAVA_OPTIONS", "-Xmx768m"));
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      rig.checker()
+          .rebase(() ->
+              server.execute(
+                  forEachTable(
+                      "CREATE TABLE t# (note text); ALTER TABLE t# REPLICA IDENTITY FULL;")));
+      large.start();
+      rig.assertExact();
+      small.start();
+      rig.watch().awaitJoined();
+      String id = rig.watch().idOf(small);
+      List<String> merged = new ArrayList<>();
+      rig.watch()
+          .await(
+              "the small node merges a table",
+              () -> {
+                for (JsonNode table :
+                    JsonMapper.shared()
+                        .readTree(rig.run("status", "--json").out())
+                        .path("tables")) {
+                  if (table.path("node").asString("").equals(id)) {
+                    merged.add(table.path("name").asString());
+                  }
+                }
+                return !merged.isEmpty();
+              });
+
+      server.execute(
+          "INSERT INTO %s SELECT string_agg(md5(n::text), '') FROM generate_series(1, 1040000) n"
+              .formatted(merged.getFirst()));
+      rig.assertExact();
+      server.execute("UPDATE %s SET note = reverse(note)".formatted(merged.getFirst()));
+      assertThat(rig.assertExact().recopies()).isZero();
+      assertThat(small.running()).isTrue();
+      assertThat(small.log()).contains("a sixth of this node's heap");
+    }
+  }
+
+  /**
+   * Such rows take far longer to merge than to relay, so the merger always has the next one at
+   * hand.
+   */
+  @Test
+  void parkedRecordsAreDeliveredThoughLargeRowsKeepComing() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute("CREATE TABLE t (note text); ALTER TABLE t REPLICA IDENTITY FULL");
+      rig.startNodes();
+      assertThat(rig.run("status", "--wait-live=60").code()).isZero();
+      TopicAccess topics = new TopicAccess(rig);
+      TestNode node = rig.nodes().getFirst();
+      topics.refuseWrites("rig.public.t", true);
+      AtomicBoolean over = new AtomicBoolean();
+      var writer =
+          CompletableFuture.runAsync(
+              () -> {
+                while (!over.get()) {
+                  server.execute("INSERT INTO t VALUES (repeat(chr(1), 4 << 20))");
+                }
+              },
+              Thread::startVirtualThread);
+      try {
+        rig.watch()
+            .await("they are parked", () -> rig.run("status").out().contains("records are kept"));
+        topics.refuseWrites("rig.public.t", false);
+        rig.watch()
+            .await("they are delivered", () -> node.log().contains("has taken the parked records"));
+      } finally {
+        over.set(true);
+        writer.join();
+      }
     }
   }
 

@@ -64,6 +64,45 @@ class ResourcesIT {
     }
   }
 
+  /** Its record has over 200 MiB. */
+  @Test
+  void aRecordThatHasGrownPastTheHeapIsParkedAndDelivered() {
+    try (Rig rig =
+        withRows(small().set("output.format", "debezium"), "SELECT NULL::numeric[] AS list")) {
+      rig.startNodes();
+      rig.assertExact();
+      TopicAccess topics = new TopicAccess(rig);
+      topics.refuseWrites("rig.public.t", true);
+      ((TestPostgres) rig.source())
+          .server()
+          .execute("INSERT INTO t VALUES (array_fill(7, ARRAY[9 << 20]))");
+      rig.watch().await("it is parked", () -> rig.run("status").out().contains("records are kept"));
+      rig.killNodes();
+      topics.refuseWrites("rig.public.t", false);
+      rig.startNodes();
+      rig.watch().await("it is live", () -> rig.run("status", "--wait-live=10").code() == 0);
+      assertThat(rig.nodes().getFirst().log()).contains("has taken the parked records");
+    }
+  }
+
+  @Test
+  void theRepairOfARecordThatHasGrownWaitsForALargerHeap() {
+    try (Rig rig = withRows(small(), "SELECT repeat(chr(1), 15 << 20) AS note")) {
+      TestNode node = rig.nodes().getFirst();
+      rig.startNodes();
+      rig.assertExact();
+      assertThat(rig.run("resnapshot", "public.t").code()).isZero();
+      rig.watch()
+          .await(
+              "status names the cure",
+              () -> rig.run("status").out().contains("it needs a heap of"));
+      rig.killNodes();
+      node.setEnvironment(Map.of("_JAVA_OPTIONS", "-Xmx512m"));
+      rig.startNodes();
+      rig.assertExact();
+    }
+  }
+
   /** A shard emits all that it has for one position before it turns to the next change. */
   @Test
   @KnownIssue("all copies of one row in a debezium table are emitted at once, and the shard waits")

@@ -1,8 +1,10 @@
 package dev.tidemark.copy.reader;
 
+import dev.tidemark.bytes.HeapRoom;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.RowMultiset;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.RowSink;
 
 /**
@@ -13,6 +15,7 @@ final class RowCollector implements RowSink, AutoCloseable {
 
   private final JobContext context;
   private final RowMultiset multiset;
+  private final TableName table;
   private long rows;
   private long bytes;
   private long bytesSinceBeat;
@@ -21,10 +24,12 @@ final class RowCollector implements RowSink, AutoCloseable {
   RowCollector(JobContext context, RowMultiset multiset) {
     this.context = context;
     this.multiset = multiset;
+    table = context.capture().name();
   }
 
   @Override
   public void accept(Slice image) {
+    HeapRoom.requireForRows(table, image.length());
     multiset.add(image, 1);
     rows++;
     long uncounted = Math.max(0, image.length() + 1 - aheadBytes);

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.HeapRoom;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Lz4;
 import dev.tidemark.bytes.Slice;
@@ -75,6 +76,7 @@ public final class StagingCodec {
       Digest digest = new Digest(in.readLong(), in.readLong(), in.readLong());
       long lastHash = in.readLong();
       Slice rows = isLz4 ? readLz4(in) : RowBlock.read(in.read(in.readInt()));
+      HeapRoom.requireForMerging(rows.length());
       segments.add(new Segment(rows, entries, copies, digest, lastHash));
     }
     return segments;

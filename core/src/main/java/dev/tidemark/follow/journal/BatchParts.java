@@ -3,6 +3,7 @@ package dev.tidemark.follow.journal;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.HeapRoom;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.SpillFile;
@@ -129,6 +130,9 @@ public final class BatchParts implements AutoCloseable {
   }
 
   private Slice take(int batchBytes) {
+    if (file != null) {
+      HeapRoom.requireForMerging(batchBytes);
+    }
     ByteWriter batch = new ByteWriter(batchBytes);
     held.forEach(batch::write);
     if (file != null) {

@@ -59,12 +59,22 @@ public final class Delivery<R> {
     parkedLanes = new ParkedLanes(outlet, Map.of(), Optional.empty());
   }
 
-  public void deliver(Turn<R> turn) {
+  /** Whether parked records wait only because others were at work on large rows. For any thread. */
+  public boolean isPutOff() {
+    return parking.isPutOff();
+  }
+
+  /** Begins a transaction with the parked records that are due, unless one is open. */
+  public void begin() {
     if (!inTransaction) {
       inTransaction = true;
       idleWatch.step(outlet.nowMillis());
       parking.drain();
     }
+  }
+
+  public void deliver(Turn<R> turn) {
+    begin();
     Sent<R> sent =
         turn.write(parking.backlogs().keySet().stream().map(Track::to).collect(Collectors.toSet()));
     sent.written().forEach(ledger::note);

@@ -50,6 +50,9 @@ final class Parking<R> {
   private long trimMillis;
   private long parkedBytes;
 
+  /** What the last drain had left to do when it had to stop at a large record. */
+  private volatile long putOffBytes;
+
   /** What {@link #send} has not stored, and why for each of those tracks. */
   private record Refused<R>(List<Item<R>> items, Map<Track, String> reasons) {}
 
@@ -115,7 +118,8 @@ final class Parking<R> {
 
   /** Call first in a transaction, when all that is parked has been committed. */
   void drain() {
-    long leftBytes = DRAIN_BYTES + 2 * parkedBytes;
+    long leftBytes = Math.max(DRAIN_BYTES, putOffBytes) + 2 * parkedBytes;
+    putOffBytes = 0;
     parkedBytes = 0;
     Set<Track> due = new TreeSet<>(backlogs.keySet());
     dueMillis.entrySet().removeIf(rest -> rest.getValue() <= outlet.nowMillis());
@@ -128,12 +132,18 @@ final class Parking<R> {
                   ready.stream().mapToLong(Backlog::from).min().orElseThrow(),
                   ready.stream().mapToLong(Backlog::end).max().orElseThrow());
       if (read.isEmpty()) {
+        putOffBytes = leftBytes;
         return;
       }
       leftBytes -= read.stream().mapToLong(Item::bytes).sum();
       drain(due, read);
       due.removeIf(track -> !backlogs.containsKey(track) || dueMillis.containsKey(track));
     }
+  }
+
+  /** For any thread. */
+  boolean isPutOff() {
+    return putOffBytes > 0;
   }
 
   private void drain(Set<Track> due, List<Item<R>> read) {

@@ -144,7 +144,7 @@ record KafkaOutlet(
             new PendingBatch(partition, clients.settings().compression(), clients.encoders()));
         bytes = 0;
       }
-      batches.getLast().add(record.bytes(), true, record::addTo);
+      batches.getLast().add(record.heldBytes(), true, record::addTo);
       bytes += record.bytes();
     }
     return batches;

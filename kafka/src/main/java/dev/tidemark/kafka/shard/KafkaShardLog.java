@@ -1,6 +1,7 @@
 package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Catalog;
@@ -361,6 +362,22 @@ public final class KafkaShardLog implements ShardLog {
     long end = schemasEnd();
     commits.afterNext(() -> schemasWatch.committed(end));
     commits.commit(journal.journal(), place, state, progress, output.schemaCount());
+    if (delivery.isPutOff()) {
+      giveParkedRecordsATurn();
+    }
+  }
+
+  /**
+   * The sender may wait for the lock only while the merger, which waits for it, does not hold that.
+   */
+  private void giveParkedRecordsATurn() {
+    LargeRowLock.release();
+    sender.interposeAndWait(() ->
+        LargeRowLock.step(() -> {
+          LargeRowLock.acquire();
+          delivery.begin();
+          return delivery;
+        }));
   }
 
   @Override

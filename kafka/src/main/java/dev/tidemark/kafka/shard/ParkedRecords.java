@@ -1,9 +1,12 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.bytes.ByteReader;
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.LargeRowLock;
+import dev.tidemark.bytes.PackedBytes;
+import dev.tidemark.bytes.PackedReader;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
@@ -33,7 +36,7 @@ final class ParkedRecords {
   private static final Slice GOES_ON = Slice.utf8("+");
 
   private final List<Item<LooseRecord>> items = new ArrayList<>();
-  private ByteWriter pieces = new ByteWriter(256);
+  private PackedBytes pieces = new PackedBytes();
   private long firstOffset;
   private long bytes;
   private boolean isPutOff;
@@ -41,38 +44,17 @@ final class ParkedRecords {
   static List<LooseRecord> cut(Item<LooseRecord> item) {
     ByteWriter head = new ByteWriter(256);
     item.track().to().write(head);
-    List<Slice> values = inPieces(Envelope.sealInParts(VERSION, item.record().partsAfter(head)));
+    PackedBytes sealed = Envelope.seal(VERSION, item.record().after(head));
     var pos =
         item.record().headers().stream().filter(one -> one.getKey().equals(Headers.POS)).toList();
     List<LooseRecord> pieces = new ArrayList<>();
-    for (Slice value : values) {
-      pieces.add(new LooseRecord(pieces.size() + 1 < values.size() ? GOES_ON : null, value, pos));
-    }
-    return pieces;
-  }
-
-  /** Only a piece that spans several parts is a copy. */
-  private static List<Slice> inPieces(List<Slice> parts) {
-    List<Slice> pieces = new ArrayList<>();
-    ByteWriter open = new ByteWriter(256);
-    for (Slice part : parts) {
-      for (int at = part.offset(); at < part.end(); ) {
-        Slice next =
-            new Slice(part.array(), at, Math.min(PIECE_BYTES - open.length(), part.end() - at));
-        at = next.end();
-        if (next.length() == PIECE_BYTES) {
-          pieces.add(next);
-        } else {
-          open.write(next);
-        }
-        if (open.length() == PIECE_BYTES) {
-          pieces.add(open.slice());
-          open = new ByteWriter(256);
-        }
-      }
-    }
-    if (open.length() > 0) {
-      pieces.add(open.slice());
+    for (int at = 0; at < sealed.length(); at += PIECE_BYTES) {
+      int left = sealed.length() - at;
+      pieces.add(
+          new LooseRecord(
+              left > PIECE_BYTES ? GOES_ON : null,
+              pos,
+              sealed.range(at, Math.min(left, PIECE_BYTES))));
     }
     return pieces;
   }
@@ -80,14 +62,19 @@ final class ParkedRecords {
   /** Takes the next piece, and returns whether more are wanted. */
   boolean add(long offset, byte @Nullable [] key, byte[] value) {
     firstOffset = pieces.length() == 0 ? offset : firstOffset;
-    pieces.write(Slice.of(value));
+    if (LargeRowLock.isLarge(pieces.length())) {
+      pieces.pack(Slice.of(value));
+    } else {
+      pieces.append(PackedBytes.of(Slice.of(value)));
+    }
     if (key != null) {
       isPutOff = LargeRowLock.isLarge(pieces.length()) && !LargeRowLock.borrow();
       return !isPutOff;
     }
-    ByteReader in = new ByteReader(Envelope.open("a parked record", VERSION, pieces.slice()));
-    pieces = new ByteWriter(256);
-    Destination to = Destination.read(in);
+    PackedReader in = new PackedReader(Envelope.open("a parked record", VERSION, pieces));
+    pieces = new PackedBytes();
+    Destination to =
+        new Destination(requireNonNull(in.readSized()).whole().text(), (int) in.readVarLong());
     LooseRecord record = LooseRecord.read(in);
     items.add(
         new Item<>(new Track(to, record.table()), record, record.bytes(), firstOffset, offset + 1));

@@ -1,6 +1,7 @@
 package dev.tidemark.kafka.protocol.batch;
 
 import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.HeapRoom;
 import dev.tidemark.bytes.PackedBytes;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.RecordSink;
@@ -37,7 +38,7 @@ public final class BatchBuilder implements RecordSink {
   /** A value can be many times the size of its row, so only its end is held plain. */
   private final PackedBytes valueHead = new PackedBytes();
 
-  private final ByteWriter value = new ByteWriter(256, valueHead::append);
+  private final ByteWriter value = new ByteWriter(256, valueHead::pack);
   private final ByteWriter headers = new ByteWriter(96);
 
   /** The same for all of a chunk's records. */
@@ -138,6 +139,7 @@ public final class BatchBuilder implements RecordSink {
     pending.writeSignedVarLong(valueBytes);
     if (valueHead.length() > 0) {
       if (compression.equals(Compression.NONE)) {
+        HeapRoom.requireForSending(valueBytes);
         batch.ensureRemaining(pending.length() + valueBytes + headers.length() + FLUSH_BYTES);
       }
       valueHead.drain(this::write);
@@ -149,6 +151,16 @@ public final class BatchBuilder implements RecordSink {
     headerCount = 0;
     if (pending.length() >= FLUSH_BYTES) {
       flush();
+    }
+  }
+
+  /** As {@link #add}, with one piece of the value open at a time. */
+  void addPacked(@Nullable Slice recordKey, @Nullable PackedBytes recordValue) {
+    if (recordValue == null || recordValue.isInOnePiece()) {
+      add(recordKey, recordValue == null ? null : recordValue.whole());
+    } else {
+      valueHead.append(recordValue);
+      add(recordKey, Slice.utf8(""));
     }
   }
 

@@ -2,17 +2,12 @@ package dev.tidemark.kafka.protocol.batch;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /** Takes apart a sealed batch that Kafka has refused. */
 public final class BatchSplitter {
@@ -30,36 +25,33 @@ public final class BatchSplitter {
     RecordBatch batch = sealed.firstBatch();
     int each = Math.ceilDiv(records(sealed), parts);
     List<MemoryRecords> cut = new ArrayList<>();
-    try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
-      while (records.hasNext()) {
-        Record first = records.next();
-        try (MemoryRecordsBuilder part =
-            MemoryRecords.builder(
-                ByteBuffer.allocate(
-                    sealed.sizeInBytes() / parts + DefaultRecordBatch.RECORD_BATCH_OVERHEAD),
-                RecordBatch.MAGIC_VALUE_V2,
-                Compression.of(batch.compressionType()).build(),
-                TimestampType.CREATE_TIME,
-                /* baseOffset= */ 0,
-                RecordBatch.NO_TIMESTAMP,
-                batch.producerId(),
-                batch.producerEpoch(),
-                first.sequence(),
-                batch.isTransactional(),
-                RecordBatch.NO_PARTITION_LEADER_EPOCH)) {
-          append(part, first);
-          while (part.numRecords() < each && records.hasNext()) {
-            append(part, records.next());
+    List<LooseRecord> held = new ArrayList<>();
+    StoredRecords.visit(
+        batch,
+        record -> {
+          held.add(LooseRecord.of(record));
+          int before = cut.size() * each;
+          if (held.size() == each || before + held.size() == records(sealed)) {
+            cut.add(part(batch, before, held));
+            held.clear();
           }
-          cut.add(part.build());
-        }
-      }
-    }
+          return true;
+        });
     return cut;
   }
 
-  /** The record's own offset is left behind, as each batch counts from zero. */
-  private static void append(MemoryRecordsBuilder part, Record record) {
-    part.append(record.timestamp(), record.key(), record.value(), record.headers());
+  /** These records follow so many others in the batch. */
+  private static MemoryRecords part(RecordBatch batch, int before, List<LooseRecord> records) {
+    long bytes = records.stream().mapToLong(LooseRecord::heldBytes).sum();
+    BatchBuilder part =
+        new BatchBuilder(
+            Compression.of(batch.compressionType()).build(),
+            (int) Math.min(bytes, batch.sizeInBytes()));
+    records.forEach(record -> record.addTo(part));
+    int sequence =
+        batch.baseSequence() == RecordBatch.NO_SEQUENCE
+            ? RecordBatch.NO_SEQUENCE
+            : DefaultRecordBatch.incrementSequence(batch.baseSequence(), before);
+    return part.build().seal(batch.producerId(), batch.producerEpoch(), sequence);
   }
 }

@@ -4,18 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.PackedBytes;
+import dev.tidemark.bytes.PackedReader;
 import dev.tidemark.bytes.Slice;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,62 +23,78 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public record LooseRecord(
-    @Nullable Slice key, @Nullable Slice value, List<Map.Entry<Slice, Slice>> headers) {
+    @Nullable Slice key, List<Map.Entry<Slice, Slice>> headers, @Nullable PackedBytes packedValue) {
   /** About what it takes in memory besides its key and value. */
   private static final int OVERHEAD_BYTES = 256;
 
-  public static List<LooseRecord> allOf(MemoryRecords batch) {
+  /** A value that packs into a few bytes must not pass for one that is too short to compress. */
+  private static final int MOST_SHRINKING = 32;
+
+  public LooseRecord(
+      @Nullable Slice key, @Nullable Slice value, List<Map.Entry<Slice, Slice>> headers) {
+    this(key, headers, value == null ? null : PackedBytes.of(value));
+  }
+
+  public static List<LooseRecord> allOf(MemoryRecords sealed) {
     List<LooseRecord> records = new ArrayList<>();
-    batch.records().forEach(record -> records.add(of(record)));
+    sealed
+        .batches()
+        .forEach(batch -> StoredRecords.visit(batch, record -> records.add(of(record))));
     return records;
   }
 
-  public static LooseRecord of(Record record) {
-    return of(record.key(), record.value(), record.headers());
+  public static LooseRecord of(StoredRecords.Stored record) {
+    return new LooseRecord(record.key(), headers(record.headers()), record.value());
   }
 
   public static LooseRecord of(ConsumerRecord<byte[], byte[]> record) {
-    return of(
-        Utils.wrapNullable(record.key()),
-        Utils.wrapNullable(record.value()),
-        record.headers().toArray());
+    return new LooseRecord(
+        slice(record.key()), slice(record.value()), headers(record.headers().toArray()));
   }
 
-  private static LooseRecord of(
-      @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] stored) {
+  private static List<Map.Entry<Slice, Slice>> headers(Header[] stored) {
     List<Map.Entry<Slice, Slice>> headers = new ArrayList<>();
     for (Header header : stored) {
       headers.add(Map.entry(Slice.utf8(header.key()), Slice.of(header.value())));
     }
-    return new LooseRecord(slice(key), slice(value), headers);
+    return headers;
   }
 
   /** Takes all that is left. */
-  public static LooseRecord read(ByteReader in) {
-    LooseRecord record = new LooseRecord(in.readSized(), in.readSized(), new ArrayList<>());
-    while (in.hasMore()) {
-      record.headers.add(Map.entry(requireNonNull(in.readSized()), requireNonNull(in.readSized())));
+  public static LooseRecord read(PackedReader in) {
+    LooseRecord record = new LooseRecord(whole(in.readSized()), new ArrayList<>(), in.readSized());
+    for (ByteReader rest = new ByteReader(in.rest().whole()); rest.hasMore(); ) {
+      record.headers.add(
+          Map.entry(requireNonNull(rest.readSized()), requireNonNull(rest.readSized())));
     }
     return record;
   }
 
-  /** What the writer has and then this record, in parts, so that a large value is not copied. */
-  public Slice[] partsAfter(ByteWriter head) {
+  /** Opens it whole, which a record of output may be too large for. */
+  public @Nullable Slice value() {
+    return whole(packedValue);
+  }
+
+  /** What the writer has, and then this record. */
+  public PackedBytes after(ByteWriter head) {
     head.writeSized(key);
-    head.writeVarLong(value == null ? 0 : value.length() + 1L);
+    head.writeVarLong(packedValue == null ? 0 : packedValue.length() + 1L);
+    PackedBytes all = PackedBytes.of(head.slice());
+    if (packedValue != null) {
+      all.append(packedValue);
+    }
     ByteWriter tail = new ByteWriter(OVERHEAD_BYTES);
     for (Map.Entry<Slice, Slice> header : headers) {
       tail.writeSized(header.getKey());
       tail.writeSized(header.getValue());
     }
-    return Stream.of(head.slice(), value, tail.slice())
-        .filter(Objects::nonNull)
-        .toArray(Slice[]::new);
+    all.append(PackedBytes.of(tail.slice()));
+    return all;
   }
 
   public void addTo(BatchBuilder batch) {
     headers.forEach(header -> batch.header(header.getKey(), header.getValue()));
-    batch.add(key, value);
+    batch.addPacked(key, packedValue);
   }
 
   public String table() {
@@ -93,15 +106,28 @@ public record LooseRecord(
         .text();
   }
 
+  /** About what it would take in memory if it were plain. */
   public long bytes() {
-    return (long) OVERHEAD_BYTES
-        + (key == null ? 0 : key.length())
-        + (value == null ? 0 : value.length());
+    return bytesBesidesValue() + (packedValue == null ? 0 : packedValue.length());
   }
 
-  private static @Nullable Slice slice(@Nullable ByteBuffer bytes) {
-    return bytes == null
-        ? null
-        : new Slice(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+  /** About what it takes in memory, and so in a compressed batch. */
+  public long heldBytes() {
+    return bytesBesidesValue()
+        + (packedValue == null
+            ? 0
+            : Math.max(packedValue.heldBytes(), packedValue.length() / MOST_SHRINKING));
+  }
+
+  private long bytesBesidesValue() {
+    return (long) OVERHEAD_BYTES + (key == null ? 0 : key.length());
+  }
+
+  private static @Nullable Slice whole(@Nullable PackedBytes bytes) {
+    return bytes == null ? null : bytes.whole();
+  }
+
+  private static @Nullable Slice slice(byte @Nullable [] bytes) {
+    return bytes == null ? null : Slice.of(bytes);
   }
 }

@@ -1,11 +1,13 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.PackedBytes;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Journaled;
-import java.nio.ByteBuffer;
+import dev.tidemark.kafka.protocol.batch.StoredRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +24,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -259,27 +260,22 @@ public final class Fetches {
     return brokerClient.retries("read " + partition).ifTopicIsMissing(recreateTopics);
   }
 
-  private static Slice slice(ByteBuffer bytes) {
-    return new Slice(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
-  }
-
   static List<Fetched> parse(Records stored, long offset) {
     List<Fetched> records = new ArrayList<>();
     long[] openedBytes = {0};
     for (RecordBatch batch : stored.batches()) {
-      Predicate<Record> keep =
+      Predicate<StoredRecords.Stored> keep =
           record -> {
             if (record.offset() >= offset) {
-              ByteBuffer value =
-                  record.hasValue() && !batch.isControlBatch()
-                      ? record.value()
-                      : ByteBuffer.allocate(0);
-              openedBytes[0] += value.remaining();
+              PackedBytes packed = record.value();
+              Slice value =
+                  packed == null || batch.isControlBatch() ? Slice.utf8("") : packed.whole();
+              openedBytes[0] += value.length();
               records.add(
                   new Fetched(
                       record.offset(),
-                      slice(record.hasKey() ? record.key() : ByteBuffer.allocate(0)),
-                      slice(value),
+                      requireNonNullElse(record.key(), Slice.utf8("")),
+                      value,
                       ForeignRecords.hasPos(record.headers())));
             }
             return openedBytes[0] < OPENED_BYTES;

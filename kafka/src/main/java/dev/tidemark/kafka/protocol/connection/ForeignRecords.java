@@ -1,16 +1,15 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import dev.tidemark.bytes.Envelope;
-import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.PackedBytes;
 import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.batch.StoredRecords;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 
 /**
  * Finds records that another program wrote. Each of Tidemark's own has a {@code pos} header, is an
@@ -90,11 +89,12 @@ public final class ForeignRecords {
     return foreign[0];
   }
 
-  private static boolean isTidemarks(Record record) {
+  private static boolean isTidemarks(StoredRecords.Stored record) {
+    PackedBytes value = record.value();
     // A merger writes an empty value to staging to find the true leader, so that is Tidemark's too.
     return hasPos(record.headers())
-        || record.valueSize() == 0
-        || (!record.hasValue() && has(record.headers(), THROTTLED))
-        || (record.hasValue() && Envelope.isIntact(Slice.of(Utils.toArray(record.value()))));
+        || (value == null
+            ? has(record.headers(), THROTTLED)
+            : value.length() == 0 || Envelope.isIntact(value));
   }
 }

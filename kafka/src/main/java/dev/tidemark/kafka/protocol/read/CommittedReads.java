@@ -1,10 +1,12 @@
 package dev.tidemark.kafka.protocol.read;
 
 import dev.tidemark.bytes.LargeRowLock;
+import dev.tidemark.bytes.PackedBytes;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.batch.StoredRecords;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
-import dev.tidemark.kafka.protocol.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,10 +20,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.Utils;
 
 /**
  * Reads the committed records of a partition once through, with one of them open at a time. Kafka's
@@ -173,7 +173,7 @@ public final class CommittedReads {
       long from,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
     boolean isLarge = LargeRowLock.isLarge(FetchResponse.recordsSize(answer));
-    Predicate<Record> each =
+    Predicate<StoredRecords.Stored> each =
         record -> {
           boolean goesOn = record.offset() < from || visitor.test(copy(partition, record));
           if (!isLarge) {
@@ -199,24 +199,28 @@ public final class CommittedReads {
     return next;
   }
 
-  private static boolean open(TopicPartition partition, RecordBatch batch, Predicate<Record> each) {
+  private static boolean open(
+      TopicPartition partition, RecordBatch batch, Predicate<StoredRecords.Stored> each) {
     if (!batch.isValid()) {
       throw new PipelineException("cannot read " + partition + ": a batch fails its checksum");
     }
     return StoredRecords.visit(batch, each);
   }
 
-  private static ConsumerRecord<byte[], byte[]> copy(TopicPartition partition, Record record) {
+  private static ConsumerRecord<byte[], byte[]> copy(
+      TopicPartition partition, StoredRecords.Stored record) {
+    Slice key = record.key();
+    PackedBytes value = record.value();
     return new ConsumerRecord<>(
         partition.topic(),
         partition.partition(),
         record.offset(),
         ConsumerRecord.NO_TIMESTAMP,
         TimestampType.NO_TIMESTAMP_TYPE,
-        record.keySize(),
-        record.valueSize(),
-        Utils.toNullableArray(record.key()),
-        Utils.toNullableArray(record.value()),
+        key == null ? -1 : key.length(),
+        value == null ? -1 : value.length(),
+        key == null ? null : key.toArray(),
+        value == null ? null : value.toArray(),
         new RecordHeaders(record.headers()),
         Optional.empty());
   }

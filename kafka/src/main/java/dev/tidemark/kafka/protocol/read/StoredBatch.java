@@ -3,7 +3,7 @@ package dev.tidemark.kafka.protocol.read;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
-import dev.tidemark.kafka.protocol.connection.StoredRecords;
+import dev.tidemark.kafka.protocol.batch.StoredRecords;
 import dev.tidemark.merge.delivery.BatchScan;
 import dev.tidemark.merge.delivery.CommitScan;
 import dev.tidemark.merge.delivery.Manifest;

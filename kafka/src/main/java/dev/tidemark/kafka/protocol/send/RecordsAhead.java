@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.bytes.ByteWriter;
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.LooseRecord;
 import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.merge.delivery.Destination;
@@ -144,8 +143,8 @@ public final class RecordsAhead implements PendingBatches.Outlet {
   }
 
   private static void add(LooseRecord record, HashStream64 hash) {
-    for (Slice part : record.partsAfter(new ByteWriter(64))) {
-      hash.putBytes(part.array(), part.offset(), part.length());
-    }
+    record
+        .after(new ByteWriter(64))
+        .forEach(part -> hash.putBytes(part.array(), part.offset(), part.length()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -119,6 +120,19 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   public synchronized void interpose(Runnable action) {
     jobs.add(new Interposed(action));
     notifyAll();
+  }
+
+  /** As {@link #interpose}, and blocks until the action has run. */
+  public synchronized void interposeAndWait(Runnable action) {
+    AtomicBoolean done = new AtomicBoolean();
+    interpose(() -> {
+      action.run();
+      synchronized (this) {
+        done.set(true);
+        notifyAll();
+      }
+    });
+    await(done::get);
   }
 
   @Override

@@ -1,8 +1,8 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.bytes.HeapRoom;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.OutgrownException;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.LogText;
@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns {@code pgoutput}'s tuples into images as they come off the socket. */
 final class RowDecoder {
-  /** A change is held several times over on its way, so it may take only a share of the heap. */
-  private static final long MAX_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
   private final Wire wire;
   private final LogText text;
@@ -72,7 +70,8 @@ final class RowDecoder {
       } else {
         Slice oldRow = hasOld ? image(id, relation, before, transaction) : null;
         Slice newRow = hasNew ? image(id, relation, after, transaction) : null;
-        requireRoom(name, length(oldRow) + length(newRow));
+        // The source keeps the change until a relay has room for it.
+        HeapRoom.requireForRows(name, length(oldRow) + length(newRow));
         transaction.addChange(id, relation.layout(), oldRow, newRow);
       }
     }
@@ -83,15 +82,6 @@ final class RowDecoder {
     return row.isLarge()
         ? row.image(relation.name(), piece -> transaction.addPiece(id, piece))
         : row.image();
-  }
-
-  /** The source keeps the change until a relay has room for it. */
-  private static void requireRoom(TableName table, int changeBytes) {
-    if (changeBytes > MAX_CHANGE_BYTES) {
-      throw new OutgrownException(
-          "a change of %s has over %d MiB of text, a sixth of this node's heap; start a node with a heap of 512 MB, which takes any change"
-              .formatted(table, MAX_CHANGE_BYTES >> 20));
-    }
   }
 
   private String readName() {

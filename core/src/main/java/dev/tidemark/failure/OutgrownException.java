@@ -1,8 +1,6 @@
-package dev.tidemark.source;
+package dev.tidemark.failure;
 
-import dev.tidemark.failure.Retryable;
-
-/** The log's next change is too large for this node's heap. A larger node could go on. */
+/** Something is too large for this process's heap. A larger node could go on. */
 public final class OutgrownException extends RuntimeException implements Retryable {
   private static final long serialVersionUID = 1;
 
