@@ -14,6 +14,7 @@ import dev.tidemark.testing.TopicAccess;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,26 @@ class ResourcesIT {
       rig.startNodes();
       rig.watch().awaitCaughtUp();
       assertThat(rig.watch().shards()).hasSize(2);
+    }
+  }
+
+  @Test
+  @Tag("long")
+  void aLoneNodeCopiesWithAllOf128ShardsAtOnce() {
+    try (Rig rig = small().set("shards", 128).set("tables.\"public.*\".partitions", 128).build()) {
+      for (int table = 0; table < 4; table++) {
+        ((TestPostgres) rig.source())
+            .server()
+            .execute(
+                "CREATE TABLE t%d AS SELECT n, md5(n::text) || md5(n || 'a') || md5(n || 'b') AS note FROM generate_series(1, 1000000) n"
+                    .formatted(table),
+                "ALTER TABLE t%d REPLICA IDENTITY FULL, ADD PRIMARY KEY (n)".formatted(table));
+      }
+      rig.startNodes();
+      for (int wait = 0; wait < 60 && rig.run("status", "--wait-live=10").code() != 0; wait++) {
+        assertThat(rig.nodes().getFirst().log()).doesNotContain("OutOfMemoryError");
+      }
+      assertThat(rig.run("status", "--wait-live=30").code()).isZero();
     }
   }
 

@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's journal, and notices when the topic is no longer the one that it was. */
 final class JournalReader implements AutoCloseable {
-  private static final int FETCH_BYTES = 1 << 20;
+
   private static final Duration LARGE_BATCH_WAIT = Duration.ofSeconds(5);
   private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Clients clients;
   private final TopicPartition partition;
   private final Topics topics;
+  private final int fetchBytes;
   private final LongPredicate leaderHas;
 
   /** The topic that offsets refer to. */
@@ -55,14 +56,14 @@ final class JournalReader implements AutoCloseable {
     this.leaderHas = leaderHas;
     this.partition = partition;
     this.topics = topics;
+    fetchBytes = clients.buffers().journalFetchBytes(topics.shardCounts().merged());
     present = topics.id(partition.topic());
     journal = present;
-    consumer = connect(clients, partition, nextOffset);
+    consumer = connect(nextOffset);
   }
 
-  private static KafkaConsumer<byte[], byte[]> connect(
-      Clients clients, TopicPartition partition, long offset) {
-    var consumer = clients.consumer("journal", FETCH_BYTES, Duration.ofMillis(500));
+  private KafkaConsumer<byte[], byte[]> connect(long offset) {
+    var consumer = clients.consumer("journal", fetchBytes, Duration.ofMillis(500));
     consumer.assign(List.of(partition));
     seek(consumer, partition, offset);
     return consumer;
@@ -133,7 +134,7 @@ final class JournalReader implements AutoCloseable {
   private List<Journaled> unpack(Duration wait) {
     List<Journaled> batches = new ArrayList<>();
     boolean waited = false;
-    for (long bytes = 0; bytes < FETCH_BYTES; ) {
+    for (long bytes = 0; bytes < fetchBytes; ) {
       var records = consumer.poll(batches.isEmpty() ? wait : Duration.ZERO);
       if (records.isEmpty() && LargeRowLock.isHeld() && !waited) {
         // A large batch may have begun to arrive, and must be merged while the lock is held.
@@ -165,7 +166,7 @@ final class JournalReader implements AutoCloseable {
     }
     leaderCheckedNanos = System.nanoTime();
     if (living.leaveOut(consumer, List.of(partition))) {
-      KafkaConsumer<byte[], byte[]> next = connect(clients, partition, nextOffset);
+      KafkaConsumer<byte[], byte[]> next = connect(nextOffset);
       Clients.close(consumer);
       consumer = next;
     }

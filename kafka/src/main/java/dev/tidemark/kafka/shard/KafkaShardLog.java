@@ -143,7 +143,7 @@ public final class KafkaShardLog implements ShardLog {
             recordsAhead,
             clients.settings().compression(),
             clients.encoders(),
-            clients.buffers().batchBytes());
+            clients.buffers()::batchBytes);
     commits = new Commits(shard, topics, pendingBatches, delivery::correct);
     output =
         new KafkaOutput(
@@ -154,7 +154,8 @@ public final class KafkaShardLog implements ShardLog {
         new Prefetcher(
             staged -> store.load(shard, staged),
             clients.fetchers(),
-            clients.buffers().prefetches());
+            clients.buffers().prefetches(),
+            clients.buffers().openChunks());
   }
 
   @Override

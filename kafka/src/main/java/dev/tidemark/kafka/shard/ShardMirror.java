@@ -65,10 +65,7 @@ public final class ShardMirror implements ShardLog {
     checkpoints = names.partition(Topic.CHECKPOINTS, shard);
     PendingBatches pendingBatches =
         new PendingBatches(
-            outlet,
-            clients.settings().compression(),
-            Runnable::run,
-            clients.buffers().batchBytes());
+            outlet, clients.settings().compression(), Runnable::run, clients.buffers()::batchBytes);
     commits = new Commits(shard, topics, pendingBatches, report -> report);
     output =
         new KafkaOutput(
@@ -87,7 +84,8 @@ public final class ShardMirror implements ShardLog {
         new Prefetcher(
             staged -> store.load(shard, staged),
             clients.fetchers(),
-            clients.buffers().prefetches());
+            clients.buffers().prefetches(),
+            clients.buffers().openChunks());
     journal = new JournalReader(clients, topics, names.partition(Topic.JOURNAL, shard), _ -> false);
   }
 

@@ -7,9 +7,11 @@ import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.model.mark.Staged;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -26,7 +28,12 @@ final class Bundles {
   /** {@code record} has no hash. */
   private record Place(int shard, Staged record) {}
 
-  private final Map<Integer, Map<Staged, Slice>> latest = new ConcurrentHashMap<>();
+  private static final long LATEST_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  /** By shard, oldest first. */
+  private final SequencedMap<Integer, Map<Staged, Slice>> latest = new LinkedHashMap<>();
+
+  private long latestBytes;
   private final Map<Place, CompletableFuture<Void>> fetching = new ConcurrentHashMap<>();
 
   /** A thread opens a chunk's lanes in turn, while others fetch the shard's next records. */
@@ -62,7 +69,7 @@ final class Bundles {
       if (other != null) {
         other.join();
       }
-      return Optional.ofNullable(latest.getOrDefault(shard, Map.of()).get(staged))
+      return Optional.ofNullable(latestOf(shard).get(staged))
           .or(() -> fetch.get().map(record -> open(place, record).get(staged)));
     } finally {
       fetching.remove(place, own);
@@ -79,10 +86,26 @@ final class Bundles {
     Map<Staged, Slice> chunks = new HashMap<>();
     split(record).forEach(one -> chunks.put(place.record().withHash(StagingCodec.hash(one)), one));
     if (chunks.size() > 1) {
-      latest.put(place.shard(), chunks);
+      keep(place.shard(), chunks);
       IN_HAND.set(new HashMap<>(chunks));
     }
     return chunks;
+  }
+
+  private synchronized Map<Staged, Slice> latestOf(int shard) {
+    return latest.getOrDefault(shard, Map.of());
+  }
+
+  private synchronized void keep(int shard, Map<Staged, Slice> chunks) {
+    latestBytes += bytes(chunks) - bytes(latestOf(shard));
+    latest.putLast(shard, chunks);
+    while (latestBytes > LATEST_BYTES && latest.size() > 1) {
+      latestBytes -= bytes(latest.pollFirstEntry().getValue());
+    }
+  }
+
+  private static long bytes(Map<Staged, Slice> chunks) {
+    return chunks.values().stream().mapToLong(Slice::length).sum();
   }
 
   private static List<Slice> split(Slice record) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.kafka.protocol.connection.Allowance;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.Segment;
@@ -37,6 +38,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
   private final Function<Staged, Optional<List<Segment>>> load;
   private final Executor threads;
   private final Semaphore permits;
+  private final Allowance.Share inHand;
   private final Set<List<Staged>> waiting = new LinkedHashSet<>();
   private final Map<List<Staged>, CompletableFuture<Ahead>> started = new LinkedHashMap<>();
 
@@ -46,7 +48,11 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
   private long usedNanos;
 
   public Prefetcher(
-      Function<Staged, Optional<List<Segment>>> load, Executor threads, Semaphore permits) {
+      Function<Staged, Optional<List<Segment>>> load,
+      Executor threads,
+      Semaphore permits,
+      Allowance openChunks) {
+    inHand = openChunks.newShare();
     this.load = load;
     this.threads = threads;
     this.permits = permits;
@@ -65,12 +71,19 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
     LargeRowLock.release();
     if (!opened.containsKey(staged)) {
       opened.clear();
+      inHand.renew();
       Stream.concat(started.keySet().stream(), waiting.stream())
           .filter(parts -> parts.contains(staged))
           .findFirst()
           .ifPresent(this::open);
+      opened.computeIfAbsent(staged, load);
+      inHand.shrinkTo(segments(opened).mapToLong(one -> one.rows().length()).sum());
     }
-    return opened.containsKey(staged) ? requireNonNull(opened.remove(staged)) : load.apply(staged);
+    return requireNonNull(opened.remove(staged));
+  }
+
+  private static Stream<Segment> segments(Map<Staged, Optional<List<Segment>>> parts) {
+    return parts.values().stream().flatMap(Optional::stream).flatMap(List::stream);
   }
 
   /** Chunks are fetched in the order in which they were expected, so earlier ones were ignored. */
@@ -91,8 +104,11 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
     }
   }
 
-  /** Gives back the memory of chunks that the merger turned out not to want. */
+  /** Gives back the memory of chunks that the merger turned out not to want, or has emitted. */
   public void dropUnused() {
+    if (opened.isEmpty()) {
+      inHand.shrinkTo(0);
+    }
     if (System.nanoTime() - usedNanos > UNUSED_NANOS) {
       close();
     }
@@ -100,6 +116,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
 
   @Override
   public void close() {
+    inHand.shrinkTo(0);
     permits.release(started.size());
     started.clear();
     waiting.clear();
@@ -110,10 +127,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
   private Ahead loadAhead(List<Staged> parts) {
     Map<Staged, Optional<List<Segment>>> rows = new HashMap<>();
     parts.forEach(part -> rows.put(part, load.apply(part)));
-    return rows.values().stream()
-            .flatMap(Optional::stream)
-            .flatMap(List::stream)
-            .anyMatch(one -> LargeRowLock.isLarge(one.rows().length()))
+    return segments(rows).anyMatch(one -> LargeRowLock.isLarge(one.rows().length()))
         ? new TooLarge()
         : new Loaded(rows);
   }

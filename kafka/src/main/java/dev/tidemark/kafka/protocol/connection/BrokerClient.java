@@ -101,7 +101,7 @@ public final class BrokerClient implements AutoCloseable {
   /** The leaders that are known. Topics not seen before are first looked up, all in one request. */
   public Map<TopicPartition, Node> leaders(Collection<TopicPartition> partitions) {
     heedBrokerMonitor();
-    if (metadata.want(partitions.stream().map(TopicPartition::topic).toList())) {
+    if (metadata.want(partitions)) {
       refresh();
     }
     Cluster cluster = metadata.fetch();
@@ -154,7 +154,7 @@ public final class BrokerClient implements AutoCloseable {
 
   private List<MetadataResponse> askReplicas(Collection<TopicPartition> partitions) {
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
-    metadata.want(names);
+    metadata.want(partitions);
     List<MetadataResponse> answers =
         names.isEmpty() ? List.of() : TopicMetadata.confirmed(this, names);
     answers.forEach(answer -> metadata.updateWithCurrentRequestVersion(answer, true, now()));

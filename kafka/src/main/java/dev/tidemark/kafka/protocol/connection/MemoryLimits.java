@@ -1,6 +1,7 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -13,6 +14,11 @@ public final class MemoryLimits {
   /** Twice a chunk of the default size, as it is held compressed and plain for a moment. */
   private static final long CHUNK_BYTES = 8 << 20;
 
+  private static final long SMALLEST_BYTES = 64 << 10;
+
+  private final long heapBytes;
+  private final AtomicInteger senders = new AtomicInteger();
+  private final Allowance openChunks;
   private final long batchBytes;
   private final long sharedBytes;
   private final AtomicLong heldBytes = new AtomicLong();
@@ -21,17 +27,36 @@ public final class MemoryLimits {
   MemoryLimits(long heapBytes) {
     batchBytes = Math.clamp(heapBytes / 256, 128 << 10, 8 << 20);
     sharedBytes = heapBytes / 16;
+    this.heapBytes = heapBytes;
+    openChunks = new Allowance(heapBytes / 8, CHUNK_BYTES);
     prefetches = new Semaphore((int) Math.clamp(heapBytes / 12 / CHUNK_BYTES, 1, 32));
   }
 
-  /** A broker takes one batch of a partition at a time, so large ones are the way to go fast. */
+  /**
+   * A broker takes one batch of a partition at a time, so large ones are the way to go fast. Each
+   * shard can hold over two of them, so they shrink on a node that has many.
+   */
   public long batchBytes() {
-    return batchBytes;
+    return Math.clamp(heapBytes / 16 / Math.max(1, senders.get()), SMALLEST_BYTES, batchBytes);
+  }
+
+  /** For one of so many shards. Each can hold two fetches, and as much again that it has opened. */
+  public int journalFetchBytes(int shards) {
+    return (int) Math.clamp(heapBytes / 24 / shards, SMALLEST_BYTES, 1 << 20);
+  }
+
+  public void countSenders(int change) {
+    senders.addAndGet(change);
+  }
+
+  /** For the chunks that mergers are emitting, which takes as long as Kafka does. */
+  public Allowance openChunks() {
+    return openChunks;
   }
 
   /** A sender that holds little always has room, so it waits only for its own writes. */
   public boolean hasRoom(long senderBytes) {
-    return senderBytes < batchBytes / 2
+    return senderBytes < batchBytes() / 2
         || (senderBytes < BATCHES_PER_SENDER * batchBytes && heldBytes.get() < sharedBytes);
   }
 

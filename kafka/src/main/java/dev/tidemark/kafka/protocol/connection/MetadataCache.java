@@ -1,14 +1,17 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -22,8 +25,26 @@ import org.jspecify.annotations.Nullable;
 final class MetadataCache extends Metadata {
   private static final int MANY_TOPICS = 32;
 
+  /**
+   * A topic with more is wide. Each shard has a client, so to keep all would take the square of
+   * their number.
+   */
+  private static final int MANY_PARTITIONS = 16;
+
+  /** A client that asks about more of one topic serves many shards, and keeps them all. */
+  private static final int FEW_PARTITIONS = 4;
+
+  /** The last version of an answer whose leader epochs Kafka's client does not rely on. */
+  private static final short WITHOUT_EPOCHS = 8;
+
   private final BrokerMonitor brokerMonitor;
-  private final Set<String> wanted = new HashSet<>();
+
+  /** By topic, the partitions that it has been asked about. */
+  private final Map<String, Set<Integer>> wanted = new HashMap<>();
+
+  /** How many partitions each wide topic had in the last answer. */
+  private final Map<String, Integer> widths = new HashMap<>();
+
   private final Set<String> unknown = new HashSet<>();
   private Set<String> forgotten = Set.of();
   private BrokerMonitor.@Nullable Loss heeded;
@@ -34,15 +55,24 @@ final class MetadataCache extends Metadata {
     heeded = brokerMonitor.loss();
   }
 
-  /** Returns whether any of them is new. */
-  boolean want(Collection<String> topics) {
-    return wanted.addAll(topics);
+  /** Returns whether any of them has to be looked up, as it is new. */
+  boolean want(Collection<TopicPartition> partitions) {
+    boolean isNew = false;
+    for (TopicPartition one : partitions) {
+      isNew |= !wanted.containsKey(one.topic());
+      Set<Integer> asked = wanted.computeIfAbsent(one.topic(), _ -> new HashSet<>());
+      isNew |=
+          asked.size() <= FEW_PARTITIONS
+              && asked.add(one.partition())
+              && widths.containsKey(one.topic());
+    }
+    return isNew;
   }
 
   /** Each new topic costs a request and an update as long as the list of those that are wanted. */
   void forgetIfMany() {
     if (wanted.size() > MANY_TOPICS) {
-      forgotten = Set.copyOf(wanted);
+      forgotten = Set.copyOf(wanted.keySet());
       wanted.clear();
       unknown.clear();
     }
@@ -50,12 +80,12 @@ final class MetadataCache extends Metadata {
 
   @Override
   protected boolean retainTopic(String topic, boolean isInternal, long nowMillis) {
-    return wanted.contains(topic) || !forgotten.contains(topic);
+    return wanted.containsKey(topic) || !forgotten.contains(topic);
   }
 
   @Override
   protected MetadataRequest.Builder newMetadataRequestBuilder() {
-    return new MetadataRequest.Builder(List.copyOf(wanted), false);
+    return new MetadataRequest.Builder(List.copyOf(wanted.keySet()), false);
   }
 
   @Override
@@ -65,13 +95,40 @@ final class MetadataCache extends Metadata {
     if (answer.brokers().isEmpty()) {
       return;
     }
-    super.update(requestVersion, answer, partial, nowMillis);
+    if (!partial) {
+      widths.clear();
+    }
+    super.update(requestVersion, narrowed(answer), partial, nowMillis);
     if (!partial) {
       unknown.clear();
       brokerMonitor.hear(answer, nowMillis);
     }
     answer.topicMetadata().forEach(topic -> unknown.remove(topic.topic()));
     unknown.addAll(answer.topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+  }
+
+  /** The answer without those partitions of wide topics that nobody has asked about. */
+  private MetadataResponse narrowed(MetadataResponse answer) {
+    for (var topic : answer.data().topics()) {
+      int width = topic.partitions().size();
+      widths.compute(topic.name(), (_, _) -> width > MANY_PARTITIONS ? width : null);
+    }
+    if (widths.isEmpty()) {
+      return answer;
+    }
+    var narrow = answer.data().duplicate();
+    for (var topic : narrow.topics()) {
+      Set<Integer> asked = wanted.getOrDefault(topic.name(), Set.of());
+      if (widths.containsKey(topic.name()) && asked.size() <= FEW_PARTITIONS) {
+        // With none left, the topic itself would be unknown.
+        topic
+            .partitions()
+            .removeIf(one -> one.partitionIndex() > 0 && !asked.contains(one.partitionIndex()));
+      }
+    }
+    return new MetadataResponse(
+        narrow,
+        answer.hasReliableLeaderEpochs() ? ApiKeys.METADATA.latestVersion() : WITHOUT_EPOCHS);
   }
 
   /** Takes in a loss that another client has heard of, and returns the brokers that are gone. */
@@ -112,6 +169,7 @@ final class MetadataCache extends Metadata {
       return Errors.NETWORK_EXCEPTION;
     }
     return cluster.partition(partition) == null
+            && partition.partition() >= widths.getOrDefault(partition.topic(), 0)
         ? Errors.UNKNOWN_TOPIC_OR_PARTITION
         : Errors.LEADER_NOT_AVAILABLE;
   }

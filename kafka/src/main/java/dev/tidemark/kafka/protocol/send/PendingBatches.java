@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 
@@ -20,7 +21,7 @@ public final class PendingBatches {
   private final Outlet sender;
   private final Compression compression;
   private final Executor encoders;
-  private final long batchBytes;
+  private final LongSupplier batchBytes;
   private final Map<TopicPartition, PendingBatch> open = new LinkedHashMap<>();
   private long openBytes;
   private long recentBytes;
@@ -43,7 +44,7 @@ public final class PendingBatches {
   }
 
   public PendingBatches(
-      Outlet sender, Compression compression, Executor encoders, long batchBytes) {
+      Outlet sender, Compression compression, Executor encoders, LongSupplier batchBytes) {
     this.sender = sender;
     this.compression = compression;
     this.encoders = encoders;
@@ -56,7 +57,7 @@ public final class PendingBatches {
    */
   public PendingBatch add(
       TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
-    if (openBytes > 0 && openBytes + bytes > batchBytes) {
+    if (openBytes > 0 && openBytes + bytes > batchBytes.getAsLong()) {
       sender.write(seal());
     }
     PendingBatch pendingBatch =
@@ -106,7 +107,7 @@ public final class PendingBatches {
     openBytes = 0;
     for (PendingBatch pendingBatch : sealed) {
       // A smaller one stays open to its neighbours, as a broker's work goes by batches.
-      if (pendingBatch.bytes() >= batchBytes / 4 && !pendingBatch.isDeferred()) {
+      if (pendingBatch.bytes() >= batchBytes.getAsLong() / 4 && !pendingBatch.isDeferred()) {
         pendingBatch.encodeAhead();
       }
     }

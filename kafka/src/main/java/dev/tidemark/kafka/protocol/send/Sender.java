@@ -165,6 +165,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   }
 
   private void run() {
+    buffers.countSenders(1);
     try {
       while (true) {
         List<Job> taken = take();
@@ -184,6 +185,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
         notifyAll();
       }
     } finally {
+      buffers.countSenders(-1);
       // Only now, as closing makes the worker fail too, which would hide the cause.
       worker.close();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -27,7 +28,7 @@ class MetadataCacheTest {
   /** A fence passes over the partitions of missing topics, and so over what is open in them. */
   @Test
   void aTopicIsMissingOnlyWhenABrokerHasSaidSo() {
-    map.want(List.of("t"));
+    map.want(List.of(PARTITION));
     // The answer to a request that left before the topic was wanted.
     hear(map, brokers(0, 1), 1);
     assertThat(map.absence(PARTITION)).isEqualTo(Errors.NETWORK_EXCEPTION);
@@ -57,7 +58,7 @@ class MetadataCacheTest {
 
   @Test
   void aTopicThatWasForgottenInAnOutageIsNotMissing() {
-    map.want(List.of("t"));
+    map.want(List.of(PARTITION));
     hear(map, ledBy(1, brokers(0, 1)), 1);
     map.bootstrap(List.of(InetSocketAddress.createUnresolved("b0", 9092)));
     hear(newMap(), brokers(0), 2);
@@ -94,6 +95,38 @@ class MetadataCacheTest {
     assertThat(brokerMonitor.withoutLost("b1:9092")).isEqualTo("b1:9092");
     hear(map, brokers(0, 1), 3);
     assertThat(brokerMonitor.withoutLost(BOOTSTRAP)).isEqualTo(BOOTSTRAP);
+  }
+
+  @Test
+  void ofAWideTopicItKeepsWhatIsWantedAndCallsNoOtherMissing() {
+    MetadataResponseData wide = ledBy(0, brokers(0));
+    wide.topics()
+        .find("t")
+        .setPartitions(
+            IntStream.range(0, 128)
+                .mapToObj(index -> new MetadataResponsePartition().setPartitionIndex(index))
+                .toList());
+    TopicPartition own = new TopicPartition("t", 70);
+    TopicPartition other = new TopicPartition("t", 127);
+    map.want(List.of(own));
+    hear(map, wide, 1);
+    assertThat(map.fetch().partitionsForTopic("t")).hasSize(2);
+    assertThat(map.fetch().leaderFor(own)).isNotNull();
+    assertThat(map.absence(other)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    assertThat(map.absence(new TopicPartition("t", 128)))
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+    assertThat(map.want(List.of(own))).isFalse();
+    assertThat(map.want(List.of(other))).isTrue();
+    hear(map, wide, 2);
+    assertThat(map.fetch().leaderFor(other)).isNotNull();
+
+    assertThat(
+            map.want(
+                IntStream.range(0, 9).mapToObj(index -> new TopicPartition("t", index)).toList()))
+        .isTrue();
+    hear(map, wide, 3);
+    assertThat(map.fetch().partitionsForTopic("t")).hasSize(128);
   }
 
   private MetadataCache newMap() {

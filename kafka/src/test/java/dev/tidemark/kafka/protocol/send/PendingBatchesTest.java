@@ -13,7 +13,7 @@ class PendingBatchesTest implements PendingBatches.Outlet {
   private static final long BATCH_BYTES = 1000;
 
   private final PendingBatches pendingBatches =
-      new PendingBatches(this, Compression.NONE, Runnable::run, BATCH_BYTES);
+      new PendingBatches(this, Compression.NONE, Runnable::run, () -> BATCH_BYTES);
   private final List<Long> writtenBytes = new ArrayList<>();
   private boolean backlog;
 
