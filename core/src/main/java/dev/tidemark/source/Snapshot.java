@@ -35,7 +35,10 @@ public interface Snapshot extends AutoCloseable {
   /** Gives every row in the range, in any order, one call per copy. */
   void read(List<Integer> columns, Range range, Consumer<Slice> images);
 
-  /** An id with which other sessions can {@linkplain Session#join join} while this one is open. */
+  /**
+   * An id with which other sessions can {@linkplain Session#join join} while this one is open. It
+   * may change. After the first call, only pieces may be read.
+   */
   String share();
 
   /**

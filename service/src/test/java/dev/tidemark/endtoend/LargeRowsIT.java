@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -114,23 +115,26 @@ class LargeRowsIT {
       TestNode node = rig.nodes().getFirst();
       topics.refuseWrites("rig.public.t", true);
       AtomicBoolean over = new AtomicBoolean();
-      var writer =
-          CompletableFuture.runAsync(
-              () -> {
-                while (!over.get()) {
-                  server.execute("INSERT INTO t VALUES (repeat(chr(1), 4 << 20))");
-                }
-              },
-              Thread::startVirtualThread);
+      Runnable write =
+          () -> {
+            while (!over.get()) {
+              server.execute("INSERT INTO t VALUES (repeat(chr(1), 4 << 20))");
+            }
+          };
+      var writers =
+          Stream.generate(() -> CompletableFuture.runAsync(write, Thread::startVirtualThread))
+              .limit(2)
+              .toList();
       try {
         rig.watch()
             .await("they are parked", () -> rig.run("status").out().contains("records are kept"));
+        rig.watch().await("the merger is behind", () -> rig.watch().lagMillis() > 5000);
         topics.refuseWrites("rig.public.t", false);
         rig.watch()
             .await("they are delivered", () -> node.log().contains("has taken the parked records"));
       } finally {
         over.set(true);
-        writer.join();
+        writers.forEach(CompletableFuture::join);
       }
     }
   }

@@ -29,7 +29,7 @@ final class ScanJob implements Job {
   private final Map<Integer, Piece> done = new TreeMap<>();
   private long read;
   private @Nullable Opened opened;
-  private String shared = "";
+
   private Work.@Nullable Scan answered;
   private int reading = NONE;
   private RowMultiset multiset;
@@ -88,7 +88,7 @@ final class ScanJob implements Job {
     } else {
       opened = source.open(read, work.repair() != null);
     }
-    shared = source.share();
+
     publish(work);
     context.report();
     return TaskRunner.Step.BUSY;
@@ -146,7 +146,7 @@ final class ScanJob implements Job {
             new ScanState(
                 work.layout(),
                 requireNonNull(opened),
-                shared,
+                source.share(),
                 reading,
                 List.copyOf(news.values())));
   }

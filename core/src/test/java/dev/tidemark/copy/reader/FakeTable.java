@@ -64,6 +64,7 @@ final class FakeTable {
   }
 
   private final class View implements Snapshot {
+    private String id = UNSHARED;
     private final List<Row> seen;
     private final Token token;
 
@@ -108,8 +109,10 @@ final class FakeTable {
       if (!sharing) {
         return UNSHARED;
       }
-      String id = "snapshot-" + openSnapshots + "-" + rowsRead + "-" + shared.size();
-      shared.put(id, this);
+      if (id.equals(UNSHARED)) {
+        id = "snapshot-" + openSnapshots + "-" + rowsRead + "-" + shared.size();
+        shared.put(id, this);
+      }
       return id;
     }
 

@@ -26,6 +26,7 @@ import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.read.Copier;
+import dev.tidemark.source.postgres.read.Renewals;
 import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.read.WholeTables;
 import dev.tidemark.source.postgres.setup.Installation;
@@ -53,6 +54,7 @@ final class PostgresSession implements Session {
   private final String identity;
   private final Watchdog watchdog;
   private final StandbyReads standbyReads;
+  private final Renewals renewals;
   private final Protection protection;
 
   private final MarkWriter markWriter;
@@ -63,10 +65,12 @@ final class PostgresSession implements Session {
       Database database,
       Watchdog watchdog,
       StandbyReads standbyReads,
+      Renewals renewals,
       FailoverMonitor failover,
       Installation installation,
       SourceOptions options) {
     this.watchdog = watchdog;
+    this.renewals = renewals;
     this.standbyReads = standbyReads;
     this.database = database;
     this.installation = installation;
@@ -281,9 +285,9 @@ final class PostgresSession implements Session {
   public Optional<Snapshot> join(Shape shape, String shared) {
 
     standbyReads.passOver();
-    String adopt = "SET TRANSACTION SNAPSHOT " + Names.literal(shared);
+
     try {
-      return Optional.of(snapshots().begin(shape, adopt));
+      return Optional.of(snapshots().begin(shape, Snapshots.adopting(shared)));
     } catch (SourceException e) {
       // The ways in which the supported versions say that its transaction has ended.
       if (Set.of("22023", "42704", "55000").contains(ServerErrors.state(e))) {
@@ -300,13 +304,14 @@ final class PostgresSession implements Session {
 
   @Override
   public void close() {
+    renewals.sessionEnds();
     database.close();
     standbyReads.close();
   }
 
   private Snapshots snapshots() {
     watchdog.ensure();
-    return new Snapshots(database, copier(), names, options, unlockable);
+    return new Snapshots(database, copier(), names, options, unlockable, renewals);
   }
 
   private Copier copier() {

@@ -14,11 +14,14 @@ import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.log.LastingErrors;
 import dev.tidemark.source.postgres.log.PostgresTail;
+import dev.tidemark.source.postgres.read.Renewals;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.standby.StandbyReads;
 import dev.tidemark.source.postgres.standby.Standbys;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** A PostgreSQL database, version 14 or later. */
@@ -31,6 +34,7 @@ public final class PostgresSource implements Source {
   private final Standbys standbys;
   private final PostgresAdmin admin;
   private final LastingErrors lastingErrors = new LastingErrors();
+  private final Set<Long> cutShort = ConcurrentHashMap.newKeySet();
 
   /** Throws {@link IllegalArgumentException} if the URL is malformed. */
   public PostgresSource(SourceOptions options) {
@@ -53,9 +57,11 @@ public final class PostgresSource implements Source {
     Database database = owner.equals(COMMAND) ? connector.openCommand() : connector.open(owner);
     Watchdog watchdog = new Watchdog(database, names, () -> connector.open(owner));
     StandbyReads standbyReads = new StandbyReads(standbys, database, owner, options);
+    Renewals renewals = new Renewals(cutShort, () -> connector.open(owner));
     FailoverMonitor failover = new FailoverMonitor(connector, owner);
     return database.orClose(() ->
-        new PostgresSession(database, watchdog, standbyReads, failover, installation, options));
+        new PostgresSession(
+            database, watchdog, standbyReads, renewals, failover, installation, options));
   }
 
   @Override

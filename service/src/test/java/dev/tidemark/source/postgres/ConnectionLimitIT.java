@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,9 +11,11 @@ import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.TcpProxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,6 +170,48 @@ class ConnectionLimitIT {
 
     assertThatThrownBy(() -> database.closeLater(superuser.connect("prober")))
         .isInstanceOf(SourceException.class);
+  }
+
+  @Test
+  @KnownIssue("a relay that wakes in the middle of connecting adds a WAL sender for a moment")
+  void itHoldsThoughARelayWakesAfterItsSuccessorHasStarted() {
+    database.execute(source.admin().setUpScript());
+    CompletableFuture<Void> frozen = new CompletableFuture<>();
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    CompletableFuture<String> senders = new CompletableFuture<>();
+    String count =
+        "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'walsender' AND usename = '"
+            + role
+            + "'";
+    try (TcpProxy proxy = new TcpProxy(SERVER.port())) {
+      proxy.watch(() -> {
+        AtomicBoolean streams = new AtomicBoolean();
+        return (_, bytes, length) -> {
+          String text = new String(bytes, 0, length, ISO_8859_1);
+          if (text.contains("replication\0database")) {
+            streams.set(true);
+            frozen.complete(null);
+            thaw.join();
+          } else if (streams.get() && text.contains("SHOW server_version_num")) {
+            senders.complete(database.query(count));
+          }
+        };
+      });
+      String url =
+          SERVER
+              .url(database.name)
+              .replace("postgres@", role + "@")
+              .replace(":" + SERVER.port(), ":" + proxy.port());
+      Source slow = database.source(url, database.name);
+      var woken =
+          CompletableFuture.runAsync(() -> slow.tail("woken").close(), THREADS)
+              .exceptionally(_ -> null);
+      frozen.join();
+      database.closeLater(source.tail("next"));
+      thaw.complete(null);
+      woken.join();
+    }
+    assertThat(senders.getNow("1")).isEqualTo("1");
   }
 
   @Test

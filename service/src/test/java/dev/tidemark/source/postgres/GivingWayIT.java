@@ -15,6 +15,7 @@ import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,6 +142,55 @@ class GivingWayIT {
     database.execute("SET lock_timeout = '10s'", BUILD);
 
     assertThatThrownBy(second::extent).isInstanceOf(SourceException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {BUILD, "CREATE INDEX CONCURRENTLY ON t (repeat)"})
+  void theScanThatFollowsLetsLaterBuildsPassAndKeepsItsRows(String build) {
+    loseAScan();
+    Snapshot first = connect("node").snapshot(shape);
+    long extent = first.extent();
+    Snapshot second = connect("node").join(shape, first.share()).orElseThrow();
+    second.share();
+    database.execute("DELETE FROM t", "INSERT INTO t VALUES ('y')");
+
+    AtomicLong rows = new AtomicLong();
+    first.readPiece(
+        extent,
+        0,
+        3,
+        _ -> {
+          if (rows.incrementAndGet() % 3000 == 0) {
+            database.execute("SET lock_timeout = '10s'", build, "VACUUM t");
+          }
+        });
+    second.readPiece(extent, 1, 3, _ -> rows.incrementAndGet());
+    Snapshot third = connect("node").join(shape, second.share()).orElseThrow();
+    third.readPiece(extent, 2, 3, _ -> rows.incrementAndGet());
+    assertThat(rows).hasValue(30_000);
+    assertThat(third.token()).isEqualTo(first.token());
+
+    database.execute(IMPATIENT, "ALTER TABLE t ADD c int");
+    assertThatThrownBy(() -> first.readPiece(extent, 0, 3, _ -> {}))
+        .isInstanceOf(SourceException.class);
+  }
+
+  /** The new index of its values out of line could lack some that the scan sees. */
+  @Test
+  void itStillGivesWayToARebuildOfItsOwnTable() {
+    loseAScan();
+    Snapshot scan = connect("node").snapshot(shape);
+    scan.share();
+
+    database.execute("SET lock_timeout = '10s'", "REINDEX TABLE CONCURRENTLY t");
+    assertThatThrownBy(() -> scan.readPiece(1, 0, 1, _ -> {})).isInstanceOf(SourceException.class);
+  }
+
+  private void loseAScan() {
+    try (Snapshot scan = connect("node").snapshot(shape)) {
+      scan.share();
+      database.execute("SET lock_timeout = '10s'", BUILD);
+    }
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class PostgresSnapshot implements Snapshot {
   /** A scan sends the rows through Kafka once more, which a few extra reads do not outweigh. */
   private static final int MAX_READS_PER_PAGE = 3;
 
+  private final Snapshots snapshots;
   private final Database database;
   private final Copier copier;
   private final Shape shape;
@@ -46,27 +47,32 @@ public final class PostgresSnapshot implements Snapshot {
   private final List<Attribute> attributes;
   private final Predicate<List<Integer>> lostIndex;
   private final boolean seesPlaces;
+  private final long toastRelation;
   private Token token;
+  private volatile String shared = UNSHARED;
+  private @Nullable SnapshotRenewer renewer;
   private @Nullable Runnable standbyProof;
   private boolean preferIndexes = true;
   private boolean closed;
 
   PostgresSnapshot(
-      Database database,
-      Copier copier,
+      Snapshots snapshots,
       Shape shape,
       Shape now,
       List<Attribute> attributes,
       Clearance clearance,
       Token token,
-      boolean seesPlaces) {
+      boolean seesPlaces,
+      long toastRelation) {
+    this.snapshots = snapshots;
+    this.toastRelation = toastRelation;
     this.shape = shape;
     this.clearance = clearance;
     plans = clearance.code() == null;
     this.seesPlaces = seesPlaces && plans;
     lostIndex = columns -> isIndexed(shape, columns) && !isIndexed(now, columns);
-    this.database = database;
-    this.copier = copier;
+    database = snapshots.database();
+    copier = snapshots.copier();
     this.name = shape.name();
     this.relation = shape.relation();
     this.attributes = attributes;
@@ -129,12 +135,31 @@ public final class PostgresSnapshot implements Snapshot {
 
   @Override
   public String share() {
-    return standbyProof != null ? UNSHARED : database.text("SELECT pg_export_snapshot()");
+    if (standbyProof == null && shared.equals(UNSHARED)) {
+      shared = snapshots.export();
+      if (snapshots.renewals().areDue(shape) && extent() > 0) {
+        renewer =
+            new SnapshotRenewer(
+                database,
+                toastRelation,
+                snapshots.options().spillDirectory(),
+                () -> shared = snapshots.renew(shape, token, shared));
+      }
+    }
+    return shared;
+  }
+
+  /** Throws unless it can read the pieces of a scan that has this token. */
+  void requirePieces(Token ofScan) {
+    if (!seesPlaces || !token.equals(ofScan)) {
+      throw new SourceException("the scan of " + name + " cannot go on in a new transaction");
+    }
   }
 
   @Override
   public void readPiece(long extent, int piece, int pieces, Consumer<Slice> images) {
     if (extent == 0) {
+      stopRenewing();
       if (piece == 0) {
         read(List.of(), Range.ALL, images);
       }
@@ -144,12 +169,39 @@ public final class PostgresSnapshot implements Snapshot {
       throw new SourceException(
           "the grant on " + name + " no longer covers ctid, by which its scan was cut into pieces");
     }
-    String query = select() + " WHERE ctid >= '(" + extent * piece / pieces + ",0)'";
-    if (piece + 1 < pieces) {
-      query += " AND ctid < '(" + extent * (piece + 1) / pieces + ",0)'";
+    long from = extent * piece / pieces;
+    long end = extent * (piece + 1) / pieces;
+    SnapshotRenewer.Pages pages =
+        (first, next, sink) -> {
+          String query = select() + " WHERE ctid >= '(" + first + ",0)'";
+          if (next < end || piece + 1 < pieces) {
+            query += " AND ctid < '(" + next + ",0)'";
+          }
+          preferIndexes(true);
+          copier.copy(planned(query), name, attributes.size(), sink);
+        };
+    try {
+      if (renewer == null) {
+        pages.read(from, end, images);
+      } else {
+        renewer.read(from, end, pages, images);
+      }
+    } catch (SourceException e) {
+      noteLoss();
+      throw e;
     }
-    preferIndexes(true);
-    copier.copy(planned(query), name, attributes.size(), images);
+  }
+
+  private void noteLoss() {
+    if (!shared.equals(UNSHARED)) {
+      snapshots.renewals().lost(shape);
+    }
+  }
+
+  private void stopRenewing() {
+    if (renewer != null) {
+      renewer.close();
+    }
   }
 
   /** In pages. Only ctid can cut a table into pieces. */
@@ -184,7 +236,10 @@ public final class PostgresSnapshot implements Snapshot {
   public void close() {
     if (!closed) {
       closed = true;
-      rollBack(database);
+      stopRenewing();
+      if (!rollBack(database)) {
+        noteLoss();
+      }
       // The proof waits for replay, and replay may be waiting for the snapshot, so that ends first.
       if (standbyProof != null) {
         standbyProof.run();
@@ -260,12 +315,15 @@ public final class PostgresSnapshot implements Snapshot {
         .anyMatch(index -> Collections.indexOfSubList(index, columns) == 0);
   }
 
-  static void rollBack(Database database) {
+  /** Returns false if the connection was broken. */
+  static boolean rollBack(Database database) {
     try {
       database.execute("ROLLBACK");
+      return true;
     } catch (SourceException broken) {
       // Closing ends the transaction too, and the session's next call reports the failure.
       database.close();
+      return false;
     }
   }
 }

@@ -27,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  *     needs a grant on the whole table
  */
 public record Snapshots(
-    Database database, Copier copier, Names names, SourceOptions options, Set<Long> unlockable) {
+    Database database,
+    Copier copier,
+    Names names,
+    SourceOptions options,
+    Set<Long> unlockable,
+    Renewals renewals) {
   /**
    * These two enclose every query of the catalog, and give its locks back. A read that kept them
    * would hold up a {@code VACUUM FULL} of any database, and every login would queue behind that.
@@ -35,6 +40,34 @@ public record Snapshots(
   static final String BEFORE_CATALOG = "SAVEPOINT catalog;";
 
   static final String AFTER_CATALOG = "ROLLBACK TO catalog; RELEASE catalog;";
+
+  /** The statement that imports a shared snapshot. */
+  public static String adopting(String shared) {
+    return "SET TRANSACTION SNAPSHOT " + Names.literal(shared);
+  }
+
+  String export() {
+    return database.text("SELECT pg_export_snapshot()");
+  }
+
+  /**
+   * Moves the open snapshot, which has this id, to a new transaction, and returns its new id.
+   * Another connection keeps it and its locks meanwhile. A failure leaves the old transaction, or
+   * else closes the connection.
+   */
+  String renew(Shape shape, Token token, String shared) {
+    try (Database spare = renewals.connect()) {
+      // It reads no rows, so it needs no copier of its own.
+      Snapshots keeper = new Snapshots(spare, copier, names, options, unlockable, renewals);
+      keeper.begin(shape, adopting(shared)).requirePieces(token);
+      String kept = keeper.export();
+      return database.orClose(() -> {
+        database.execute("ROLLBACK");
+        begin(shape, adopting(kept)).requirePieces(token);
+        return export();
+      });
+    }
+  }
 
   /** {@code adopt} is a statement that imports another snapshot, or empty. */
   public PostgresSnapshot begin(Shape shape, String adopt) {
@@ -91,7 +124,7 @@ public record Snapshots(
               + AFTER_CATALOG
               + PostgresSnapshot.plannerSettings(true));
       return new PostgresSnapshot(
-          database, copier, shape, now, captured, clearance, found.token(), found.seesPlaces());
+          this, shape, now, captured, clearance, found.token(), found.seesPlaces(), found.toast());
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
       if (ServerErrors.state(e).equals("42501") && unlockable.add(shape.relation())) {
@@ -115,6 +148,7 @@ public record Snapshots(
       boolean sameFile,
       boolean seesPlaces,
       boolean granted,
+      long toast,
       List<String> withheld) {}
 
   private Found find(Shape shape) {
@@ -124,7 +158,7 @@ public record Snapshots(
             SELECT pg_current_snapshot()::text, @name@.describe(id), row_security_active(id),
               relfilenode = pg_relation_filenode(to_regclass(format('%%I.%%I', ?, ?))),
               has_column_privilege(c.oid, 'ctid', 'SELECT'), has_any_column_privilege(c.oid, 'SELECT'),
-              %s AS withheld
+              reltoastrelid::bigint, %s AS withheld
             FROM (SELECT ?::oid) wanted (id) LEFT JOIN pg_class c ON c.oid = id
             """
                 .formatted(Inventory.WITHHELD_COLUMNS)),
@@ -136,6 +170,7 @@ public record Snapshots(
                 row.getBoolean(4),
                 row.getBoolean(5),
                 row.getBoolean(6),
+                row.getLong(7),
                 Inventory.texts(row, "withheld")),
         shape.name().schema(),
         shape.name().table(),

@@ -13,6 +13,7 @@ import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.read.Clearance;
 import dev.tidemark.source.postgres.read.Copier;
 import dev.tidemark.source.postgres.read.PostgresSnapshot;
+import dev.tidemark.source.postgres.read.Renewals;
 import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.read.WholeTables;
 import java.util.HashSet;
@@ -58,7 +59,8 @@ final class StandbyConnection implements AutoCloseable {
                 new Copier(database, watchdog, options),
                 names,
                 options,
-                new HashSet<>()));
+                new HashSet<>(),
+                Renewals.none()));
   }
 
   /** Begins a read that sees every commit from before the stamp. */
