@@ -8,9 +8,7 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.RowMultiset;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +33,12 @@ final class Windows implements AutoCloseable {
     static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE, null);
   }
 
-  private record Doubtful(long txid, long pos) {}
-
   final WindowArchive archive;
 
   private final ShardContext shard;
   private final WindowBuffer backlog;
   private final Map<Long, Window> open = new LinkedHashMap<>();
-  private final Deque<Doubtful> doubtful = new ArrayDeque<>();
+  private final DoubtfulCommits doubtful = new DoubtfulCommits();
   private final long savedDoubtfulFrom;
 
   Windows(ShardContext shard, Saved saved) {
@@ -69,8 +65,8 @@ final class Windows implements AutoCloseable {
 
   private void add(long hash, long count, Slice image, boolean isDoubtful) {
     Entry.Begin begin = shard.transaction;
-    if (isDoubtful && (doubtful.isEmpty() || doubtful.getLast().pos() != begin.pos())) {
-      doubtful.add(new Doubtful(begin.txid(), begin.pos()));
+    if (isDoubtful) {
+      doubtful.add(begin);
     }
     if (begin.pos() > archive.throughPos()) {
       backlog.add(begin.pos(), hash, begin.txid(), count, image);
@@ -79,7 +75,7 @@ final class Windows implements AutoCloseable {
 
   /** Every read whose low mark follows this token in the log sees what it saw. */
   void logged(Token token) {
-    doubtful.removeIf(commit -> token.sees(commit.txid()));
+    doubtful.logged(token);
     backlog.trim(neededPos());
     archive.trim(neededPos());
   }
@@ -179,6 +175,6 @@ final class Windows implements AutoCloseable {
   }
 
   private long doubtfulFrom() {
-    return doubtful.isEmpty() ? Long.MAX_VALUE : doubtful.getFirst().pos();
+    return doubtful.fromPos();
   }
 }
