@@ -194,14 +194,12 @@ final class Progress {
         .orElseThrow();
   }
 
-  /** The lanes whose parked events must come before any later ones. */
+  /** The lanes whose parked records must come before any later event or cut. */
   List<LaneReport> awaitedLanes() {
-    return selection.wantsEvents()
-        ? shards.stream()
-            .flatMap(shard -> shard.laneReports.values().stream())
-            .filter(LaneReport::parked)
-            .toList()
-        : List.of();
+    return shards.stream()
+        .flatMap(shard -> shard.laneReports.values().stream())
+        .filter(LaneReport::parked)
+        .toList();
   }
 
   /**
@@ -210,7 +208,7 @@ final class Progress {
    * @param isHeld as for {@link Placements#choose}
    */
   Optional<Target> target(Predicate<LaneId> isHeld) {
-    if (!awaitedLanes().isEmpty()) {
+    if (selection.wantsEvents() && !awaitedLanes().isEmpty()) {
       return Optional.empty();
     }
     Placements placements =

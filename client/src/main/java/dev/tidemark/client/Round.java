@@ -186,7 +186,9 @@ final class Round {
     boolean whole =
         ahead.entrySet().stream()
             .allMatch(one -> one.getKey().isWholeAt(cut.pos(), one.getValue()));
-    return whole && !mayLieInAGap(cut.pos()) ? Optional.of(cut) : Optional.empty();
+    // A parked lane's next records may lie below any position.
+    boolean isOwed = target.laneReports().stream().anyMatch(LaneReport::parked);
+    return whole && !isOwed && !mayLieInAGap(cut.pos()) ? Optional.of(cut) : Optional.empty();
   }
 
   /**

@@ -144,7 +144,7 @@ public final class Subscription implements AutoCloseable {
 
   /**
    * The tables whose parked records hold up this subscription's events and cuts, with the reasons,
-   * as of the last poll. Rows do not wait for them.
+   * as of the last poll. Other tables' rows do not wait for them.
    */
   public Map<String, String> heldUpBy() {
     Map<String, String> reasons = new TreeMap<>();

@@ -3,7 +3,6 @@ package dev.tidemark.client;
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,8 +31,9 @@ class ParkedLaneTest {
       other.insert(value);
       script.report();
       script.drain();
-      assertThat(script.position("s.other").exact()).isTrue();
-      assertThat(script.position("s.parked").exact()).isFalse();
+      assertThat(script.values()).endsWith(value);
+      assertThat(script.subscription.heldUpBy()).containsOnlyKeys("s.parked");
+      assertThat(script.cuts).allMatch(cut -> cut.pos() < script.changes.getLast().pos());
 
       if (value != 2) {
         script.resume(wanted());
@@ -47,7 +47,6 @@ class ParkedLaneTest {
   }
 
   @Test
-  @KnownIssue("a consumer of rows gets a parked table's changes after later cuts")
   void noRowFollowsACutThatLiesBeyondIt() {
     Table parked = script.table("s.parked");
     parked.park();

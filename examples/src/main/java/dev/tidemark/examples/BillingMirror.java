@@ -60,8 +60,14 @@ public final class BillingMirror {
     savedBookmark().ifPresent(wanted::resumeFrom);
     database.setAutoCommit(false);
     try (Subscription subscription = wanted.open()) {
+      Map<String, String> parked = Map.of();
       while (true) {
         Batch batch = subscription.poll(Duration.ofSeconds(1));
+        if (!subscription.heldUpBy().keySet().equals(parked.keySet())) {
+          parked = subscription.heldUpBy();
+          parked.forEach((table, why) ->
+              System.err.println("the next commit waits for " + table + ": " + why));
+        }
         for (Change change : batch.changes()) {
           table(change.schema()).apply(change);
         }
