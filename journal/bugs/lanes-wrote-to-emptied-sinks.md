@@ -12,6 +12,9 @@
 
 **Cost.** Those lanes' rows stand still until the command.
 
-**Left.** They stop about a second after `status` first asks, and one that is finishing a stored copy ends that first.
+**A second fix.** They stopped about a second after `status` first asked. Now `status` shows the table as `pending` until they have, and `verify` names no remedy either.
+We turned down refusing the command until then, as nothing stops the lanes of a table that is excluded.
 
-**Test.** `LaggingLaneTest.noLaneWritesWhileAnotherAsksForTheSinksToBeEmptied`.
+**Left.** The lane's own report has its error at once. A lane that is finishing a stored copy ends that first.
+
+**Test.** `LaggingLaneTest.noLaneWritesWhileAnotherAsksForTheSinksToBeEmptied`, `StatusTest.nobodyIsToldToEmptyTheSinksWhileALaneWritesToThem`.

@@ -8,6 +8,6 @@
 
 **Cost.** Beside each other, each takes twice as long. The nodes give way within about two seconds.
 
-**Left.** Several `verify` commands at once do not know of each other, and each takes that share. A command could count the others before a scan, but its one connection is busy during it, so it would need a channel to the coordinator. That was not tried. `VerifyIT.soItDoesWithAnotherOfItsKind` is a known issue.
+**A second fix.** Several `verify` commands at once each took that share. The coordinator now puts their number into its assignment, which they watch anyway, and each divides by it. A newcomer is counted about a second late. `VerifyIT.soItDoesWithAnotherOfItsKind` shows it.
 
 **Test.** `VerifyIT.itSharesTheCapOnReadsWithACopy`.

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  * @param readers how many reads each of these nodes may run at once, on one connection each
  * @param readBytesPerSecond times a node's reads, the cap on all of them together; zero for none
  * @param serverBytesPerSecond the same for its reads of each server whose brake is on
+ * @param commands how many keep a connection to the source, and so share a part of the read cap
  */
 public record Assignment(
     String coordinator,
@@ -24,7 +26,19 @@ public record Assignment(
     List<String> mergers,
     Map<String, Integer> readers,
     long readBytesPerSecond,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> serverBytesPerSecond) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> serverBytesPerSecond,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int commands) {
+
+  /** With no command at work. */
+  public Assignment(
+      String coordinator,
+      String relay,
+      List<String> mergers,
+      Map<String, Integer> readers,
+      long readBytesPerSecond,
+      Map<String, Long> serverBytesPerSecond) {
+    this(coordinator, relay, mergers, readers, readBytesPerSecond, serverBytesPerSecond, 0);
+  }
 
   /** The names of the node's roles, as users see them. */
   public List<String> rolesOf(String node) {

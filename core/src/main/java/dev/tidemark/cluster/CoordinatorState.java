@@ -17,7 +17,7 @@ public final class CoordinatorState {
   private volatile boolean prepared;
   private volatile boolean settled;
   private volatile int borrowedConnections;
-  private volatile boolean commandReads;
+  private volatile int readingCommands;
   private final Map<String, Long> brakes = new ConcurrentHashMap<>();
   private volatile long brakeOnAll;
   private volatile boolean writersBehind;
@@ -50,13 +50,13 @@ public final class CoordinatorState {
   }
 
   /** Only a command that reads tables keeps its connection. */
-  boolean commandReads() {
-    return commandReads;
+  int readingCommands() {
+    return readingCommands;
   }
 
   public void setPlaces(Protection.Places places) {
     borrowedConnections = places.borrowed();
-    commandReads = places.commands() > 0;
+    readingCommands = places.commands();
   }
 
   /** Whether it has settled, and each dead node's connections have been ended at least once. */

@@ -188,9 +188,9 @@ final class Leader {
     connections.grant(nodes, number, pendingDisconnects.nodes().isEmpty());
     pendingDisconnects.mayConnect(balancer.relay());
 
-    // The command keeps to the other half.
-    long allowed =
-        Math.ceilDiv(quotas.readBytesPerSecond(), coordinatorState.commandReads() ? 2 : 1);
+    // The commands share the other half.
+    int commands = coordinatorState.readingCommands();
+    long allowed = Math.ceilDiv(quotas.readBytesPerSecond(), commands > 0 ? 2 : 1);
     long cap =
         LongStream.of(allowed, coordinatorState.brakeOnAll())
             .filter(rate -> rate > 0)
@@ -202,7 +202,8 @@ final class Leader {
     serverCaps.replaceAll((server, rate) ->
         ReadShares.perReader(rate, nodes, readers, node -> node.readRate(server)));
     Assignment assignment =
-        new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach, serverCaps);
+        new Assignment(
+            self, balancer.relay(), balancer.mergers(), readers, capEach, serverCaps, commands);
     livenessTracker.setBusy(assignment.holders());
     return assignment;
   }

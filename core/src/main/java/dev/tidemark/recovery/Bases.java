@@ -90,6 +90,22 @@ public final class Bases {
         table, seqBase, emptied, failedAt, parkedPos.orElse(null), delivered, false);
   }
 
+  /**
+   * The mark, for a table whose topic has gone while no node runs. Its next merger finds that loss
+   * before it meets the mark, so the base cannot have been used.
+   */
+  public static Mark.FreshCopy aheadOfALoss(Mark.FreshCopy fresh, long seqBase) {
+    List<Long> always = Collections.nCopies(fresh.placement().lanes(), Long.MAX_VALUE);
+    return new Mark.FreshCopy(
+        fresh.placement(),
+        seqBase,
+        fresh.emptied(),
+        always,
+        fresh.parkedPos(),
+        fresh.delivered(),
+        false);
+  }
+
   static int epoch(int highestFound, long wallMillis) {
     long minutes = TimeUnit.MILLISECONDS.toMinutes(wallMillis - ORIGIN_MILLIS);
     return Math.toIntExact(Math.max(highestFound + 1L, minutes));

@@ -2,6 +2,7 @@ package dev.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Placement;
@@ -45,6 +46,16 @@ class OverwrittenKeysTest implements OutputKeys {
 
     write("heir", "null");
     assertThat(upgrade().risks()).singleElement().asString().contains("public.former");
+  }
+
+  @Test
+  @KnownIssue("kept rows that a sibling's records have hit are not emitted again from the topic")
+  void orAreMendedFromTheirTopic() {
+    write("heir", "{}");
+    write("former", "{}");
+    write("heir", "null");
+
+    assertThat(upgrade().risks()).isEmpty();
   }
 
   @Test

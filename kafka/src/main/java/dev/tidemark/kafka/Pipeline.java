@@ -313,6 +313,11 @@ public final class Pipeline implements Remains, AutoCloseable {
     tables.readopt(placements);
   }
 
+  /** See {@link TableTopicSet#withoutTheirTopics}. */
+  public List<Placement> withoutTheirTopics(List<Placement> placements) {
+    return tables.withoutTheirTopics(placements);
+  }
+
   Topics topics() {
     return topics;
   }

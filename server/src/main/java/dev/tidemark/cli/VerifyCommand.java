@@ -45,7 +45,10 @@ final class VerifyCommand implements Callable<Integer> {
       Pipeline pipeline = control.pipeline();
       long cap = config.source().maxReadBytesPerSecond();
       LongConsumer pace =
-          new RateCap(new CapShare(cap, pipeline.progress(), pipeline.shards())).newReader();
+          new RateCap(
+                  new CapShare(
+                      cap, pipeline.progress(), pipeline.shards(), control::readingCommands))
+              .newReader();
       Verifier.Access access =
           new Verifier.Access(
               control,

@@ -1,5 +1,6 @@
 package dev.tidemark.control;
 
+import dev.tidemark.cluster.Assignment;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.follow.journal.Catalog;
@@ -95,9 +96,18 @@ public final class Control implements AutoCloseable {
     ProgressView progress = pipeline().progress();
     long base = remedy.isFresh() ? chooseBase(tables, progress) : 0;
     var records = pipeline().catalog().tables();
+    List<Placement> deleted =
+        remedy.isFresh() && reader.cluster().nodes().isEmpty()
+            ? pipeline().withoutTheirTopics(tables)
+            : List.of();
     List<Mark> marks = new ArrayList<>();
     for (Placement table : tables) {
       Mark mark = remedy.mark(table, progress, base);
+      if (mark instanceof Mark.FreshCopy fresh
+          && deleted.contains(table)
+          && anyLane(table, lane -> lane.seq() > table.baseSeq())) {
+        mark = Bases.aheadOfALoss(fresh, base);
+      }
       var record = records.get(table.table());
       boolean isFormer = record != null && record.placement().version() > table.version();
       marks.add(isFormer && mark instanceof Mark.FreshCopy fresh ? fresh.ofFormerLanes() : mark);
@@ -174,6 +184,11 @@ public final class Control implements AutoCloseable {
 
   public Pipeline pipeline() {
     return reader.pipeline();
+  }
+
+  /** How many commands the coordinator last saw reading the source. */
+  public int readingCommands() {
+    return reader.cluster().assignment().map(Assignment::commands).orElse(0);
   }
 
   StatusReader reader() {

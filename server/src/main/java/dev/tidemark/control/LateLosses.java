@@ -1,5 +1,6 @@
 package dev.tidemark.control;
 
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -38,7 +39,7 @@ record LateLosses(ProgressView progress, TopicReader topics) {
 
   /** The word that the sinks are empty holds only until they can have had a record. */
   private boolean needsAgain(List<LaneProgress> lanes, Remedy remedy) {
-    return lanes.stream().anyMatch(lane -> lane.error() != null && lane.error().endsWith("--fresh"))
+    return Ask.FRESH.isMadeBy(lanes)
         && (remedy == Remedy.FRESH || lanes.stream().noneMatch(this::hasRecords));
   }
 

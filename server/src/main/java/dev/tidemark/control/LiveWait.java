@@ -4,6 +4,7 @@ import dev.tidemark.cluster.coordinator.tables.Widening;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.HaltedException;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -143,7 +144,7 @@ public final class LiveWait implements AutoCloseable {
       Placement placement = placements.get(table.name().toString());
       List<LaneProgress> lanes = placement == null ? List.of() : progress.lanes(placement);
       Optional<LaneProgress> failed = worstFailure(lanes);
-      if (failed.isPresent()) {
+      if (failed.isPresent() && !Ask.awaitsAStop(lanes)) {
         String text = table.name() + " (" + failed.get().error() + ")";
         if (staysFailed(table.name(), failed.get())) {
           return Optional.of(new Obstacle(text + " has failed", true));

@@ -1,6 +1,7 @@
 package dev.tidemark.control;
 
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -29,7 +30,7 @@ public enum Remedy {
   Mark mark(Placement table, ProgressView progress, long seqBase) {
     long reportedPos = progress.pos(table);
     List<LaneProgress> lanes = progress.lanes(table);
-    if (asksFor(lanes, "--keep-rows")) {
+    if (Ask.KEEP_ROWS.isMadeBy(lanes)) {
       if (this != KEEP_ROWS && this != DELETE_ROWS) {
         throw new IllegalStateException(
             table.table() + " has the rows of an earlier table; give --keep-rows or --delete-rows");
@@ -37,7 +38,7 @@ public enum Remedy {
       long askedAt = lanes.stream().mapToLong(LaneProgress::generation).max().orElseThrow();
       return new Mark.Resnapshot(table, this == KEEP_ROWS, askedAt);
     }
-    if (this != EMPTIED && asksFor(lanes, "--emptied")) {
+    if (this != EMPTIED && Ask.EMPTIED.isMadeBy(lanes)) {
       throw new IllegalStateException(
           table.table()
               + " has rows downstream that cannot be deleted; empty it in every sink, and then add --fresh --emptied");
@@ -54,14 +55,10 @@ public enum Remedy {
           table.table()
               + " has records that its topic refuses; mend that as status says, or add --fresh to give them up");
     }
-    if (asksFor(lanes, "--fresh")) {
+    if (Ask.FRESH.isMadeBy(lanes)) {
       throw new IllegalStateException(
           table.table() + " cannot be repaired from its topic; add --fresh");
     }
     return new Mark.Resnapshot(table);
-  }
-
-  private static boolean asksFor(List<LaneProgress> lanes, String option) {
-    return lanes.stream().anyMatch(lane -> lane.asksFor(option));
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.status;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.model.chunk.CopyMap;
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -141,7 +142,11 @@ final class StatusBuilder {
     if (own.size() < placement.lanes()) {
       states.add(TableState.PENDING);
     }
-    TableState state = Collections.min(states, Comparator.comparingInt(PRECEDENCE::indexOf));
+    boolean isStopping = Ask.awaitsAStop(own);
+    TableState state =
+        isStopping
+            ? TableState.PENDING
+            : Collections.min(states, Comparator.comparingInt(PRECEDENCE::indexOf));
     if (state == TableState.RETIRED) {
       return Optional.empty();
     }
@@ -175,7 +180,10 @@ final class StatusBuilder {
                 .filter(alive::contains)
                 .orElse(null),
             placement.topic(),
-            Optional.ofNullable(first(own, LaneProgress::error)).or(() -> stall).orElse(null),
+            Optional.ofNullable(first(own, LaneProgress::error))
+                .filter(_ -> !isStopping)
+                .or(() -> stall)
+                .orElse(null),
             lagMillis(reports),
             rows,
             copiedRows,

@@ -3,6 +3,7 @@ package dev.tidemark.verify;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.control.Control;
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -310,6 +311,9 @@ public final class Verifier {
   }
 
   private static String whyNotLive(List<LaneProgress> lanes) {
+    if (Ask.awaitsAStop(lanes)) {
+      return "it has failed, and tidemark status will say why once all its lanes have stopped";
+    }
     return failure(lanes)
         .or(() -> lanes.stream().filter(lane -> lane.state() != TableState.LIVE).findFirst())
         .map(lane ->

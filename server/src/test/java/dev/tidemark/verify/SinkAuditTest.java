@@ -3,6 +3,7 @@ package dev.tidemark.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -63,6 +64,17 @@ class SinkAuditTest {
     assertThat(flaws())
         .hasSize(flaws)
         .allMatch(flaw -> flaw.contains("former rows of public.t (1"));
+  }
+
+  @Test
+  @KnownIssue("a restore from a dump gives a table another id, as a namesake has")
+  void rowsThatWereDoubledAcrossARestoreFromADumpAreFound() {
+    Capture table = table(OWN, "id integer", 0);
+    write(table, 0, 1, null, "1");
+    history.ended(report(table, 0, TableState.RETIRED, 6, 1, 1));
+    copy(table, 0, 100, "1");
+
+    assertThat(flaws()).isNotEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.BrokerBackup;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
@@ -57,6 +58,22 @@ class ForgottenTopicsIT {
     rig.restartNodesInTurn();
 
     assertThat(rig.run("status", "--wait-live=120").err()).contains("public.late", "--emptied");
+  }
+
+  @Test
+  @KnownIssue("nothing records a topic that a table had only within what Kafka has lost")
+  void andOneThatMovesThereAgainOnlyAfterTheNewEpoch() {
+    String attach = "ALTER TABLE root ATTACH PARTITION cards FOR VALUES IN ('visible')";
+    secrets.sql(attach);
+    secrets.awaitLive();
+    rig.killNodes();
+    secrets.sql("ALTER TABLE root DETACH PARTITION cards");
+    restore();
+    secrets.awaitLive();
+
+    secrets.sql(attach);
+
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.cards", "--emptied");
   }
 
   private void restore() {

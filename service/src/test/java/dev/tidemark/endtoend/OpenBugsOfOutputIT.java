@@ -103,6 +103,43 @@ class OpenBugsOfOutputIT {
     assertThat(topics).containsExactly("rig.public.orders");
   }
 
+  @Test
+  @KnownIssue("purge refuses a table that shares its topic")
+  void aPartitionCanBePurgedInItsRootsTopic() {
+    server.execute(
+        """
+        CREATE TABLE cards (id int PRIMARY KEY, pan text) PARTITION BY LIST (id);
+        CREATE TABLE cards_1 PARTITION OF cards DEFAULT; INSERT INTO cards VALUES (1, 'secret')
+        """);
+    awaitLive();
+    rig.set("tables.\"public.cards*\".exclude_columns", List.of("pan"));
+    rig.restartNodesInTurn();
+    awaitLive();
+
+    CommandResult purge = rig.run("purge", "--yes", "public.cards_1");
+
+    assertThat(topic("rig.public.cards"))
+        .as(purge.toString())
+        .noneMatch(value -> value.contains("secret"));
+  }
+
+  @Test
+  @KnownIssue("no command takes a table that has left the reports")
+  void theRowsOfSuchATableCanBeDeletedAgain() {
+    server.execute("CREATE TABLE gone (id int PRIMARY KEY); INSERT INTO gone VALUES (1)");
+    awaitLive();
+    server.execute("DROP TABLE gone");
+    Programs.await(
+        "it is forgotten",
+        () ->
+            topic("rig.schemas").stream()
+                .anyMatch(value -> value.contains("public.gone") && value.contains("last_report")));
+
+    CommandResult fresh = rig.run("resnapshot", "--fresh", "public.gone");
+
+    assertThat(fresh.code()).as(fresh.toString()).isZero();
+  }
+
   private static void awaitLive() {
     run("status", "--wait-live=120");
   }

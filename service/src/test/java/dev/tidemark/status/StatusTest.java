@@ -8,6 +8,7 @@ import static dev.tidemark.status.Samples.shard;
 import static dev.tidemark.status.Samples.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import java.util.List;
@@ -50,6 +51,20 @@ class StatusTest {
         .satisfiesExactly(
             lag -> assertThat(lag).contains("8.0 s behind"),
             headroom -> assertThat(headroom).contains("only 1.0 MiB more"));
+  }
+
+  @Test
+  void nobodyIsToldToEmptyTheSinksWhileALaneWritesToThem() {
+    Placement table = placement("split", 0, 0);
+    String remedy = "run tidemark resnapshot --fresh --emptied";
+    LaneProgress writing = lane(table, 0, TableState.LIVE, 5, "");
+    LaneProgress asking =
+        lane(table, 1, TableState.LIVE, 5, "").cutOff(1, TableState.FAILED, remedy, true);
+    LaneProgress stopped = writing.cutOff(1, TableState.FAILED, remedy, false);
+
+    assertThat(status(NOW_MILLIS, List.of(writing, asking)).tables().getFirst().error()).isNull();
+    assertThat(status(NOW_MILLIS, List.of(stopped, asking)).tables().getFirst().error())
+        .isEqualTo(remedy);
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.tidemark.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
@@ -135,7 +134,6 @@ class VerifyIT {
   }
 
   @Test
-  @KnownIssue("verify commands do not know of each other")
   void soItDoesWithAnotherOfItsKind() {
     try (Rig rig = capped()) {
       startWithATable(rig, 40_000);

@@ -282,9 +282,13 @@ public record LaneProgress(
         ownSeq);
   }
 
-  /** A failed lane's error ends with the option of {@code resnapshot} that it needs. */
-  public boolean asksFor(String option) {
-    return error != null && error.endsWith(option);
+  public boolean asksFor(Ask ask) {
+    return failsWith(ask.option);
+  }
+
+  /** A parked lane's error begins with what its topic has refused, and ends with its own. */
+  public boolean failsWith(String reason) {
+    return error != null && error.endsWith(reason);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */

@@ -248,6 +248,19 @@ public final class TableTopicSet {
     return found.keySet();
   }
 
+  /** Those of these tables whose topics are gone, or have been made again by somebody else. */
+  public List<Placement> withoutTheirTopics(List<Placement> tables) {
+    Map<String, Uuid> owned = ownedTopics();
+    Map<String, TopicDescription> found =
+        topics.maker().visible(tables.stream().map(Placement::topic).distinct().toList());
+    return tables.stream()
+        .filter(table -> {
+          TopicDescription topic = found.get(table.topic());
+          return topic == null || hasOtherId(topic, owned);
+        })
+        .toList();
+  }
+
   /** A restored catalog, and one of an earlier release, has zero for the ids that it lacks. */
   private static boolean hasOtherId(TopicDescription topic, Map<String, Uuid> owned) {
     Uuid recorded = owned.getOrDefault(topic.name(), Uuid.ZERO_UUID);

@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.MarkKey;
@@ -136,6 +137,20 @@ class ForgeryIT {
         .map(one -> one.now().usableShape().orElseThrow().columns().getFirst().type())
         .filteredOn("bigint"::equals)
         .hasSize(301);
+  }
+
+  @Test
+  @KnownIssue("a reader of the secret can sign a waiting request again")
+  void aReaderCannotRepeatAnOperatorsRequest() {
+    database.events();
+    database.execute("CREATE ROLE " + role + " IN ROLE pg_read_all_data");
+    database.session().request(List.of(new byte[] {7}));
+    database.events();
+
+    String request = names.sql("(SELECT marks[1] FROM @name@.tidemark_scratch_requests)");
+    database.client().execute("SET ROLE " + role, names.sql(FORGERY).formatted("M", request));
+
+    assertThat(database.events()).isEmpty();
   }
 
   @Test

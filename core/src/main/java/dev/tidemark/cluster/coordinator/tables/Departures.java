@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -143,7 +144,7 @@ final class Departures {
    */
   static boolean holdsUpHeirs(LaneProgress lane) {
     return mayDelete(lane)
-        && (!lane.asksFor("--keep-rows") || lane.disowned() || mayHitTakenKeys(lane));
+        && (!lane.asksFor(Ask.KEEP_ROWS) || lane.disowned() || mayHitTakenKeys(lane));
   }
 
   /** Then a catch-all that stands still now may have taken its keys before. */

@@ -3,6 +3,7 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Dealing;
@@ -87,7 +88,7 @@ final class MarkChooser {
       UnaryOperator<Capture> keyed,
       Supplier<List<TableName>> all) {
     if (table.need() == RequiredAction.STOP) {
-      return refuse(table, RequiredAction.emptying(table.lanes()).orElseThrow());
+      return refuse(table, Ask.premature(table.lanes()).orElseThrow());
     }
     Optional<String> conflict =
         config.topics().conflict(table.placement(), table.record().parents());
@@ -208,8 +209,7 @@ final class MarkChooser {
     boolean said =
         table.lanes().size() == table.placement().lanes()
             && table.lanes().stream()
-                .allMatch(lane ->
-                    lane.hasFailedFor(relation) && String.valueOf(lane.error()).endsWith(reason));
+                .allMatch(lane -> lane.hasFailedFor(relation) && lane.failsWith(reason));
     Mark refusal =
         said ? null : new Mark.Refuse(table.placement(), table.basis(), reason, true, relation);
     return new Decision(table.placement(), refusal, POLL_MILLIS);

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -7,8 +8,6 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 
 /** What a table needs from the coordinator, going by the source, the config and its lanes. */
 enum RequiredAction {
@@ -53,15 +52,6 @@ enum RequiredAction {
                 || lane.finishing());
   }
 
-  /** The error of a lane that asks for that. Sinks would keep what its siblings emit afterwards. */
-  static Optional<String> emptying(List<LaneProgress> lanes) {
-    return lanes.stream()
-        .filter(lane -> !lane.retry())
-        .flatMap(lane -> Stream.ofNullable(lane.error()))
-        .filter(error -> error.endsWith("--emptied"))
-        .findFirst();
-  }
-
   /** No copy would be read yet, so such a table is started only for the sake of its events. */
   private static RequiredAction whileParked(List<LaneProgress> lanes) {
     RequiredAction need = NOTHING;
@@ -78,10 +68,6 @@ enum RequiredAction {
     return need;
   }
 
-  private static boolean isWriting(LaneProgress lane) {
-    return (lane.state() == TableState.LIVE || lane.state().hasCopy()) && !lane.finishing();
-  }
-
   /** After the loss of one shard, its lane deletes its rows while the other is only repaired. */
   private static boolean areInStep(LaneProgress one, LaneProgress other) {
     LaneProgress later = one.generation() > other.generation() ? one : other;
@@ -91,7 +77,7 @@ enum RequiredAction {
   }
 
   static RequiredAction of(Listing listing, List<LaneProgress> lanes, Settings settings) {
-    if (emptying(lanes).isPresent() && lanes.stream().anyMatch(RequiredAction::isWriting)) {
+    if (Ask.premature(lanes).isPresent()) {
       return STOP;
     }
     if (PendingTable.isParked(lanes)) {
