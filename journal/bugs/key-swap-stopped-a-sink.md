@@ -14,6 +14,7 @@ That left three holes. A pause of over a minute did what 5 s had done. A leaf in
 **Second fix.** A sink behind Debezium meets a null key only if a row is written in between. Ours now meets none: the catalog records each start's `SinkKey`, and a keyless start keeps it, with its dealing (`LostKeys`).
 We had turned that down, as rows may then share a key. But the merge still counts them, a keyless table is never compacted, and such records have the header `former_key`, by which Tidemark reads them back as keyless. The next key deletes and copies every row, so a sink ends exact.
 The wait now only spares a copy, so a table with a gap skips it.
+A large partitioned table gets its next key leaf by leaf, and such keys would name their leaf until the root had one too. One that includes the root's former columns now does not.
 
 On real processes, the rows were then deleted after a minute while `ADD PRIMARY KEY` still held its lock, so no copy could follow. The wait therefore also outlasts the transactions that are open at its end.
 

@@ -116,7 +116,9 @@ class JdbcSinkIT {
     rig.run("verify").succeeded();
 
     server.execute(
-        "DELETE FROM scans WHERE amount IN (1, 2)", "ALTER TABLE scans ADD PRIMARY KEY (id)");
+        "DELETE FROM scans WHERE amount IN (1, 2)", "ALTER TABLE scans_2 ADD PRIMARY KEY (id)");
+    rig.run("status", "--wait-live", "150").succeeded();
+    server.execute("ALTER TABLE scans ADD PRIMARY KEY (id)");
     rig.run("status", "--wait-live", "150").succeeded();
 
     try (JdbcSink sink = new JdbcSink(rig, server)) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     that, so such a table is given new ones.
  * @param keyPrecision whether a key's schema gives a whole decimal a precision. Releases before
  *     0.7.0 gave none.
- * @param formerKey that of the records of a debezium table which has lost its primary key. It comes
- *     from the catalog, and not from the config.
+ * @param formerKey that of the records of a debezium table which has lost its primary key, or its
+ *     root's. It comes from the catalog, and not from the config.
  */
 public record Settings(
     Format format,

@@ -2,6 +2,7 @@ package dev.tidemark.output.encoding;
 
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.SinkKey;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.arrow.ArrowCodec;
 import dev.tidemark.output.debezium.DebeziumCodec;
@@ -40,7 +41,7 @@ public final class Codecs {
     if (old.isCompacted() || next.isCompacted()) {
       return !DebeziumCodec.haveSameKeys(old, next);
     }
-    return !old.sinkKey().equals(next.sinkKey())
+    return !old.sinkKey().map(SinkKey::columns).equals(next.sinkKey().map(SinkKey::columns))
         || (old.sinkKey().isPresent() && !DebeziumCodec.haveSameKeySchemas(old, next));
   }
 

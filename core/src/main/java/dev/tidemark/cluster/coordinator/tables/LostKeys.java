@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a debezium table that has lost its primary key keep its Kafka keys and their partitions.
@@ -47,18 +48,27 @@ final class LostKeys {
 
   /** The capture with its former key, if it has lost one and still has the columns. */
   Capture keep(PendingTable table, Capture next) {
+    SinkKey last = table.record().sinkKey();
+    if (next.sinkKey()
+        .filter(own -> !own.after(last, next.shape().attachment()).equals(own))
+        .isPresent()) {
+      return with(next, last, next.hashes());
+    }
     return of(table, next)
         .flatMap(key ->
             key.in(next.shape())
                 .flatMap(keyed -> hashes(table, next, keyed))
-                .map(hashes ->
-                    new Capture(
-                        next.shape(),
-                        next.placement(),
-                        next.settings().withFormerKey(key),
-                        next.chunkColumns(),
-                        hashes)))
+                .map(hashes -> with(next, key, hashes)))
         .orElse(next);
+  }
+
+  private static Capture with(Capture next, @Nullable SinkKey former, @Nullable RowHashes hashes) {
+    return new Capture(
+        next.shape(),
+        next.placement(),
+        next.settings().withFormerKey(former),
+        next.chunkColumns(),
+        hashes);
   }
 
   /** It may have gone before a coordinator saw it, as in the stop for an upgrade. */

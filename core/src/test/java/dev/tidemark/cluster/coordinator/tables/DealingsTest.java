@@ -109,6 +109,18 @@ class DealingsTest {
     assertSameKeys(define(leaf("new", 8), NARROW, 0), keyed);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'1 id integer, 2 depot integer', false", "'2 depot integer, 3 zone integer', true"})
+  void aLeafThatGetsTheNextKeyBeforeItsRootIsNamedInItOnlyIfItMustBe(String key, boolean named) {
+    reconciler = coordinator("output.topic = 'n.{root}'\ntables.'public.old'.partitions = 1");
+    define(leaf("old", 7), NARROW, 1);
+
+    changeTheRoot(false);
+
+    assertThat(((Mark.Start) define(leaf("old", 7), key, 2)).capture().qualifiesKeys())
+        .isEqualTo(named);
+  }
+
   @Test
   void alsoIfAnEarlierReleaseBeganIt() {
     reconciler = coordinator("output.topic = 'n.{root}'");
