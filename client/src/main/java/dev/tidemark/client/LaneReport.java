@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param started whether its present table has had a start, without which it writes no row
  * @param parked whether it has records that wait for their topic. It then counts none since.
  * @param eventsTo changes above this position may have no events, and no gap covers them yet
+ * @param root the topmost table that it was placed as a partition of; empty if there was none
+ * @param wasWhole whether it has been live or has retired with no error, perhaps before a namesake
  */
 record LaneReport(
     LaneId id,
@@ -44,7 +46,10 @@ record LaneReport(
     boolean started,
     boolean parked,
     long eventsTo,
-    Optional<String> error) {
+    Optional<String> error,
+    List<String> root,
+    boolean keepsOnDrop,
+    boolean wasWhole) {
   private static final long EVERY_EVENT = Long.MAX_VALUE;
 
   /** {@code earlier} is the lane's last report in this epoch. */
@@ -81,7 +86,19 @@ record LaneReport(
         lane.has("format"),
         lane.has("parked"),
         eventsTo(lane, pos, lane.has("format") || Math.max(seq, earlySeq) > base),
-        lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty());
+        lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty(),
+        root(lane),
+        lane.has("keep_on_drop") && lane.flag("keep_on_drop"),
+        state == TablePosition.State.LIVE
+            || (state == TablePosition.State.RETIRED && lane.has("format") && !lane.has("error")));
+  }
+
+  private static List<String> root(Json lane) {
+    List<Json> parents = lane.has("parents") ? lane.objects("parents") : List.of();
+    return parents.stream()
+        .reduce((nearer, higher) -> higher)
+        .map(root -> List.of(root.text("schema"), root.text("name")))
+        .orElse(List.of());
   }
 
   /**
@@ -126,7 +143,10 @@ record LaneReport(
         later.started,
         parked,
         eventsTo,
-        sameRows ? later.error.or(this::error).or(ended::error) : later.error);
+        sameRows ? later.error.or(this::error).or(ended::error) : later.error,
+        root,
+        keepsOnDrop || ended.keepsOnDrop,
+        wasWhole || ended.wasWhole);
   }
 
   /** For a last report, after which only its shard's gaps can take events from the name. */
@@ -152,7 +172,10 @@ record LaneReport(
         started,
         parked,
         EVERY_EVENT,
-        error);
+        error,
+        root,
+        keepsOnDrop,
+        wasWhole);
   }
 
   /** A lane that a new epoch has cut off is idle, with counts that may lack its last records. */

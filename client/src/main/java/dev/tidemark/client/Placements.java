@@ -11,7 +11,8 @@ import java.util.function.Predicate;
 /**
  * Which lanes of each table a consumer of rows reads, as it can hold only one placement's. That is
  * the latest, unless a former one has kept rows. Those may be the only copy, so they stand until
- * the latest is whole, and again if that ends with none.
+ * the latest is whole, and again if that ends with none. They go for good once a later placement
+ * has been whole in their stead.
  *
  * @param unread the latest lanes of the tables whose former ones are read
  */
@@ -40,6 +41,7 @@ record Placements(List<LaneReport> read, List<LaneReport> unread) {
     List<LaneReport> kept =
         table.headMap(table.lastKey(), false).descendingMap().values().stream()
             .filter(lanes -> lanes.stream().anyMatch(LaneReport::hasRows))
+            .filter(lanes -> table.values().stream().noneMatch(later -> supersedes(later, lanes)))
             .findFirst()
             .orElse(List.of());
     if (kept.isEmpty() || replacesKeptRows(latest, isHeld)) {
@@ -48,6 +50,18 @@ record Placements(List<LaneReport> read, List<LaneReport> unread) {
       read.addAll(kept);
       unread.addAll(latest);
     }
+  }
+
+  /** A copy under another root, or under none, is not in the stead of kept rows. */
+  private static boolean supersedes(List<LaneReport> later, List<LaneReport> former) {
+    LaneReport first = later.get(0);
+    if (first.id().placement() <= former.get(0).id().placement()
+        || later.size() < first.shards().size()) {
+      return false;
+    }
+    return former.stream().anyMatch(LaneReport::keepsOnDrop)
+        ? first.root().equals(former.get(0).root()) && later.stream().allMatch(LaneReport::wasWhole)
+        : later.stream().allMatch(lane -> lane.wasWhole() || isWhole(lane));
   }
 
   private static boolean replacesKeptRows(List<LaneReport> lanes, Predicate<LaneId> isHeld) {

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The rows that a detached partition leaves behind may be the only copy. */
 class KeptPartitionTest {
   private static final String ROWS = "'format':'json','rows':1,";
+  private static final String ATTACHED =
+      "'keep_on_drop':true,'parents':[{'schema':'s','name':'root'}],";
 
   private final Script script = new Script();
   private Table detached;
@@ -23,7 +25,7 @@ class KeptPartitionTest {
   void detach() {
     script.shared = true;
     Table attached = script.table("s.t");
-    attached.members = ROWS;
+    attached.members = ROWS + ATTACHED;
     attached.insert(1);
     script.open(wanted());
     catchUp();
@@ -77,6 +79,47 @@ class KeptPartitionTest {
     catchUp();
     assertThat(rows()).containsExactly(1L);
     assertThat(script.position("s.t").state()).isEqualTo(State.RETIRED);
+  }
+
+  @Test
+  void butNotIfItHasBeenAttachedAgain() {
+    detached.truncate(0);
+    detached.members = "'format':'json',";
+    moveAndEndEmpty(ATTACHED);
+    assertEveryConsumerHas();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'keep_on_drop':true,"})
+  void norDoThoseOfATopicThatTheConfigHasGivenUp(String settings) {
+    detached.state = "live";
+    detached.members += settings;
+    catchUp();
+    moveAndEndEmpty(settings);
+    assertEveryConsumerHas(1L);
+  }
+
+  private void moveAndEndEmpty(String members) {
+    Table next = detached.move();
+    catchUp();
+    detached.forget();
+    next.state = "live";
+    next.members = ROWS + members;
+    next.truncate(0);
+    next.insert(3);
+    catchUp();
+    next.truncate(0);
+    next.members = "'format':'json'," + members;
+    next.state = "retired";
+    catchUp();
+  }
+
+  private void assertEveryConsumerHas(Object... rows) {
+    assertThat(rows()).containsExactly(rows);
+    script.changes.clear();
+    script.open(wanted());
+    script.drain();
+    assertThat(rows()).containsExactly(rows);
   }
 
   /** A neighbour's record lies behind the table's. */
