@@ -46,6 +46,5 @@ A new epoch wipes that memory, and an earlier release never had it. The topic ha
 All of this is from reading, and has no test.
 
 - A restore of Kafka that a restore of the source hides casts no doubt, as only the sinks have evidence of it. Doubting at every restore of the source would stop every partitioned table.
-- A kept table that was dropped and made again in the halt is listed, but the operator can only confirm its emptying, or exclude it.
 - `verify` names rows that a forgotten table has left, as earlier releases could. Only a fresh copy of a namesake deletes them, which `LeftRowsIT` does test. A mark that brings the lane back would save making the namesake, but a late repeat of it could use a `seq` twice.
 - The simulator has no Doubt, and no restore of the source in `debezium`.

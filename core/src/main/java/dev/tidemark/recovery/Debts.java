@@ -131,10 +131,11 @@ record Debts(
     // Only a report that counts rows says where they begin, and an earlier table may be back.
     boolean isLocated =
         last != null
-            && last.digest().rows() > 0
-            && (hasLeft
-                || !present.contains(name)
-                || name.equals(doubts.names().get(last.relation())));
+            && (doubts.isOrphaned(last)
+                || (last.digest().rows() > 0
+                    && (hasLeft
+                        || !present.contains(name)
+                        || name.equals(doubts.names().get(last.relation())))));
     Abandoned owed =
         verdict == Verdict.VANISHED && (present.contains(name) || hasLeft || retired) && !isLocated
             ? new Abandoned(hasLeft ? table.baseSeq() + 1 : 1, null, false, 0)

@@ -10,6 +10,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session.Relayed;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,9 +26,14 @@ import org.jspecify.annotations.Nullable;
  * @param names of all the source's tables, by relation
  * @param relayed what no restore has undone
  * @param disputed as {@link #disputedAmong} finds them in the reports of all shards
+ * @param orphaned as {@link #orphanedAmong} finds them
  */
 record Doubts(
-    boolean hasItsSource, Map<Long, TableName> names, Relayed relayed, Set<Placement.Id> disputed) {
+    boolean hasItsSource,
+    Map<Long, TableName> names,
+    Relayed relayed,
+    Set<Placement.Id> disputed,
+    Set<Placement.Id> orphaned) {
   /**
    * The placements with a lane whose rows no drop alone would leave. Their other lanes must ask
    * too, as one that takes its table for dropped has no debt by which an answer could delete its
@@ -43,6 +49,37 @@ record Doubts(
                 : (!hasItsSource || isUnsettled(lane)))
         .map(lane -> lane.placement().id())
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * The placements with kept debezium rows whose relation the source lacks, so that a table of
+   * their name may be a namesake. There are none after a restore that has left no table its id.
+   *
+   * @param reports the last reports of earlier histories, and then the present ones
+   */
+  static Set<Placement.Id> orphanedAmong(
+      List<ShardProgress> reports, boolean hasItsSource, Map<Long, TableName> names) {
+    Map<List<Object>, LaneProgress> latest = new HashMap<>();
+    reports.stream()
+        .flatMap(report -> report.lanes().stream())
+        .filter(lane -> !lane.inherited())
+        .forEach(lane -> latest.put(List.of(lane.placement().id(), lane.lane()), lane));
+    latest.values().removeIf(lane -> lane.state() == TableState.RETIRED || lane.relation() == 0);
+    boolean hasItsIds =
+        hasItsSource
+            || latest.values().stream()
+                .anyMatch(lane -> lane.placement().table().equals(names.get(lane.relation())));
+    return latest.values().stream()
+        // Where earlier tables may be back too, the question is about those.
+        .filter(lane -> hasItsSource || lane.freshSeq() == 0)
+        .filter(
+            lane -> hasItsIds && Leftovers.hasLeftRows(lane) && !names.containsKey(lane.relation()))
+        .map(lane -> lane.placement().id())
+        .collect(Collectors.toSet());
+  }
+
+  boolean isOrphaned(LaneProgress last) {
+    return last.state() != TableState.RETIRED && orphaned.contains(last.placement().id());
   }
 
   private static boolean wasEmptied(LaneProgress lane) {
@@ -110,6 +147,9 @@ record Doubts(
           && !record.name().equals(names.get(last.relation()))) {
         return Verdict.REPLACED;
       }
+    }
+    if (last != null && isOrphaned(last)) {
+      return Verdict.VANISHED;
     }
     return mayHaveRows(record, last) ? Verdict.UNWATCHED : Verdict.OPEN;
   }

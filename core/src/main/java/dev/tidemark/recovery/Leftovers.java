@@ -118,7 +118,7 @@ record Leftovers(Doubts doubts, int epoch, Map<TableName, TableRecord> records) 
   }
 
   /** One that a loss has cut off leaves them if it never starts again. */
-  private static boolean hasLeftRows(LaneProgress lane) {
+  static boolean hasLeftRows(LaneProgress lane) {
     Settings settings = lane.settings();
     return (lane.state() == TableState.RETIRED || (lane.keepsOnDrop() && !lane.disowned()))
         && lane.digest().rows() > 0

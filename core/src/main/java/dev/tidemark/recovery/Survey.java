@@ -65,6 +65,9 @@ public record Survey(Config config, Remains remains, Session session) {
           (config.includes(name) && doubts.askAboutAbsent(known, own) ? undecided : absent)
               .add(name);
         }
+      } else if (!config.table(name).format().hasTruncate()
+          && own.stream().anyMatch(doubts::isOrphaned)) {
+        undecided.add(name);
       } else if (own.stream()
           .anyMatch(lane ->
               lane.keepsOnDrop()
@@ -140,11 +143,23 @@ public record Survey(Config config, Remains remains, Session session) {
     // Such a run has told the source of its epoch, perhaps before it recorded its questions.
     boolean isCutShort = unfinished().isPresent();
     boolean hasItsSource = hasItsSource();
+    Map<Long, TableName> names =
+        session.list().stream().collect(toMap(Listing::relation, Listing::name));
+    List<ShardProgress> reports = reports();
+    // Only the last report before an earlier loss says whose rows an unpaid debt has.
+    boolean hasDebts =
+        reports.stream()
+            .flatMap(report -> report.lanes().stream())
+            .anyMatch(LaneProgress::inherited);
+    Stream<ShardProgress> earlier =
+        hasDebts ? remains.catalog().endings().stream() : Stream.empty();
     return new Doubts(
         hasItsSource,
-        session.list().stream().collect(toMap(Listing::relation, Listing::name)),
+        names,
         isCutShort ? Session.Relayed.NOTHING : session.relayed(),
-        Doubts.disputedAmong(reports(), hasItsSource));
+        Doubts.disputedAmong(reports, hasItsSource),
+        Doubts.orphanedAmong(
+            Stream.concat(earlier, reports.stream()).toList(), hasItsSource, names));
   }
 
   Undone undone(Doubts doubts) {

@@ -3,6 +3,7 @@ package dev.tidemark.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.merge.merger.ScriptedMerger;
@@ -15,11 +16,14 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Session.Relayed;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +49,7 @@ class DebtsTest {
             Set.of(),
             Map.of(),
             false,
-            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of()));
+            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of(), Set.of()));
 
     assertThat(debts.of(REPORT))
         .hasSize(count)
@@ -69,6 +73,7 @@ class DebtsTest {
                 hasItsSource,
                 listed ? Map.of(KEPT.shape().relation(), former.name()) : Map.of(),
                 Relayed.NOTHING,
+                Set.of(),
                 Set.of()));
 
     assertThat(debts.of(REPORT))
@@ -92,6 +97,7 @@ class DebtsTest {
                 false,
                 Map.of(),
                 new Relayed(epoch, dropped.generation() + beyondTheDrop),
+                Set.of(),
                 Set.of()));
 
     assertThat(debts.of(ShardProgress.ending(0, 1, 100, 0, dropped)))
@@ -112,7 +118,7 @@ class DebtsTest {
             Set.of(back.name()),
             Map.of(),
             false,
-            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of()));
+            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of(), Set.of()));
 
     assertThat(debts.of(REPORT)).extracting(Debt::verdict).containsExactly(verdict);
   }
@@ -125,7 +131,7 @@ class DebtsTest {
     shard.cover();
     shard.insert(KEPT);
     LaneProgress dropped = shard.lane().cutOff(200, TableState.RETIRED, "", false);
-    Doubts restored = new Doubts(false, Map.of(), Relayed.NOTHING, Set.of());
+    Doubts restored = new Doubts(false, Map.of(), Relayed.NOTHING, Set.of(), Set.of());
     Debts debts =
         new Debts(config("public.*", "keep"), Map.of(), Set.of(), Map.of(), false, restored);
 
@@ -147,11 +153,61 @@ class DebtsTest {
         isParked ? shard.lane().parkedSince(earlier, 1, 1, "refused") : shard.lane();
     ShardProgress report =
         ProgressJson.decode(ProgressJson.encode(ShardProgress.ending(0, 1, 200, 0, last)));
-    Doubts none = new Doubts(true, Map.of(), Relayed.NOTHING, Set.of());
+    Doubts none = new Doubts(true, Map.of(), Relayed.NOTHING, Set.of(), Set.of());
     Debts debts =
         new Debts(config("public.*", "keep"), Map.of(), Set.of(KEPT.name()), Map.of(), false, none);
 
     assertThat(debts.of(report)).extracting(debt -> debt.records().fromSeq()).containsExactly(2L);
+  }
+
+  /** The table had the relation 7, and another has 6 unless a dump has changed every id. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 8, 0, false, VANISHED",
+    "true, 8, 0, true, VANISHED",
+    "false, 8, 6, false, VANISHED",
+    "false, 8, 9, false, UNWATCHED",
+    "true, 7, 6, false, UNWATCHED",
+    "true, 8, 7, false, UNWATCHED"
+  })
+  void oneThatWasMadeAgainInTheHaltAsks(
+      boolean hasItsSource,
+      long relation,
+      long ofOther,
+      boolean lostTwice,
+      Verdict verdict,
+      @TempDir Path spills) {
+    TableName other = new TableName("public", "other");
+    Capture any = Samples.capture(Samples.placement("p", "other", 0), Format.JSON);
+    Capture stayer =
+        any.with(
+            new Shape(other, 6, 1, any.shape().columns(), any.shape().key(), List.of()), List.of());
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(KEPT);
+    LaneProgress last = shard.lane();
+    ScriptedMerger neighbour = new ScriptedMerger(spills, MergerState.EMPTY);
+    neighbour.goLiveWithARow(stayer);
+    List<LaneProgress> lanes = new ArrayList<>(List.of(neighbour.lane(), last));
+    if (lostTwice) {
+      Debt debt = new Debt(KEPT, last, new Abandoned(1, 1L, false, 1));
+      lanes.add(
+          new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 1000)).lane());
+    }
+    List<ShardProgress> reports =
+        lanes.stream().map(lane -> ShardProgress.ending(0, 1, 100, 0, lane)).toList();
+    Map<Long, TableName> names = Map.of(relation, KEPT.name(), ofOther, other);
+    Doubts doubts =
+        new Doubts(
+            hasItsSource,
+            names,
+            Relayed.NOTHING,
+            Set.of(),
+            Doubts.orphanedAmong(reports, hasItsSource, names));
+    Debts debts =
+        new Debts(
+            config("public.*", "keep"), Map.of(), Set.of(KEPT.name()), Map.of(), false, doubts);
+
+    assertThat(debts.of(reports.getLast())).extracting(Debt::verdict).containsExactly(verdict);
   }
 
   @Test
@@ -166,7 +222,7 @@ class DebtsTest {
             Set.of(),
             Map.of(),
             false,
-            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of()));
+            new Doubts(true, Map.of(), Relayed.NOTHING, Set.of(), Set.of()));
 
     assertThat(debts.of(REPORT)).extracting(Debt::verdict).containsExactly(Verdict.VANISHED);
   }
@@ -180,7 +236,7 @@ class DebtsTest {
     ShardProgress other = ShardProgress.ending(1, 1, 100, 0, LaneProgress.ofDoubt(wide, 1));
     Set<Placement.Id> disputed =
         Doubts.disputedAmong(otherAsks ? List.of(own, other) : List.of(own), true);
-    Doubts doubts = new Doubts(true, Map.of(), Relayed.NOTHING, disputed);
+    Doubts doubts = new Doubts(true, Map.of(), Relayed.NOTHING, disputed, Set.of());
     Debts debts =
         new Debts(config("public.*", "keep"), Map.of(), Set.of(), Map.of(), false, doubts);
 
@@ -198,7 +254,11 @@ class DebtsTest {
     List<ShardProgress> both = List.of(own, ShardProgress.ending(1, 1, 100, 0, live));
     Doubts doubts =
         new Doubts(
-            hasItsSource, Map.of(), new Relayed(1, 100), Doubts.disputedAmong(both, hasItsSource));
+            hasItsSource,
+            Map.of(),
+            new Relayed(1, 100),
+            Doubts.disputedAmong(both, hasItsSource),
+            Set.of());
     Debts debts =
         new Debts(config("public.*", "keep"), Map.of(), Set.of(), Map.of(), false, doubts);
 

@@ -102,7 +102,8 @@ class LeftoversTest {
       boolean hasItsSource, Map<Long, TableName> listed, List<Debt> debts, LaneProgress... lanes) {
     List<ShardProgress> endings =
         Stream.of(lanes).map(lane -> ShardProgress.ending(0, 1, 100, 0, lane)).toList();
-    return new Leftovers(new Doubts(hasItsSource, listed, Relayed.NOTHING, Set.of()), 1, Map.of())
+    return new Leftovers(
+            new Doubts(hasItsSource, listed, Relayed.NOTHING, Set.of(), Set.of()), 1, Map.of())
         .among(endings, debts);
   }
 }

@@ -205,6 +205,9 @@ final class LaneLifecycle {
       if (lane.verdict() == Verdict.DETACHED && LaneRetirer.isWhole(lane, false)) {
         lane.setVerdict(Verdict.SETTLED);
       }
+      if (mayOrphanItsDebt(lane, created)) {
+        lane.setVerdict(Verdict.VANISHED);
+      }
       lane.follow(created.capture(), new Events.Birth(relation, created.late(), created.renamed()));
       lane.setVerdict(
           lane.verdict()
@@ -212,6 +215,16 @@ final class LaneLifecycle {
       lane.output.jumpEarly();
       lane.output.describe(created.capture());
     }
+  }
+
+  /** A new table is not the one that a new epoch has found, so the kept rows are not its own. */
+  private static boolean mayOrphanItsDebt(LaneState lane, Mark.Created created) {
+    return lane.verdict() == Verdict.UNWATCHED
+        && !lane.output.isStarted()
+        && !created.late()
+        && !created.renamed()
+        && created.describedAfter() == 0
+        && !created.capture().settings().format().hasTruncate();
   }
 
   private static void blocked(LaneState lane, Mark.Blocked blocked) {
