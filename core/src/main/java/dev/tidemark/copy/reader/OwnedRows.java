@@ -131,7 +131,12 @@ final class OwnedRows implements AutoCloseable {
     } else if (key != null
         && (hasName ? !earlier.isEmpty() : capture.placement().family())
         && hashes.get(bit(slot(key)))) {
-      latest.putOthers(slot(key), record.offset(), value != null && DebeziumCodec.leavesRow(value));
+      // A sink that goes by some of the key's columns may have the row again under another key.
+      boolean deletesOnlyOnce = abandoned != null && !abandoned.partial() && !earlier.isEmpty();
+      latest.putOthers(
+          slot(key),
+          record.offset(),
+          deletesOnlyOnce || (value != null && DebeziumCodec.leavesRow(value)));
     }
   }
 

@@ -104,6 +104,22 @@ class OwnedRowsTest {
   }
 
   @Test
+  void itDoesNotDeleteAgainWhatItsHeirHasDeletedForAnotherKey() {
+    Capture former = table("t", true, 0);
+    Capture heir = table("heir", true, 0);
+    insert(former, "1", "a");
+    insert(heir, "1", "a");
+    change(heir, Image.of(List.of("1", "a")), null);
+    insert(table("heir", true, 0, 1), "1", "a");
+    Repair.Abandoned owed =
+        new Repair.Abandoned(9, Repair.Abandoned.UNREPORTED, false, 0)
+            .and(List.of(new Repair.Stretch(former.name(), 1, 1, 0)));
+
+    assertThat(scan(table("t", true, 0, 1), owed)).isTrue();
+    assertThat(owned).isEmpty();
+  }
+
+  @Test
   void aPlacementDoesNotOweWhatTheLastOneHasEmittedSinceALoss() {
     Capture former = table("t", true);
     insert(former, "1", "a");
@@ -203,10 +219,13 @@ class OwnedRowsTest {
   }
 
   private void insert(Capture capture, String id, String note) {
+    change(capture, null, Image.of(List.of(id, note)));
+  }
+
+  private void change(Capture capture, Slice before, Slice after) {
     Recorder recorder = new Recorder(capture);
     long seq = topic.size() + 1L;
-    recorder.splitter.change(
-        new Change(seq, seq, null, Image.of(List.of(id, note)), 1, 1, null), RecordFlags.LAST);
+    recorder.splitter.change(new Change(seq, seq, before, after, 1, 1, null), RecordFlags.LAST);
     Recorder.Written record = recorder.records.getFirst();
     Slice key = record.key().isEmpty() ? null : Slice.utf8(record.key());
     topic.add(
