@@ -103,8 +103,10 @@ final class FamilyBarrier {
     // Under another name, its own keys may await their deletes.
     boolean renamed = placements.hadOtherName(table.relation(), table.name());
     boolean ownsItsKeys = admitted && !table.attachment().catchAll() && !renamed;
+    // Deletes wait for a swap, and only a start ends one whose first lane has been lost.
     boolean hasOnlyDebts =
-        !pending.lanes().isEmpty() && pending.lanes().stream().allMatch(LaneProgress::inherited);
+        pending.lanes().stream().anyMatch(LaneProgress::inherited)
+            && pending.lanes().stream().allMatch(lane -> lane.inherited() || lane.replacing());
     if (!placement.family() || pending.record().leaving() != null || (hasOnlyDebts && !renamed)) {
       return false;
     }

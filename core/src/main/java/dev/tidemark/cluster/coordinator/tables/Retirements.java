@@ -6,6 +6,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
@@ -104,6 +105,14 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     return byParents
         ? asPartition
         : config.keepOnDrop().of(record.name(), List.of()).orElse(asPartition);
+  }
+
+  /** Whether a shard has yet to tell what it has seen of a kept table's end, or missed in a gap. */
+  static boolean awaitALane(Placement table, ProgressView progress) {
+    long pos = progress.pos(table);
+    List<LaneProgress> lanes = progress.lanes(table);
+    return pos < PendingTable.basis(lanes)
+        && lanes.stream().anyMatch(lane -> lane.keepsOnDrop() && lane.gap() != null);
   }
 
   /** Whether a gap has hidden from one lane the truncate or rename that another has seen. */

@@ -275,7 +275,10 @@ public final class TableReconciler implements AutoCloseable {
     Retirements retirements = retirements();
     for (Placement placement : placements.all()) {
       TableName name = placement.table();
-      if (included.containsKey(name) || cooldowns.held(placement) || departures.holds(placement)) {
+      if (included.containsKey(name)
+          || cooldowns.held(placement)
+          || departures.holds(placement)
+          || Retirements.awaitALane(placement, progress)) {
         continue;
       }
       List<LaneProgress> lanes = progress.lanes(placement);

@@ -130,6 +130,20 @@ class FamilyBarrierTest {
         .isEqualTo(!renamed);
   }
 
+  /** The leaf that has left waits for that swap, which no lane plans until the next start. */
+  @Test
+  void norIfItsOtherLaneIsInTheMiddleOfASwap(@TempDir Path spills) {
+    Capture newer = leaf("orders_1").keepingOnDrop();
+    Debt debt = new Debt(newer, null, new Abandoned(1, null, false, 0));
+    LaneProgress blank =
+        new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 1000)).lane();
+    List<LaneProgress> own = List.of(blank, FakeWorld.lane(newer, 0, TableState.REPAIRING, 1));
+
+    assertThat(
+            starts(leaf("older"), List.of(), Attachment.NONE, TableState.REPAIRING, 3, NEW, 7, own))
+        .isTrue();
+  }
+
   @Test
   void itWaitsForACatchAllThatIsBeingRepaired() {
     assertThat(starts(ROOT, REST, TableState.REPAIRING, 3, NEW)).isFalse();
