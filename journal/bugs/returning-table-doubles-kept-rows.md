@@ -19,9 +19,8 @@ That also covers a return under another name. `new-epoch` rebuilds the notes fro
 **Cost.** A checkpoint has up to 2,000 notes. A returning table is stored whole before it is emitted, and its partition of the topic is read once. If its old records have expired, it stops, where it used to double.
 
 **Left.** Rows still double in these cases, by reading:
-- The table left under 0.6.0 and was forgotten there, and no new epoch has followed.
 - A new epoch comes between, and a namesake had taken the lane before it was forgotten, so that it has no last report.
-- Its note has gone: that of a drop after a day, and any beyond the 2,000.
+- Its note has gone: that of a drop after a day, and any beyond the 2,000. For a detach, [its last report](return-after-an-upgrade-doubled-rows.md) mostly makes up for that.
 - In `json` and `arrow`, a return under another name leaves the old name's rows. Consumers keep those tables apart.
 
 **Tests.** `ReturnsTest`, `LeftoversTest`, `OwnedRowsTest.aTableThatIsBackOwesOnlyWhatItHasLeftUnderItsFormerName`, and the simulator's `LeftRowsOracle`, which `ShortcutsTest` shows to catch the old rule.

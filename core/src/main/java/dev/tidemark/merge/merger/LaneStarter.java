@@ -109,6 +109,7 @@ final class LaneStarter {
       output.remember(0);
       output.leaveForGood();
     }
+    lane.shard.returns.recall(lane, start);
     lane.shard.returns.welcome(lane, next);
     if (lane.verdict().question().isPresent()) {
       output.describe(next);

@@ -1,16 +1,19 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.copy.task.Repair.Stretch;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.Tombstone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +88,26 @@ final class Returns {
     left.replaceAll(rows -> rows.relation() == relation ? rows.droppedAt(micros) : rows);
     left.removeIf(
         rows -> rows.droppedMicros() != 0 && rows.droppedMicros() < micros - DROP_LASTS_MICROS);
+  }
+
+  /** Takes the mark's word where it has no note, unless the lane may have dealt with the rows. */
+  void recall(LaneState lane, Mark.Start start) {
+    Tombstone former = start.left();
+    Predicate<LeftRows> areOwn = rows -> rows.areOf(start.relation(), lane.placement, lane.index);
+    if (former == null
+        || lane.output.isStarted()
+        || lane.output.isInherited()
+        || left.stream().anyMatch(areOwn)) {
+      return;
+    }
+    for (Tombstone.Kept kept : former.kept()) {
+      Stretch records = new Stretch(former.placement().table(), kept.firstSeq(), kept.seq(), 0);
+      LeftRows rows =
+          new LeftRows(former.placement(), kept.lane(), start.relation(), records, Verdict.OPEN);
+      if (areOwn.test(rows)) {
+        left.add(rows);
+      }
+    }
   }
 
   /** Makes a debt of any rows that the table which starts has left in the lane's topic. */

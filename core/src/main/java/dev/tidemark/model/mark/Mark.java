@@ -156,6 +156,7 @@ public sealed interface Mark {
    * @param late whether the pipeline was running without this table
    * @param replacesDropped whether the relation that the lanes last had is gone
    * @param seqBase a lane that knows no table yet jumps there, and is copied afresh
+   * @param left the rows that the table has left in this topic, which only a first start heeds
    */
   record Start(
       Capture capture,
@@ -167,10 +168,43 @@ public sealed interface Mark {
       long describedAfter,
       boolean late,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replacesDropped,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone left)
       implements ForTable {
+    public Start(
+        Capture capture,
+        int epoch,
+        long basis,
+        boolean written,
+        long estimatedBytes,
+        long estimatedRows,
+        long describedAfter,
+        boolean late,
+        boolean replacesDropped,
+        long seqBase) {
+      this(
+          capture,
+          epoch,
+          basis,
+          written,
+          estimatedBytes,
+          estimatedRows,
+          describedAfter,
+          late,
+          replacesDropped,
+          seqBase,
+          null);
+    }
+
+    public Start returningTo(Tombstone rows) {
+      return with(describedAfter, late, rows);
+    }
 
     public Start confirmed(long pos, boolean isLate) {
+      return with(pos, isLate, left);
+    }
+
+    private Start with(long pos, boolean isLate, @Nullable Tombstone rows) {
       return new Start(
           capture,
           epoch,
@@ -181,7 +215,8 @@ public sealed interface Mark {
           pos,
           isLate,
           replacesDropped,
-          seqBase);
+          seqBase,
+          rows);
     }
 
     public long relation() {

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.follow.journal.Entry;
@@ -37,6 +38,9 @@ class ReturnsTest {
 
   @TempDir private Path spills;
   private ScriptedMerger shard;
+
+  /** What the coordinator tells a start of those rows, if anything. */
+  private Tombstone lastReport;
 
   @BeforeEach
   void goLive() {
@@ -111,11 +115,41 @@ class ReturnsTest {
 
   @Test
   @KnownIssue("a kept table that comes back doubles its rows if no note of them is left")
+  void soDoesOneWhoseDropIsUndoneAfterItsNoteHasGone() {
+    drop();
+    shard = new ScriptedMerger(spills, shard.reopen().with(List.of()));
+    assertReplacesThem(LEAF);
+  }
+
+  @Test
   void soDoesOneThatHasLeftUnderAnEarlierRelease() {
     detach();
+    lastReport =
+        shard
+            .lane()
+            .raise(Tombstone.of(LEAF.placement(), List.of()))
+            .keeping(new Tombstone.Kept(0, 1, 2, shard.lane().digest()));
     forget(List.of());
     shard = new ScriptedMerger(spills, shard.reopen().with(List.of()));
     assertReplacesThem(leaf("leaf", 2, 7));
+  }
+
+  @Test
+  @KnownIssue("a kept row stays if its heir inserts and deletes its key before it is live")
+  void anHeirsEarlyDeleteTakesOneOfThem() {
+    Slice row = Samples.image(String.valueOf(shard.pos - 1));
+    Capture heir = leaf("heir", 0, 8);
+    logDetach(LEAF);
+    shard.mark(new Mark.Created(heir, false, false, false, null));
+    shard.commit(new Entry.Row(1, 8, heir.shape().layout(), null, row));
+    shard.commit(new Entry.Row(1, 8, heir.shape().layout(), row, null));
+    detach();
+    shard.mark(shard.startOf(heir));
+    shard.cover();
+
+    assertThat(shard.records)
+        .filteredOn(record -> record.startsWith("change"))
+        .hasSizeGreaterThan(2);
   }
 
   @ParameterizedTest
@@ -259,7 +293,8 @@ class ReturnsTest {
     long base = table.placement().baseSeq() + 2;
     shard.mark(
         new Mark.Revive(Tombstone.of(table.placement(), List.of()).raised(0, base, 0, true)));
-    shard.mark(shard.startOf(table));
+    Mark.Start start = shard.startOf(table);
+    shard.mark(lastReport == null ? start : start.returningTo(lastReport));
   }
 
   private void logDetach(Capture table) {

@@ -109,8 +109,12 @@ final class DecisionWriter {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     List<Decision> decisions = pending.decisions().stream().map(this::refuseWithoutTopic).toList();
+    FormerRows formerRows = new FormerRows(placements, placements::endings);
     publish(
-        starts.confirm(decisions, revivals(decisions)).stream().map(moves::review).toList(),
+        starts.confirm(decisions, revivals(decisions)).stream()
+            .map(moves::review)
+            .map(formerRows::review)
+            .toList(),
         nowMillis);
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
@@ -105,6 +106,17 @@ final class Placements {
 
   boolean isRouted(long relation) {
     return names.containsKey(relation);
+  }
+
+  /** For each name that the relation has had, the latest placement in each topic. */
+  Stream<Placement> everOf(long relation) {
+    return names.getOrDefault(relation, Set.of()).stream()
+        .flatMap(name -> Stream.ofNullable(records.get(name)))
+        .flatMap(one -> Stream.concat(one.earlier().stream(), Stream.of(one.placement())));
+  }
+
+  List<ShardProgress> endings() {
+    return catalog.endings();
   }
 
   boolean hadName(long relation, TableName name) {

@@ -1,0 +1,68 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A table's move is overtaken, by its end or by the way back. */
+class PassingMovesTest {
+  private static final Placement OWN = Samples.placement("p", "t", 0).with(Placement.Tie.ROOT);
+
+  @TempDir private Path spills;
+
+  /** Each truncate has its own placement and seq, and no row lies between them. */
+  @Test
+  void bothPlacementsOnlyTruncateIfItIsDroppedAcrossANewEpoch() {
+    Placement next = OWN.withVersion(1, 500);
+    List<Debt> debts =
+        Stream.of(OWN, next)
+            .map(table -> Samples.capture(table, Format.JSON))
+            .map(table -> new Debt(table, null, new Abandoned(1, null, false, 0)))
+            .toList();
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.blank(0, false, debts, 1000));
+    shard.mark(new Mark.Retire(next, shard.pos, false, true, new Token(shard.pos + 1, List.of())));
+    shard.mark(Mark.Retire.ofMove(OWN, true, true));
+
+    assertThat(shard.records)
+        .containsExactly("truncate " + (next.baseAfter(1000) + 1), "truncate 1001");
+    assertThat(shard.merger.report(shard.pos, true).lanes())
+        .hasSize(2)
+        .allMatch(lane -> lane.state() == TableState.RETIRED && lane.digest().rows() == 0);
+  }
+
+  @Test
+  @KnownIssue("a kept table that is attached and detached at once never reaches its root's topic")
+  void aKeptOneAsksIfItIsDetachedBeforeAListShowsItsAttach() {
+    Capture any = Samples.capture(OWN, Format.JSON).keepingOnDrop();
+    Capture plain = any.with(any.shape().withAttachment(Attachment.NONE), List.of());
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(plain);
+    Attachment root =
+        new Attachment(5, "1", false, true).under(List.of(new TableName("public", "root")));
+    for (Attachment now : List.of(root, Attachment.NONE)) {
+      shard.commit(
+          new Entry.Altered(
+              1, 7, new Description.Usable(plain.shape().withAttachment(now)), false));
+    }
+    shard.mark(shard.startOf(plain));
+
+    assertThat(shard.lane().error()).isNotNull();
+  }
+}
