@@ -35,3 +35,4 @@ Kafka can lose the intent too, though it had acknowledged it, and keep the commi
 
 They leave the same checkpoints, start, end and epochs, and the second must not stop, as the fault model calls it healed. Any other record in Kafka could be lost in the same way.
 Only one outside Kafka would do, such as a write to the source before each transaction of output, and output could then not go on while the source is down.
+`RefilledHoleTest.evenIfKafkaLosesTheIntentAsWell` is the first history, and is marked. `anIdlePartitionMayExpireAndGetANewLeader` is the second.

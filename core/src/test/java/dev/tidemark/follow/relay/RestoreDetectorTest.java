@@ -270,6 +270,21 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
         .containsExactly(1, 1L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2,false", "1,true"})
+  @KnownIssue("without the slot, a restart of the source or of Kafka looks like a restore")
+  void aDroppedSlotAndAPlainRestartNeedNoOperator(long boot, boolean kafkaRestarts) {
+    kafkaInDoubt = kafkaRestarts;
+
+    assertThatCode(() -> relay(Tail.withNewSlot(boot, 0, Timeline.NONE))).doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue("only an operator can say whether an undone table's kept rows stay")
+  void norDoesAFailoverThatUndoesAForgottenKeptTable() {
+    aFailoverHaltsOnlyIfItMayUndoAForgottenKeptTable(1, 151, false);
+  }
+
   @Test
   void aSlotThatIsLostWithinOneRunIsNoRestore() {
     assertThat(relay(Tail.withNewSlot(1, 0, Timeline.NONE)))

@@ -152,6 +152,16 @@ class KeptRowsTest {
   }
 
   @Test
+  @KnownIssue("a gap hides whether the old table was dropped or swapped out")
+  void thatNamesakeNeedsNoOperator() {
+    goLiveKeepingRows(Format.DEBEZIUM);
+    shard.cursor = Cursor.after(shard.cursor.pos() + 10);
+    startANamesake();
+
+    assertThat(shard.lane().error()).isNull();
+  }
+
+  @Test
   void aSwapInAGapIsRepairedThoughTheOldTableIsGone() {
     goLiveKeepingRows(Format.DEBEZIUM);
     // The rename lies in this gap.

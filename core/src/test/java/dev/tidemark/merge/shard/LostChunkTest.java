@@ -1,5 +1,6 @@
 package dev.tidemark.merge.shard;
 
+import dev.tidemark.KnownIssue;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +52,19 @@ class LostChunkTest {
     copyAfresh("a");
 
     assertWhole("a");
+  }
+
+  /** As when the two brokers that hold an unreplicated chunk are gone, and all others are well. */
+  @Test
+  @KnownIssue("an earlier owner may have sent the lost chunk's records, so its seqs are spent")
+  void oneThatNoOwnerHasSeenNeedsNoOperator() {
+    beginRead();
+    table.offer(stage("a"), false);
+    shard.loseStaging();
+    shard.takeOver();
+    shard.settle();
+
+    assertThat(shard.lane().error()).isNull();
   }
 
   @Test

@@ -66,6 +66,12 @@ class NewTablesTest {
   }
 
   @Test
+  @KnownIssue("the gap may hide that one of its columns had an excluded name")
+  void oneThatNeverHadAnExcludedColumnNeedsNoOperator() {
+    assertThat(log.edit(PLAIN).refusal()).isNull();
+  }
+
+  @Test
   void evenIfItIsRenamedBeforeTheCoordinatorHasSeenIt() {
     assertThat(log.arriveAgain(PLAIN).refusal()).contains("tidemark allow s.plain");
     TableColumns swapped = table(9, "cards 1:id 2:old 3:pan");
