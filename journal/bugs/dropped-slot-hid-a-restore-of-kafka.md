@@ -19,7 +19,7 @@ In the other history the relay dies just before it appends those inserts, the br
 
 **Fix.** A relay halts for `--accept-gap` if no slot has a relay's position, the new slot begins above a shard's head, and neither of these holds:
 
-- Some partition of the journal has had one leader since its first batch. A restore gives each a new one.
+- Some partition of the journal has had one leader since its last confirmed batch. A restore gives each a new one. (The first version went by the first batch, which a copy can keep for long after a restart.)
 - This process wrote the journal's last batches, and each partition still ends where Kafka had acknowledged them.
 
 The binding records which gap the operator was asked about, so the answer holds for that one only.
@@ -30,4 +30,4 @@ Before Kafka 4.0 a restart need not show, so there another process is enough.
 **What is left.** An expired log hides the same restore, if that goes back to after the last confirmation. A long outage of Kafka is the usual cause of an expiry, and leaves the same bytes, so that must go on (`RestoreDetectorTest.aRestoreOfKafkaIsNoticedThoughTheLogHasExpired`, marked).
 A node cannot vouch for an append that got no answer, or for a relay that it never heard of. It misses a restore that takes only those.
 
-**Test.** `DroppedSlotIT`, and `RestoreDetectorTest.butItHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack`. The simulator never joins a restore of Kafka with a lost slot.
+**Test.** `DroppedSlotIT`, `JournalGoesBackIT`, and `RestoreDetectorTest.butItHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack`. The simulator never joins a restore of Kafka with a lost slot.

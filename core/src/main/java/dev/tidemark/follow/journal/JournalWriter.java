@@ -15,8 +15,11 @@ public interface JournalWriter extends AutoCloseable {
     return newestFirst(shard).findFirst();
   }
 
-  /** False only if something shows that Kafka has not been restored since the last batches. */
-  default boolean mayHaveGoneBack() {
+  /**
+   * False only if something shows that Kafka has not been restored since the journal reached this
+   * position.
+   */
+  default boolean mayHaveGoneBack(long confirmedPos) {
     return false;
   }
 

@@ -154,7 +154,8 @@ final class RestoreDetector {
     }
     // What was confirmed in an earlier epoch says nothing of this one's positions.
     long vouchedPos = predatesEpoch ? NOTHING_PROVED : confirmedPos(tail);
-    if (couldHideLostBatches(binding.history(), tail) && journal.mayHaveGoneBack()) {
+    if (couldHideLostBatches(binding.history(), tail)
+        && journal.mayHaveGoneBack(tail.confirmedAtLeast())) {
       var doubt = new Halt(Halt.MAY_HAVE_GONE_BACK, List.of(), new Halt.Unproved(vouchedPos));
       throw halt(binding, doubt, tail.start());
     }

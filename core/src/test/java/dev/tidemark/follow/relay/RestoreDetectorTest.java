@@ -276,7 +276,8 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   void aDroppedSlotAndAPlainRestartNeedNoOperator(long boot, boolean kafkaRestarts) {
     kafkaInDoubt = kafkaRestarts;
 
-    assertThatCode(() -> relay(Tail.withNewSlot(boot, 0, Timeline.NONE))).doesNotThrowAnyException();
+    assertThatCode(() -> relay(Tail.withNewSlot(boot, 0, Timeline.NONE)))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -326,7 +327,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Override
-  public boolean mayHaveGoneBack() {
+  public boolean mayHaveGoneBack(long confirmedPos) {
     return kafkaInDoubt;
   }
 

@@ -1,10 +1,12 @@
 package dev.tidemark.kafka.shard;
 
 import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.topics.Topics;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -24,12 +26,34 @@ public record JournalEnds(BrokerClientPool brokerClients, Topics topics) {
    * first batch, as trimming always leaves one that has been merged.
    */
   public boolean mayHaveNewLeaders() {
-    return !exists() || any(Fetches::mayHaveNewLeader);
+    return !exists() || any((fetches, partition) -> fetches.mayHaveNewLeader(partition, 0));
   }
 
-  /** A restore gives every partition a new one. */
-  boolean hasKeptALeader() {
-    return any((fetches, partition) -> !fetches.mayHaveNewLeader(partition));
+  /**
+   * A restore gives every partition a new one. Only the time since the last confirmed batch counts,
+   * as a merger finds any hole before that.
+   */
+  boolean hasKeptALeader(long confirmedPos) {
+    return IntStream.range(0, topics.shards())
+        .anyMatch(shard -> {
+          long offset = confirmedPos == 0 ? 0 : lastOffsetUpTo(confirmedPos, shard);
+          return test(shard, (fetches, partition) -> !fetches.mayHaveNewLeader(partition, offset));
+        });
+  }
+
+  /** A late batch can lie below the position too, so it takes only one that a head follows. */
+  private long lastOffsetUpTo(long pos, int shard) {
+    return new NewestBatches(brokerClients, topics)
+        .withOffsets(shard)
+        .dropWhile(stored -> reach(stored).filter(to -> to >= pos).isEmpty())
+        .filter(stored -> reach(stored).filter(to -> to <= pos).isPresent())
+        .mapToLong(Journaled::offset)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static Optional<Long> reach(Journaled stored) {
+    return BatchParser.parseIfIntact(stored.batch()).map(batch -> batch.to().pos());
   }
 
   boolean areAsLeftBy(StoredAppends writer) {
@@ -42,9 +66,11 @@ public record JournalEnds(BrokerClientPool brokerClients, Topics topics) {
   }
 
   private boolean any(BiPredicate<Fetches, TopicPartition> test) {
-    return IntStream.range(0, topics.shards())
-        .mapToObj(shard -> topics.names().partition(Topic.JOURNAL, shard))
-        .anyMatch(
-            one -> brokerClients.fetch(fetches -> test.test(fetches, one), topics::createFixed));
+    return IntStream.range(0, topics.shards()).anyMatch(shard -> test(shard, test));
+  }
+
+  private boolean test(int shard, BiPredicate<Fetches, TopicPartition> test) {
+    TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
+    return brokerClients.fetch(fetches -> test.test(fetches, partition), topics::createFixed);
   }
 }

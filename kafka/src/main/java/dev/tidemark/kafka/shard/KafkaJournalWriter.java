@@ -76,10 +76,10 @@ public final class KafkaJournalWriter implements JournalWriter {
   }
 
   @Override
-  public boolean mayHaveGoneBack() {
+  public boolean mayHaveGoneBack(long confirmedPos) {
     JournalEnds ends = new JournalEnds(brokerClients, topics);
     StoredAppends earlier = latest.get();
-    return !ends.hasKeptALeader() && (earlier == null || !ends.areAsLeftBy(earlier));
+    return !ends.hasKeptALeader(confirmedPos) && (earlier == null || !ends.areAsLeftBy(earlier));
   }
 
   @Override

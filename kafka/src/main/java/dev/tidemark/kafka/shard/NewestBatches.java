@@ -15,13 +15,16 @@ import org.apache.kafka.common.TopicPartition;
 public record NewestBatches(BrokerClientPool brokerClients, Topics topics) {
   /** Each is fetched when it is asked for. */
   public Stream<Slice> of(int shard) {
+    return withOffsets(shard).map(Journaled::batch);
+  }
+
+  Stream<Journaled> withOffsets(int shard) {
     TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
     return Stream.iterate(
             brokerClients.fetch(fetches -> fetches.last(partition), topics::createFixed),
             Optional::isPresent,
             later -> before(partition, later.orElseThrow().offset()))
-        .flatMap(record -> endingWith(partition, record.orElseThrow()).stream())
-        .map(Journaled::batch);
+        .flatMap(record -> endingWith(partition, record.orElseThrow()).stream());
   }
 
   private Optional<Journaled> endingWith(TopicPartition partition, Fetched last) {

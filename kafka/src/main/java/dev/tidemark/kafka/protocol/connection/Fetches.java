@@ -241,9 +241,12 @@ public final class Fetches {
     }
   }
 
-  /** False only if the partition is known to have had one leader since its first batch. */
-  public boolean mayHaveNewLeader(TopicPartition partition) {
-    var first = batches(partition, start(partition), 1).iterator();
+  /**
+   * False only if the partition is known to have had one leader since the batch at this offset, or
+   * its first if that is later.
+   */
+  public boolean mayHaveNewLeader(TopicPartition partition, long offset) {
+    var first = batches(partition, Math.max(offset, start(partition)), 1).iterator();
     if (!first.hasNext()) {
       return true;
     }
