@@ -73,7 +73,6 @@ It let a start's gap grow to its barrier only if the gap began at 0. And it had 
 
 ## What remains
 
-- Real damage to a table cannot be replayed. If its shard then commits inside a transaction, which takes one of minutes, and is taken over before that ends, the shard halts. The cure would be to save the damage with the place.
 - A route with no gate still means that a table is older than the exclusions, which is inferred and not recorded. A relay that is paused between a new table's gate and its route, until the table has been dropped and forgotten, could leave one while that log can still be read again.
 - If both Kafka and the source are restored, only the operator's clock puts the base above the lost `seq`s. The bench's store keeps no base.
 

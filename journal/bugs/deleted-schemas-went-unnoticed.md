@@ -11,6 +11,8 @@ Writing only the present columns again was turned down: older records would be r
 
 **Cost.** Each shard asks for one partition's offsets every 5 s.
 
-**Still open.** Only the end is compared. That misses the deletion of the oldest records, and a topic that is made again and filled to its old length between two looks.
+**A second fix.** At first only the end was compared, which missed the deletion of the oldest records. The place now has the start too. A blank shard takes it as it then is, and so does an upgraded one.
 
-**Test.** `LostHistoryIT.stopsWithoutItsSchemasUntilANewEpochDescribesEveryTable`. `UpgradeIT` goes on from places that lack the field.
+**Still open.** A topic that is made again and filled to its old length between two looks is missed.
+
+**Test.** `LostHistoryIT.stopsWithoutItsSchemasUntilANewEpochDescribesEveryTable` and `stopsWithoutTheOldestOfItsSchemas`. `UpgradeIT` goes on from places that lack the field.

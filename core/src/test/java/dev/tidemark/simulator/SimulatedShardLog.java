@@ -166,9 +166,9 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
   }
 
   @Override
-  public void commitPart(byte[] place, byte[] state) {
+  public void commitPart(byte[] place) {
     broker.world.count("commit inside a transaction");
-    commit(place, state, null, true);
+    commit(place, null, null, true);
   }
 
   @Override

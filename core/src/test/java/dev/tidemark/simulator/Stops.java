@@ -34,7 +34,6 @@ final class Stops {
   private final Map<OnShard, Long> mended = new HashMap<>();
   private final Map<Integer, Long> lostShards = new HashMap<>();
   private final Map<Long, Long> chosenBases = new HashMap<>();
-  private final Set<Integer> damagedShards = new HashSet<>();
   private long happenings;
 
   private long boundBase;
@@ -60,8 +59,6 @@ final class Stops {
   void lose(int shard, Excuses.Lost what) {
     if (what == Excuses.Lost.JOURNAL || what == Excuses.Lost.CHECKPOINTS) {
       lostShards.put(shard, ++happenings);
-    } else {
-      damagedShards.add(shard);
     }
     hasLostJournal |= what == Excuses.Lost.JOURNAL;
   }
@@ -107,7 +104,7 @@ final class Stops {
       boolean explained =
           halt.isOfAll()
               ? explainsAll(binding, halt)
-              : halt.shards().stream().allMatch(shard -> explains(shard, halt));
+              : halt.shards().stream().allMatch(this::explains);
       Oracle.require(explained, "a halt that no fault explains: %s", halt);
     }
     standing = halt;
@@ -117,14 +114,8 @@ final class Stops {
     epochBoot = binding.history().isNew() ? binding.boot() : epochBoot;
   }
 
-  private boolean explains(int shard, Halt halt) {
-    // No replay leads to a table's damage, so a commit inside a transaction cannot be gone on from.
-    // Of several shards' halts, only the first reason is kept.
-    boolean unreplayable =
-        damagedShards.contains(shard) && (standing != null || halt.reason().contains("a replay"));
-    return lostShards.containsKey(shard)
-        || unreplayable
-        || (standing != null && standing.covers(shard));
+  private boolean explains(int shard) {
+    return lostShards.containsKey(shard) || (standing != null && standing.covers(shard));
   }
 
   private boolean explainsAll(Catalog.Binding binding, Halt halt) {

@@ -182,6 +182,31 @@ class LostHistoryIT {
   }
 
   @Test
+  void stopsWithoutTheOldestOfItsSchemas() {
+    try (Rig rig = Rig.on(TestSource.Kind.STORE).tables(TABLES).nodes(1).set("shards", 1).build()) {
+      String schemas = Rig.NAME + ".schemas";
+      TopicAccess topics = new TopicAccess(rig);
+      rig.startNodes();
+      rig.run("status", "--wait-live=120").succeeded();
+
+      topics.empty(schemas);
+      Recovery.beginNewEpoch(rig, schemas);
+      rig.run("status", "--wait-live=120").succeeded();
+
+      rig.killNodes();
+      topics.empty(schemas);
+      rig.startNodes();
+      Recovery.beginNewEpoch(rig, schemas);
+      rig.run("status", "--wait-live=120").succeeded();
+      rig.restartNodesInTurn();
+      rig.run("status", "--wait-live=120").succeeded();
+
+      assertThat(topics.read(schemas).stream().map(one -> one.get("table")).distinct())
+          .hasSameSizeAs(TABLES);
+    }
+  }
+
+  @Test
   void stopsWithoutItsSchemasUntilANewEpochDescribesEveryTable() {
     try (Rig rig = Rig.on(TestSource.Kind.STORE).tables(TABLES).nodes(1).set("shards", 1).build()) {
       String schemas = Rig.NAME + ".schemas";

@@ -7,13 +7,9 @@ import dev.tidemark.output.RecordFlags;
 final class Damage {
   private Damage() {}
 
-  /**
-   * As {@link #abandon}, where consumers may have read records that Kafka no longer has. The loss
-   * is not in the journal, so no replay leads here.
-   */
+  /** As {@link #abandon}, where consumers may have read records that Kafka no longer has. */
   static void loseOutput(LaneState lane, String cause, long soundPos) {
     abandon(lane, cause, soundPos);
-    lane.shard.replayable = false;
     lane.output.note(new Count.Lost(cause, lane.shard.pos(), true));
   }
 

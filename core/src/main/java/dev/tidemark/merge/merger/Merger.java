@@ -87,7 +87,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     eventful |= !tables.isEmpty();
   }
 
-  /** Brings a forgotten lane back as it ended. No replay leads here, so {@link #damage} follows. */
+  /** Brings a forgotten lane back as it ended. Call {@link #damage} next. */
   public void recall(Lane ended) {
     Tombstones.recall(lanes.of(ended.capture().placement(), ended.index()), ended);
   }
@@ -104,7 +104,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         lane.announceGap(0, Math.max(shard.pos(), shard.committedPos));
         lane.unreported = true;
         eventful = true;
-        shard.replayable = false;
+        shard.mustSave = true;
       }
     }
   }
@@ -177,7 +177,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public MergerState save() {
     shard.mustSave = false;
     shard.hasUnsavedChunk = false;
-    shard.replayable = true;
     List<SavedLane> saved = lanes.all().stream().map(LaneState::save).toList();
     return new MergerState(
         shard.epoch,
@@ -235,11 +234,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** Whether a replay from the saved state would need staging, which Kafka may lose. */
   public boolean hasUnsavedChunk() {
     return shard.hasUnsavedChunk;
-  }
-
-  /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */
-  public boolean isReplayable() {
-    return shard.replayable;
   }
 
   public long emitted() {

@@ -43,9 +43,6 @@ final class ShardContext {
   /** Whether the next commit between transactions must save the state. */
   boolean mustSave;
 
-  /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */
-  boolean replayable = true;
-
   /** Whether a staged chunk has been asked for since the state was saved. */
   boolean hasUnsavedChunk;
 

@@ -1,10 +1,13 @@
 package dev.tidemark.merge.shard;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.merge.merger.MergerState;
+import java.util.List;
 
 /**
  * A merger's saved state.
@@ -33,15 +36,20 @@ record Checkpoint(
    *
    * @param stateIsBehind whether a lane may have ceased to emit events since the state was saved,
    *     as a commit inside a transaction cannot save it
-   * @param schemasEnd as {@link ShardLog#schemasEnd}; zero if it is not known
+   * @param schemasStart as {@link ShardLog#schemas}
+   * @param schemasEnd zero if neither is known
+   * @param losses those that lanes were told of since the state was saved, the earliest first
    */
   record Place(
       JournalPosition at,
       long emitted,
       boolean stateIsBehind,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long schemasEnd) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long schemasStart,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long schemasEnd,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<HoleNotices.Given> losses) {
     Place(JournalPosition at, long emitted) {
-      this(at, emitted, false, 0);
+      this(at, emitted, false, 0, 0, List.of());
     }
 
     byte[] encode() {

@@ -15,13 +15,14 @@ import java.util.Set;
 
 /** Tells each lane that Kafka has lost records of it, even one that the shard has forgotten. */
 final class HoleNotices {
+  /** A loss is not in the journal, so a replay must be told of it at this offset. */
+  record Given(long offset, Holes holes) {}
+
   private HoleNotices() {}
 
   /** A table's records then end in no known place, so call this before any more is made. */
-  static void give(Holes holes, List<Placement> started, Merger merger, ShardLog log) {
-    if (holes.equals(Holes.NONE)) {
-      return;
-    }
+  static void give(
+      Holes holes, List<Placement> started, Merger merger, ShardLog log, boolean isReplay) {
     Set<Placement> damaged = new LinkedHashSet<>(started);
     damaged.removeIf(table -> !holes.tables().contains(table.table().toString()));
     for (Lane ended : log.forgotten()) {
@@ -31,7 +32,7 @@ final class HoleNotices {
         merger.recall(ended);
         damaged.add(table);
       }
-      if (holes.inEarly() && !merger.has(table, ended.index())) {
+      if (holes.inEarly() && !isReplay && !merger.has(table, ended.index())) {
         announceLostEarly(ended, last, log.output());
       }
     }

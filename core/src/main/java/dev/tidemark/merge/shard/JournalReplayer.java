@@ -52,6 +52,8 @@ final class JournalReplayer implements AutoCloseable {
   /** Places from which windows could be refilled, oldest first. */
   private final Deque<JournalPosition> bookmarks = new ArrayDeque<>();
 
+  private final List<HoleNotices.Given> unsavedLosses = new ArrayList<>();
+
   private Phase phase = Phase.REFILL;
 
   private long offset;
@@ -130,6 +132,7 @@ final class JournalReplayer implements AutoCloseable {
       from = bookmarks.removeFirst();
     }
     bookmarks.addFirst(from);
+    unsavedLosses.clear();
     return new Checkpoint(from, here, merger.save(), seqBase);
   }
 
@@ -138,9 +141,16 @@ final class JournalReplayer implements AutoCloseable {
     return Math.clamp(saved.windowsFrom().offset() - 1, 0, headOffset);
   }
 
-  /** A state from inside a transaction, from which no successor can go on. */
-  Checkpoint deadEnd() {
-    return new Checkpoint(here(), here(), merger.save(), seqBase);
+  /** For a commit that is made now. */
+  Checkpoint.Place place() {
+    ShardLog.Extent schemas = log.schemas();
+    return new Checkpoint.Place(
+        here(),
+        merger.emitted(),
+        merger.mustSave(),
+        schemas.start(),
+        schemas.end(),
+        List.copyOf(unsavedLosses));
   }
 
   /** Merges waiting batches, and stops early after a slow one so that the caller can commit. */
@@ -232,12 +242,24 @@ final class JournalReplayer implements AutoCloseable {
       phase = Phase.REPLAY;
       merger.setOutput(log.output().muted(), true);
     }
+    if (phase == Phase.REPLAY) {
+      committed.losses().stream()
+          .filter(loss -> loss.offset() == offset)
+          .forEach(loss -> tell(loss.holes()));
+    }
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
       requireSameCourse(here().isSameAs(committed.at()) && merger.emitted() == committed.emitted());
       phase = Phase.EMIT;
-      HoleNotices.give(holes, started, merger, log);
+      if (!holes.equals(Holes.NONE)) {
+        tell(holes);
+      }
       merger.setOutput(log.output(), false);
     }
+  }
+
+  private void tell(Holes found) {
+    HoleNotices.give(found, started, merger, log, phase == Phase.REPLAY);
+    unsavedLosses.add(new HoleNotices.Given(offset, found));
   }
 
   private static void requireSameCourse(boolean same) {

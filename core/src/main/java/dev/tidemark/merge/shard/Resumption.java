@@ -44,7 +44,7 @@ record Resumption(
       throw JournalLostException.ofOlderCheckpoints(findings.overtaken());
     }
     Checkpoint.Place place = Checkpoint.Place.decode(saved.get().place());
-    log.requireSchemas(place.schemasEnd());
+    log.requireSchemas(new ShardLog.Extent(place.schemasStart(), place.schemasEnd()));
     return new Resumption(checkpoint, place, findings, true);
   }
 }

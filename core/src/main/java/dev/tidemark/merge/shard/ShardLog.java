@@ -88,13 +88,16 @@ public interface ShardLog extends AutoCloseable {
     return Long.MAX_VALUE;
   }
 
-  /** An offset that the shard's partition of schemas reaches with the output so far. */
-  default long schemasEnd() {
-    return 0;
+  /**
+   * Where the shard's partition of schemas began at the takeover, and an offset that it reaches
+   * with the output so far.
+   */
+  default Extent schemas() {
+    return new Extent(0, 0);
   }
 
-  /** Throws a {@link JournalLostException} if that partition ends before this offset. */
-  default void requireSchemas(long end) {}
+  /** Throws a {@link JournalLostException} if that partition lacks any of these offsets. */
+  default void requireSchemas(Extent committed) {}
 
   /** The tables whose records wait for their topics, which each commit tries again. */
   default Set<String> parkedTables() {
@@ -108,7 +111,7 @@ public interface ShardLog extends AutoCloseable {
    * As {@link #commit}, inside a source transaction. Records that the output holds back are left
    * out; a replay into its {@link Output#muted muted} form brings them back.
    */
-  void commitPart(byte[] place, byte @Nullable [] state);
+  void commitPart(byte[] place);
 
   /** How far apart commits should be, for them to cost little beside the output that they carry. */
   int commitGapMillis();
@@ -130,6 +133,9 @@ public interface ShardLog extends AutoCloseable {
 
   @Override
   void close();
+
+  /** A partition's offsets from {@code start} up to {@code end}. */
+  record Extent(long start, long end) {}
 
   /** What {@link #commit} was last given. */
   record Saved(Slice state, Slice place) {}

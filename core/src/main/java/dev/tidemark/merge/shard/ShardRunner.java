@@ -60,7 +60,6 @@ public final class ShardRunner implements AutoCloseable {
   private long uncommittedMillis;
   private boolean hasState;
   private boolean commitIsOwed;
-  private boolean stateIsPartial;
   private long savedEmitted;
   private long plannedEmitted;
   private long fullMillis = Long.MIN_VALUE;
@@ -174,7 +173,7 @@ public final class ShardRunner implements AutoCloseable {
     if (replayer.isAtRest()) {
       commitIsOwed = true;
       commit(replayer.here(), nowMillis);
-    } else if (replayer.isInsideTransaction() && hasState && merger.isReplayable()) {
+    } else if (replayer.isInsideTransaction() && hasState) {
       commitPart(nowMillis);
     } else {
       return;
@@ -249,23 +248,14 @@ public final class ShardRunner implements AutoCloseable {
   private void commitPartIfDue(long nowMillis) {
     if (!replayer.isInsideTransaction() || merger.emitted() == committedEmitted) {
       uncommittedMillis = nowMillis;
-    } else if (nowMillis - uncommittedMillis >= log.patienceMillis()
-        && (hasState || !merger.isReplayable())) {
+    } else if (nowMillis - uncommittedMillis >= log.patienceMillis() && hasState) {
       commitPart(nowMillis);
     }
   }
 
   private void commitPart(long nowMillis) {
-    // A state from inside a transaction cannot be continued. Saving one, with a place that fits
-    // no replay, makes a successor halt.
-    stateIsPartial |= !merger.isReplayable();
-    hasState = true;
-    JournalPosition here = replayer.here();
-    log.commitPart(
-        new Checkpoint.Place(
-                here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave(), log.schemasEnd())
-            .encode(),
-        stateIsPartial ? replayer.deadEnd().encode() : null);
+    // A state from inside a transaction cannot be continued.
+    log.commitPart(replayer.place().encode());
     committedEmitted = merger.emitted();
     uncommittedMillis = nowMillis;
     commitIsOwed = true;
@@ -276,7 +266,6 @@ public final class ShardRunner implements AutoCloseable {
     boolean save =
         merger.mustSave()
             || merger.hasUnsavedChunk()
-            || stateIsPartial
             || (moved && nowMillis >= savedMillis + SAVE_MILLIS)
             || (merger.emitted() >= savedEmitted + BUSY_SEQS
                 && nowMillis >= savedMillis + BUSY_SAVE_MILLIS)
@@ -303,14 +292,13 @@ public final class ShardRunner implements AutoCloseable {
     merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
     log.afterNextCommit(planning.beforeCommit(merger.scanReads(), pos(), nowMillis));
     log.commit(
-        new Checkpoint.Place(here, merger.emitted(), false, log.schemasEnd()).encode(),
+        replayer.place().encode(),
         checkpoint == null ? null : checkpoint.encode(),
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();
     committedMillis = nowMillis;
     committedSourceMillis = replayer.commitMillis();
     commitIsOwed = false;
-    stateIsPartial = false;
     if (report) {
       reported = here;
       reportedMillis = nowMillis;

@@ -106,6 +106,18 @@ class RefilledHoleTest {
   }
 
   @Test
+  @KnownIssue("without the intent, the partition looks like an idle one that has expired")
+  void evenIfKafkaLosesTheIntentAsWell() {
+    Offsets withoutIntent = kafka.saved;
+    kafka.loseTheLastCommit();
+    kafka.abort(1);
+    kafka.saved = withoutIntent;
+    kafka.deleteAll();
+
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
   void soIsOneThatIsFilledAsFarAsAnOwnerHadSeen() {
     kafka.abort(5);
     assertThat(takeOver()).isEqualTo(Holes.NONE);

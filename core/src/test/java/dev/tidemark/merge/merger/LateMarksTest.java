@@ -48,14 +48,6 @@ class LateMarksTest {
     assertThat(shard.lane().gap()).isEqualTo(new LaneProgress.Gap(0, 151));
   }
 
-  /** Otherwise a takeover inside the next long transaction would halt the whole shard. */
-  @Test
-  void oneThatGivesUpParkedRecordsCanBeReplayed() {
-    shard.mark(new Mark.FreshCopy(TABLE, 5000, false, List.of(0L), 90L));
-
-    assertThat(shard.merger.isReplayable()).isTrue();
-  }
-
   @Test
   void aNameThatIsReadAgainAfterAMoveWasDecidedCostsTheNewLaneNoGap() {
     Capture moved = Samples.capture(TABLE.withVersion(1, 0), Format.JSON);

@@ -29,9 +29,10 @@ class EarlierReleaseTest {
     Checkpoint state = Checkpoint.decode(saved.state());
     Checkpoint.Place place = Checkpoint.Place.decode(saved.place());
     assertThat(place.at().offset()).isGreaterThan(state.at().offset());
-    shard.commitPart(
+    shard.commit(
         new Checkpoint.Place(bare(place.at()), place.emitted()).encode(),
-        new Checkpoint(bare(state.windowsFrom()), bare(state.at()), state.merger(), 0).encode());
+        new Checkpoint(bare(state.windowsFrom()), bare(state.at()), state.merger(), 0).encode(),
+        null);
     shard.takeOver();
     shard.mark(new Mark.PauseAll(false));
     shard.settle();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
@@ -62,7 +61,6 @@ class HolesTest {
   }
 
   @Test
-  @KnownIssue("a commit inside a transaction cannot save a loss, so a successor halts")
   void itStopsNoShardThatIsTakenOverInsideALongTransaction() {
     table.beginRead();
     shard.insert("early");
@@ -78,6 +76,33 @@ class HolesTest {
     shard.commitTransaction();
 
     assertThatCode(() -> find(Holes.NONE)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void andThatShardsNextOwnersReportTheLoss(boolean inEarly) {
+    table.beginRead();
+    shard.insert("early");
+    table.finishRead();
+    shard.patienceMillis = 5000;
+    Holes own = new Holes(Set.of(PLACEMENT.topic()), Set.of(PLACEMENT.table().toString()), false);
+    int row = 0;
+    for (Holes found : List.of(Holes.NONE, inEarly ? IN_EARLY : own, Holes.NONE)) {
+      shard.insertWithoutCommit("a" + row++);
+      shard.insertWithoutCommit("a" + row++);
+      shard.findings = shard.found(found);
+      shard.takeOver();
+      shard.settle();
+      shard.finish();
+    }
+    shard.commitTransaction();
+    find(Holes.NONE);
+
+    assertThat(inEarly ? shard.lane().gap().from() : shard.lane().eventsTo()).isZero();
+    assertThat(shard.lane().state()).isEqualTo(inEarly ? TableState.LIVE : TableState.FAILED);
+    assertThat(table.values())
+        .isEqualTo(
+            List.of("early", "a0", "a1", "a2", "a3", "a4", "a5").subList(0, inEarly ? 7 : 2));
   }
 
   @Test

@@ -1,10 +1,10 @@
 package dev.tidemark.merge.shard;
 
-import dev.tidemark.KnownIssue;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;

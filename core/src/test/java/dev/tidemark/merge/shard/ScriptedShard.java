@@ -371,7 +371,8 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
 
   @Override
   public void commit(byte[] newPlace, byte[] newState, ShardProgress report) {
-    commitPart(newPlace, newState);
+    state = newState == null ? state : newState;
+    commitPart(newPlace);
     if (report != null) {
       progress.add(report);
       Optional.ofNullable(report.gap()).ifPresent(gaps::add);
@@ -385,8 +386,7 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
   }
 
   @Override
-  public void commitPart(byte[] newPlace, byte[] newState) {
-    state = newState == null ? state : newState;
+  public void commitPart(byte[] newPlace) {
     place = newPlace;
     afterCommit.forEach(Runnable::run);
     afterCommit.clear();

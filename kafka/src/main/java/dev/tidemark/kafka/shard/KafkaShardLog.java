@@ -87,6 +87,7 @@ public final class KafkaShardLog implements ShardLog {
   private final WindowStore windowStore;
   private CheckpointScan recovered = new CheckpointScan(0);
   private long journalEndAtTakeover;
+  private long schemasStart;
 
   public KafkaShardLog(
       int shard,
@@ -210,7 +211,10 @@ public final class KafkaShardLog implements ShardLog {
           new Takeover(partitions, delivery).run(last.map(Checkpoints.Found::offsets).orElse(null));
       journalEndAtTakeover = findings.journalEnd();
       TopicPartition schemas = partition(Topic.SCHEMAS);
-      output.countSchemasFrom(topics.exists(schemas.topic()) ? topics.extent(schemas).end() : 0);
+      Topics.Extent held =
+          topics.exists(schemas.topic()) ? topics.extent(schemas) : new Topics.Extent(0, 0);
+      schemasStart = held.start();
+      output.countSchemasFrom(held.end());
       return findings;
     } catch (RuntimeException e) {
       throw PipelineException.of("take over shard " + shard, e);
@@ -360,8 +364,8 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
-    long end = schemasEnd();
-    commits.afterNext(() -> schemasWatch.committed(end));
+    Extent schemas = schemas();
+    commits.afterNext(() -> schemasWatch.committed(schemas));
     commits.commit(journal.journal(), place, state, progress, output.schemaCount());
     if (delivery.isPutOff()) {
       giveParkedRecordsATurn();
@@ -387,13 +391,13 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public long schemasEnd() {
-    return output.schemaCount().offset() + output.schemaCount().records();
+  public Extent schemas() {
+    return new Extent(schemasStart, output.schemaCount().offset() + output.schemaCount().records());
   }
 
   @Override
-  public void requireSchemas(long end) {
-    schemasWatch.require(end);
+  public void requireSchemas(Extent committed) {
+    schemasWatch.require(committed);
   }
 
   @Override
@@ -407,8 +411,8 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public void commitPart(byte[] place, byte @Nullable [] state) {
-    commits.commit(journal.journal(), place, state, null, output.schemaCount());
+  public void commitPart(byte[] place) {
+    commits.commit(journal.journal(), place, null, null, output.schemaCount());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tidemark.kafka.shard;
 
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.shard.JournalLostException;
+import dev.tidemark.merge.shard.ShardLog;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -9,7 +10,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds that a shard's partition of schemas ends short of what was committed to it. Nothing else
+ * Finds that a shard's partition of schemas lacks some of what was committed to it. Nothing else
  * has a table's earlier columns, so only a new epoch gives consumers records that they can read.
  */
 final class SchemasWatch {
@@ -17,7 +18,7 @@ final class SchemasWatch {
 
   private final Topics topics;
   private final TopicPartition partition;
-  private volatile long committedEnd;
+  private volatile ShardLog.Extent committed = new ShardLog.Extent(0, 0);
   private @Nullable FutureTask<Boolean> look;
   private long dueNanos = System.nanoTime() + INTERVAL.toNanos();
 
@@ -27,15 +28,15 @@ final class SchemasWatch {
   }
 
   /** Looks at once. */
-  void require(long end) {
-    if (endsBefore(end)) {
+  void require(ShardLog.Extent wanted) {
+    if (lacks(wanted)) {
       throw loss();
     }
   }
 
   /** May be called from any thread. */
-  void committed(long end) {
-    committedEnd = end;
+  void committed(ShardLog.Extent offsets) {
+    committed = offsets;
   }
 
   /** It does not wait, and a look that fails is made again. */
@@ -45,17 +46,18 @@ final class SchemasWatch {
     }
     if ((look == null || look.isDone()) && System.nanoTime() - dueNanos >= 0) {
       dueNanos = System.nanoTime() + INTERVAL.toNanos();
-      look = new FutureTask<>(() -> endsBefore(committedEnd));
+      look = new FutureTask<>(() -> lacks(committed));
       Thread.ofPlatform().name("schemas-watch-" + partition.partition()).daemon().start(look);
     }
   }
 
-  private boolean endsBefore(long end) {
-    if (end == 0) {
+  private boolean lacks(ShardLog.Extent wanted) {
+    if (wanted.end() == 0) {
       return false;
     }
     topics.id(partition.topic()); // Makes the topic anew if it has been deleted.
-    return topics.extent(partition).end() < end;
+    Topics.Extent found = topics.extent(partition);
+    return found.start() > wanted.start() || found.end() < wanted.end();
   }
 
   private JournalLostException loss() {

@@ -141,7 +141,7 @@ public final class ShardMirror implements ShardLog {
   }
 
   @Override
-  public void commitPart(byte[] place, byte @Nullable [] state) {}
+  public void commitPart(byte[] place) {}
 
   @Override
   public int commitGapMillis() {

@@ -194,7 +194,7 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
-  public void commitPart(byte[] place, byte[] state) {
+  public void commitPart(byte[] place) {
     throw new AssertionError("no transaction here takes that long");
   }
 
