@@ -1,4 +1,4 @@
-# A slot that is dropped by hand can hide a restored Kafka (open)
+# A slot that is dropped by hand can hide a restored Kafka
 
 **Found by** the developer of the fix for [a replaced slot](replaced-slot-was-forgotten.md), by reasoning.
 
@@ -10,6 +10,6 @@
 Either Kafka never stored the transaction, or it did, emitted it, and was restored to just before. The source and Kafka are the same in both cases. The first is a plain gap,
 and in the second its `seq`s have been used. Only a `truncate` at every gap would be safe, and that would empty every table whenever the log expires.
 
-Writing each position down before it is confirmed would pass the test below, at up to 20 commits a second. But it would only narrow the stretch from a heartbeat's interval to two rounds of the relay.
+Writing each position down before it is confirmed would pass its marked test, at up to 20 commits a second. But it would only narrow the stretch from a heartbeat's interval to two rounds of the relay.
 
-**Test.** `SlotPositionIT.theLastConfirmationOutlastsTheSlot`.
+**Later** it [became a stop](dropped-slot-hid-a-restore-of-kafka.md), and `DroppedSlotIT` replaced that test.
