@@ -11,7 +11,8 @@
 **Still open.** These were argued, and not tried.
 
 - `ALTER EVENT TRIGGER` and `REASSIGN OWNED` fire no trigger. A new owner leaves the same trace as a trigger that was off meanwhile, so there is no evidence that the log is whole.
-- Each open transaction that publishes a table locks one of 33 publications, and the relay must name them all in advance. The changes that a 34th makes itself have no events.
-- After a right has gone and come back, the gap lasts until a node has seen that, and not only until the `GRANT`.
+  In the second history, an excluded column can have swapped names with a captured one, been written, and swapped back. To read on would emit it. A trigger that watches the others would only move the case to itself.
+- After a right has gone and come back, the gap lasts until a node has seen that, and not only until the `GRANT`. What is written in between must stay out in any case.
+  `GRANT` does not name its tables, so each one would have to search all that are published. A node may also have unpublished the table by then, and to take it in again would shut its writers out at the commit.
 
-**Test.** `TamperingIT.aNewOwnerOfThePublicationCostsNoEvent` and `UnlockedArrivalsIT.aRevokeCostsAnotherTableThatIsDroppedNoEvent`.
+**Test.** `TamperingIT.aNewOwnerOfThePublicationCostsNoEvent` and `UnlockedArrivalsIT.aRevokeCostsAnotherTableThatIsDroppedNoEvent`. `TamperingIT.norDoesAHarmlessChangeToATrigger` and `UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap` are marked.

@@ -9,6 +9,7 @@
 **Fix.** None. `TRUNCATE` fires no event trigger, and makes that check before its own triggers fire, so the work cannot be brought forward as it is for `ALTER TABLE`.
 
 **Tried.** The only other hook at a commit is a cursor `WITH HOLD`. With one open, `COPY FREEZE` into the new table failed, which is plainer use than the loop.
+The trigger cannot lie on a relation that such a loop leaves out: PostgreSQL 15 refused it on a view and on a foreign table. A temporary table is in `pg_tables` too, and made `PREPARE TRANSACTION` fail.
 By reasoning only: to give up the look would let rows of a closed schema out again, and to have a schema's rename wait for open creations would hold its locks without limit.
 
 **Test.** `ColumnGrantsIT.aNewTableLetsALoopTruncateEveryTable` is expected to fail.

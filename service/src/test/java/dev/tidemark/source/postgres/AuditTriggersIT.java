@@ -108,6 +108,19 @@ class AuditTriggersIT {
   }
 
   @Test
+  @KnownIssue("after a hundred new tables, an error in the triggers fails the migration")
+  void aTableThatMayNotJoinFailsNoLargeMigration() {
+    audit(
+        "ddl_command_end",
+        "IF tg_tag = 'ALTER PUBLICATION' AND to_regclass('public.u101') IS NOT NULL THEN RAISE 'no'; END IF");
+
+    assertThatCode(() ->
+            administrator.run(
+                "DO $$ BEGIN FOR n IN 1..101 LOOP EXECUTE 'CREATE TABLE u' || n || ' ()'; END LOOP; END $$"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void otherDdlGoesThroughAndIsFollowed() {
     audit("ddl_command_end", LOG_IT);
 

@@ -96,6 +96,14 @@ class InstallationUpgradeIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0", "0.6.0"})
+  void theOldTriggersFollowTheScriptItself(String release) throws IOException {
+    install(release, administrator.role());
+
+    assertThat(administrator.setUp()).isEmpty();
+  }
+
   /** The guard of 0.6.0 counted fewer triggers, so this release's is another number. */
   @Test
   void theLogOfTheLastReleaseStaysReadableWithItsNewTables() throws IOException {

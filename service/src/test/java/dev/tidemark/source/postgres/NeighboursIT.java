@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.testing.PostgresServer;
@@ -85,6 +86,26 @@ class NeighboursIT {
 
     database.acceptedRisks.add("debezium");
     database.events();
+  }
+
+  @Test
+  @KnownIssue("a Debezium connector that comes later gets Tidemark's messages, on which it stalls")
+  void aConnectorThatComesLaterGetsNoneOfTidemarksMessages() {
+    database.events();
+    database.execute(
+        "CREATE PUBLICATION dbz",
+        "SELECT pg_create_logical_replication_slot('dbz_late', 'pgoutput', true)");
+
+    database.events();
+
+    assertThat(
+            database.query(
+                """
+                SELECT count(*) FROM pg_logical_slot_peek_binary_changes('dbz_late', NULL, NULL,
+                  'proto_version', '1', 'publication_names', 'dbz', 'messages', 'true')
+                WHERE position('tidemark_' IN data) > 0
+                """))
+        .isEqualTo("0");
   }
 
   @Test

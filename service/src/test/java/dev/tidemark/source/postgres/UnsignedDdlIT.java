@@ -91,6 +91,19 @@ class UnsignedDdlIT {
     assertThat(database.alterations(shape)).singleElement().matches(one -> !one.imagesChanged());
   }
 
+  /** The open insert stands for whatever keeps the relay's probe of the index waiting. */
+  @Test
+  void norDoesOneWhoseReceiptIsInDoubt() {
+    String pos = database.query(names.sql(FORGERY).formatted(ZEROS) + " - '0/0'");
+    database
+        .client()
+        .execute(
+            "BEGIN",
+            names.sql("INSERT INTO @name@.tidemark_scratch_receipts VALUES (" + pos + ")"));
+
+    assertThat(database.events()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"ALTER SCHEMA kinds RENAME TO glad", "ALTER TYPE kinds.mood ADD VALUE 'glad'"})

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.read.Snapshots;
@@ -58,7 +59,8 @@ final class Receipts {
     if (pos <= sincePos || commitPos <= judgedPos || known.contains(pos)) {
       return;
     }
-    if (!lookUp(pos)) {
+    lookUp(pos);
+    if (!known.contains(pos)) {
       throw new ImpasseException("a role that can read Tidemark's secret has forged a message");
     }
   }
@@ -71,16 +73,30 @@ final class Receipts {
     if (blank != null && blank.covers(pos, txid)) {
       return false;
     }
-    Token before = Snapshots.parseToken(database.text("SELECT pg_current_snapshot()::text"));
-    if (lookUp(pos)) {
+    Token before = awaitVisible(txid);
+    // Only the later receipts in an answer are sure. The one that is asked for may be a guess.
+    lookUp(pos - 1);
+    if (known.contains(pos)) {
       return true;
     }
     blank = new Blank(before, pos, known.stream().min(Long::compare).orElse(Long.MAX_VALUE));
     return false;
   }
 
-  private boolean lookUp(long pos) {
+  /** The log can show a commit before queries do. */
+  private Token awaitVisible(long txid) {
+    for (int nap = 0; nap < 500; nap++) {
+      Token token = Snapshots.parseToken(database.text("SELECT pg_current_snapshot()::text"));
+      if (token.sees(txid)) {
+        return token;
+      }
+      database.execute("SELECT pg_sleep(0.01)");
+    }
+    throw new SourceException(
+        "a commit with DDL awaits a synchronous standby, so the relay restarts");
+  }
+
+  private void lookUp(long pos) {
     known = Set.copyOf(database.query(question, row -> row.getLong(1), pos));
-    return known.contains(pos);
   }
 }

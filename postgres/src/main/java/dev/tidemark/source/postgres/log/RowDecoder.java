@@ -3,7 +3,6 @@ package dev.tidemark.source.postgres.log;
 import dev.tidemark.bytes.HeapRoom;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Wire;
@@ -96,7 +95,8 @@ final class RowDecoder {
   private boolean readTuple(Relation relation, TupleImage row, @Nullable TupleImage old) {
     boolean[] captured = relation.captured();
     if (wire.readShort() != captured.length) {
-      throw new SourceException("pgoutput sent a row that does not fit " + relation.name());
+      throw ImpasseException.undecodable(
+          "pgoutput sent a row that does not fit " + relation.name());
     }
     int cell = 0;
     for (boolean isCaptured : captured) {
