@@ -122,8 +122,7 @@ class JdbcSinkIT {
     rig.run("status", "--wait-live", "150").succeeded();
 
     try (JdbcSink sink = new JdbcSink(rig, server)) {
-      assertSameRows(sink, "scans_1");
-      assertSameRows(sink, "scans_2");
+      assertSameRows(sink, "scans");
     }
     rig.run("verify").succeeded();
   }
