@@ -22,11 +22,11 @@ On real processes, the rows were then deleted after a minute while `ADD PRIMARY 
 
 - Waiting until a key comes, or an operator speaks. A table that stays keyless would never be live again by itself.
 - Waiting until the first write, which is when a sink behind Debezium fails. A busy table would not wait at all.
-- A repair in place of the deletes. A keyless repair orders its deletes and reads by whole rows, so a sink could lose an updated one.
+- A repair in place of the deletes. A keyless repair orders its deletes and reads by whole rows, so a sink could lose an updated one. Our first version still repaired such a table after a gap or a truncate, which an independent reviewer (a model) objected to. It is now emptied and copied.
 
 **Cost.** A sink that goes by key no longer stops at a table that stays keyless, and has one row for each former key. It lacks rows while the keyless copy runs, and a scan gives way to `CREATE INDEX CONCURRENTLY`.
 The first coordinator after an upgrade writes one record to the catalog for each keyed `debezium` table.
 
 **Still open.** If the former key's column is dropped or renamed too, records have no key. No true key exists for a dropped column, so only a stop for an operator could spare the sink.
 
-**Test.** `JdbcSinkIT.itOutlastsAPartitionedTablesTimeWithoutAKey`, and in `DealingsTest`: `noCopyComesBetweenTwoKeys`, `norWhileTheSecondIsBeingBuilt`, `ifTheSecondComesLateItsRecordsKeepTheFirst` and `aGapDoesNotWaitForAKey`. `aSinkAlsoOutlastsTheLossOfTheKeysColumn` is marked.
+**Test.** `JdbcSinkIT.itOutlastsAPartitionedTablesTimeWithoutAKey`, and in `DealingsTest`: `noCopyComesBetweenTwoKeys`, `norWhileTheSecondIsBeingBuilt`, `ifTheSecondComesLateItsRecordsKeepTheFirst` and `aGapDoesNotWaitForAKey`. `aSinkAlsoOutlastsTheLossOfTheKeysColumn` and `FormerKeyTest.theSinkHasBothRowsOfOneKey` are marked.

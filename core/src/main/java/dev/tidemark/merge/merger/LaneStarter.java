@@ -254,7 +254,8 @@ final class LaneStarter {
         !next.shape().continues(old.shape())
             || !next.hasLanesOf(old)
             || Codecs.changesValues(old, next)
-            || Codecs.changesKeys(old, next);
+            || Codecs.changesKeys(old, next)
+            || next.hasFormerKey();
     if (!output.hasTruncate()) {
       return unlike && (hadRows || waitsForItsCopy(lane, next));
     }

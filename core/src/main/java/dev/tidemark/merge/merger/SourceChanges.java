@@ -55,7 +55,8 @@ final class SourceChanges {
       if (confirmed && output.hasTruncate()) {
         output.note(Rows.Fact.CONFIRMED);
         lane.move(Work.Step.COMPLETE);
-      } else if (lane.isLive() || (copy != null && !copy.replacing())) {
+      } else if ((lane.isLive() || (copy != null && !copy.replacing()))
+          && !output.capture().hasFormerKey()) {
         lane.copyAfterTruncate();
       } else {
         lane.freeze();

@@ -125,6 +125,14 @@ public record Capture(
     return former == null || !shape.key().isEmpty() ? shape : former.in(shape).orElse(shape);
   }
 
+  /**
+   * Whether its records have a key that its rows have lost. A repair orders those by whole rows,
+   * and could delete a key just after its new row. So such a lane is emptied and copied instead.
+   */
+  public boolean hasFormerKey() {
+    return shape.key().isEmpty() && sinkKey().isPresent();
+  }
+
   /** How it deals out its keys, if it has several lanes and a sink can go by key. */
   public Optional<Dealing> dealing() {
     return placement.lanes() > 1 && sinkKey().isPresent()

@@ -65,7 +65,7 @@ public final class DebeziumCodec implements Codec {
 
   public DebeziumCodec(Capture capture) {
     shape = capture.keyedShape();
-    hasFormerKey = !shape.key().equals(capture.shape().key());
+    hasFormerKey = capture.hasFormerKey();
     Settings settings = capture.settings();
     List<Encoding> encodings =
         shape.columns().stream()
