@@ -40,6 +40,7 @@ final class JdbcSink implements AutoCloseable {
     String manual =
         Files.readString(Path.of("../docs/from-debezium.md"))
                 .replaceFirst("(?s).*```properties\n(.*?)```.*", "$1")
+                .replace("orders2", Rig.NAME)
             + """
             connection.url=%s
             connection.username=postgres
