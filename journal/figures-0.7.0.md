@@ -20,4 +20,25 @@
 
 - **No cost of the fixes shows,** and no gain either, as the ranges overlap.
 - **Shared cores and checkpoints do not explain the writers' stalls.** Every run had one of 5 s or so at least, though the source had its own cores. No period before the copy had any, and each held two checkpoints.
-- **Every run stalled after the copy,** and only two during it. The cause is still not known. We suspect the disk, which the source shares with brokers that have just taken gigabytes. The next run should give the source its own disk, sample its wait events, and have a control as long as the whole run.
+- **Every run stalled after the copy,** and only two during it.
+
+## Why the writers stalled
+
+**They shared a disk with the brokers.** We ran the same command on 07f37349, in this order, and sampled the source's transaction counter and the system's dirty pages five times a second.
+The machine has one disk, so "own" means that the source had it, and the brokers' and nodes' files were in memory. For "no nodes" the launcher only slept.
+
+| the source's disk | shared | own | no nodes | own | shared | own |
+|---|---|---|---|---|---|---|
+| Seconds until all were live | 133 | 71 | | 71 | 98 | 122 |
+| Seconds of writes | 336 | 273 | 334 | 273 | 297 | 324 |
+| Longest stall, s | 13.4 | none | none | none | 4.2 | none |
+| Writers' p99, ms | 6 / 841 / 14,844 | 6 / 191 / 14 | | 6 / 187 / 14 | 6 / 305 / 6,337 | 7 / 211 / 11 |
+| Their worst, s | 15.1 | 0.4 | | 0.3 | 6.8 | 0.4 |
+| Worst lag, s | 3.8 | 3.8 | | 3.0 | 3.5 | 2.0 |
+| The cores' waits for the host, s | 54 | 19 | 3 | 11 | 22 | 154 |
+
+- A stall is a run of samples with under a third of the usual commits. Both long ones came as dirty pages fell from about 10 GB to 1 GB, while PostgreSQL's checkpointer waited in `DataFileFlush`. Kafka does not sync, so its log piles up until the system writes it all.
+- With the disk to themselves, the writers never stalled, though the nodes read and decoded just as much. The trial now has `--source-dir` for that.
+- **The copy still slows them:** their p99 rose from 6 to about 200 ms. That is the known issue of the brake.
+- We also meant to sample the writers' own wait events, but our filter matched none of their sessions.
+- All five copies were exact. They had `copy.always_replicate = true`, whose cost does not show within this spread.

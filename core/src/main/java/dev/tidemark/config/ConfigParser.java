@@ -77,7 +77,9 @@ final class ConfigParser {
         Collections.unmodifiableMap(exclusions),
         new TablePatterns(List.copyOf(exclusions.keySet())),
         tables.keySet().stream()
-            .filter(table -> Set.of("topic", "on_drop").containsAll(sections.section(table).keys()))
+            .filter(table ->
+                Set.of("topic", "on_drop", "exclude_columns")
+                    .containsAll(sections.section(table).keys()))
             .collect(Collectors.toUnmodifiableSet()),
         new TopicNaming(
             name,

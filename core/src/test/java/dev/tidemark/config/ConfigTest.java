@@ -56,6 +56,14 @@ class ConfigTest {
   }
 
   @Test
+  void aPartitionedTableMayHaveAListOfColumns() {
+    Config config =
+        Config.parse(SMALLEST + "\n[tables.\"public.cards\"]\nexclude_columns = [\"pan\"]");
+
+    assertThat(config.inheritableSections()).containsExactly("public.cards");
+  }
+
+  @Test
   void onlyAnotherListLiftsAPatternsExclusions() {
     Config config =
         Config.parse(

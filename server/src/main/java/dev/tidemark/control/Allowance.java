@@ -1,5 +1,7 @@
 package dev.tidemark.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.follow.journal.Catalog;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -118,17 +121,13 @@ public final class Allowance {
   }
 
   private static List<Long> relations(Session session, String name) {
-    List<Long> relations =
-        session.list().stream()
-            .filter(table ->
-                Stream.concat(Stream.of(table.name()), table.parents().stream())
-                    .anyMatch(one -> one.toString().equals(name)))
-            .map(Listing::relation)
-            .toList();
-    if (relations.isEmpty()) {
-      throw new ConfigException("the source has no table " + name + "; write schema.table");
+    Map<TableName, List<Long>> members = new TreeMap<>();
+    for (Listing table : session.list()) {
+      Stream.concat(Stream.of(table.name()), table.parents().stream())
+          .forEach(
+              one -> members.computeIfAbsent(one, _ -> new ArrayList<>()).add(table.relation()));
     }
-    return relations;
+    return requireNonNull(members.get(TableChoice.meant(name, members.keySet())));
   }
 
   /** Those of the wanted columns that the gate holds back, once it is clear that they may pass. */

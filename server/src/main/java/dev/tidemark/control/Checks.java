@@ -93,7 +93,7 @@ public final class Checks {
               new Problem(
                   "[tables.\""
                       + section
-                      + "\"] names no table with rows of its own, and partitions take only topic and on_drop from a parent",
+                      + "\"] names no table with rows of its own, and partitions take only topic, on_drop and exclude_columns from a parent",
                   "put its other keys under a pattern that matches the partitions"));
         }
       } else {

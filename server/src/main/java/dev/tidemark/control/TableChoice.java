@@ -11,6 +11,7 @@ import dev.tidemark.source.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,15 +53,19 @@ public final class TableChoice {
       Stream.concat(Stream.of(table.table()), parents(table).stream())
           .forEach(one -> members.computeIfAbsent(one, _ -> new ArrayList<>()).add(table));
     }
-    List<TableName> found =
-        members.keySet().stream().filter(one -> one.toString().equals(name)).toList();
+    return requireNonNull(members.get(meant(name, members.keySet())));
+  }
+
+  /** The one of these that the user means. */
+  static TableName meant(String name, Set<TableName> names) {
+    List<TableName> found = names.stream().filter(one -> one.toString().equals(name)).toList();
     if (found.isEmpty()) {
-      found = members.keySet().stream().filter(one -> one.table().equals(name)).toList();
+      found = names.stream().filter(one -> one.table().equals(name)).toList();
     }
     if (found.size() == 1) {
-      return requireNonNull(members.get(found.getFirst()));
+      return found.getFirst();
     }
-    List<String> known = members.keySet().stream().map(TableName::toString).toList();
+    List<String> known = names.stream().map(TableName::toString).toList();
     throw new ConfigException(
         found.isEmpty()
             ? "no captured table is named "

@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.GuardedKafka.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.CommandResult;
 import java.nio.file.Path;
 import java.util.Map;
@@ -46,6 +47,21 @@ class HostedKafkaIT extends OnGuardedKafka {
     operator.ok("resnapshot", "--fresh", "huge");
     await("huge", "live");
     operator.ok("verify", "huge");
+  }
+
+  @Test
+  @KnownIssue("the table waits until an operator gives up the record that can never be delivered")
+  void thatTableHealsOnceTheRowHasShrunk() throws Exception {
+    table("huge", 2);
+    operator.configure(kafka.config("shrunk", postgres.url(name), NODE));
+    up();
+    operator.ok("status", "--wait-live=60");
+    sql("UPDATE huge SET phone = " + LARGE.formatted(18) + " WHERE id = 1");
+    await("huge", "failed");
+
+    sql("UPDATE huge SET phone = '' WHERE id = 1");
+
+    assertThat(operator.run("status", "--wait-live=15").code()).isZero();
   }
 
   @Test

@@ -211,6 +211,8 @@ class MovingExclusionsIT {
     secrets.assertNoLeak();
     assertThat(secrets.rig.run("check").out()).contains("public.cards is captured without pan");
     assertThat(secrets.rig.run("allow", "public.cards", "pam").err()).contains("has no column pam");
+    assertThat(secrets.rig.run("allow", "cards", "pam").err())
+        .contains("public.cards has no column");
 
     secrets.rig.run("allow", "public.cards", "pan").succeeded();
     secrets.awaitLive();

@@ -1,19 +1,19 @@
 package dev.tidemark.kafka;
 
-import static dev.tidemark.kafka.Observe.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.follow.journal.BatchParts;
-import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.BrokerSettings;
-import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.blob.Blob;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.testing.TcpProxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,31 +43,24 @@ class SlowLinkIT {
       try (Broker broker = new Broker(settings)) {
         broker.launch();
         broker.awaitReady();
-        assertThat(writeAndRead(proxied)).containsExactly(BATCH_BYTES);
+        assertThat(writeAndRead(proxied)).isEmpty();
       }
     }
   }
 
-  private static List<Integer> writeAndRead(String bootstrap) {
+  /** Returns what has not come back. */
+  private static Set<Blob> writeAndRead(String bootstrap) {
     Observe.create(bootstrap, "p", Map.of()).close();
     // What waits in a socket's buffer counts as sent, so that is kept small.
     var properties =
         Map.of("request.timeout.ms", String.valueOf(LIMIT_MILLIS), "send.buffer.bytes", "65536");
-    List<Integer> sizes = new ArrayList<>();
-    try (Pipeline pipeline = Observe.create(bootstrap, "p", properties);
-        JournalWriter writer = pipeline.journalWriter();
-        BatchParts parts = new BatchParts();
-        ShardLog log = pipeline.openShard(0, "a")) {
-      writer.append(0, new byte[BATCH_BYTES]);
-      await(() -> writer.durable() == 1);
-      log.seek(-1);
-      await(() -> {
-        log.poll(50)
-            .forEach(
-                stored -> parts.join(stored).ifPresent(whole -> sizes.add(whole.batch().length())));
-        return !sizes.isEmpty();
-      });
+    // The journal would send so large a batch in parts, and any pattern would be compressed.
+    byte[] bytes = new byte[BATCH_BYTES];
+    new Random(1).nextBytes(bytes);
+    Blob blob = new Blob("0".repeat(64), 1);
+    try (Pipeline pipeline = Observe.create(bootstrap, "p", properties)) {
+      pipeline.blobs().store(new Blob.Piece(new TableName("s", "t"), blob, 0, Slice.of(bytes)));
+      return pipeline.blobs().missing(Set.of(blob));
     }
-    return sizes;
   }
 }

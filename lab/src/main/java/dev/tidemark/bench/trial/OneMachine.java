@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A new PostgreSQL, three stock brokers and the nodes, all on this machine. */
 public final class OneMachine implements Machines {
   private final Testbed testbed;
+  private final Testbed sourceTestbed;
   private final Path launcher;
   private final int nodeCount;
   private final List<ProcessHandle> nodes = new ArrayList<>();
@@ -30,11 +31,18 @@ public final class OneMachine implements Machines {
   private record Division(Cores source, Cores others) {}
 
   /**
+   * @param sourceParent where PostgreSQL gets its folder. On the brokers' disk, its commits wait
+   *     for their flushes.
    * @param launcher the {@code tidemark} script, of this release or another
    * @param sourceCores how many PostgreSQL and this process, with its writers, have to themselves
    */
   public OneMachine(
-      Path parent, Path postgresPrograms, Path launcher, int nodeCount, int sourceCores) {
+      Path parent,
+      Path sourceParent,
+      Path postgresPrograms,
+      Path launcher,
+      int nodeCount,
+      int sourceCores) {
     if (sourceCores > 0) {
       Cores all = Cores.allowed();
       Cores own = all.first(sourceCores);
@@ -46,11 +54,17 @@ public final class OneMachine implements Machines {
     this.nodeCount = nodeCount;
     testbed = new Testbed(parent, "trial");
     try {
-      source = testbed.start(folder -> new PostgresProcess(postgresPrograms, folder));
+      sourceTestbed = new Testbed(sourceParent, "source");
+    } catch (RuntimeException failure) {
+      testbed.close();
+      throw failure;
+    }
+    try {
+      source = sourceTestbed.start(folder -> new PostgresProcess(postgresPrograms, folder));
       testbed.replicate(3, BrokerSettings.STOCK);
       config = testbed.configure("trial", "[source]\nurl = \"" + source.url() + "\"");
     } catch (RuntimeException failure) {
-      testbed.close();
+      close();
       throw failure;
     }
   }
@@ -119,11 +133,14 @@ public final class OneMachine implements Machines {
   @Override
   public void succeed() {
     testbed.succeed();
+    sourceTestbed.succeed();
   }
 
   @Override
   public void close() {
-    testbed.close();
+    try (sourceTestbed) {
+      testbed.close();
+    }
   }
 
   private Usage sum(Stream<Optional<ProcessHandle>> processes) {

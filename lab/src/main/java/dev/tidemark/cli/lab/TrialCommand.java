@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,9 @@ final class TrialCommand implements Callable<Integer> {
 
     @Option(names = "--dir", description = "Where to make the run's folder.")
     private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--source-dir", description = "Where to make PostgreSQL's, if on another disk.")
+    private @Nullable Path sourceDirectory;
   }
 
   static final class Given {
@@ -113,7 +117,12 @@ final class TrialCommand implements Callable<Integer> {
         throw new ConfigException("--nodes must be above 0, and --source-cores not negative");
       }
       return new OneMachine(
-          local.directory, local.postgres, local.launcher, local.nodes, local.sourceCores);
+          local.directory,
+          Objects.requireNonNullElse(local.sourceDirectory, local.directory),
+          local.postgres,
+          local.launcher,
+          local.nodes,
+          local.sourceCores);
     }
     if (given != null && local == null) {
       return new GivenMachines(
