@@ -39,7 +39,7 @@ final class Cursor {
   private static final long FRESH_COPY_SKIP = 400_000;
 
   /** The fewest that a truncate leaves out after the pipeline has lost count. */
-  private static final long LOSS_SKIP = 1_000_000;
+  static final long LOSS_SKIP = 1_000_000;
 
   private final Schemas schemas;
   private final boolean wantsAllTables;
@@ -313,7 +313,9 @@ final class Cursor {
 
   private void truncate(long lastSeq, long pos, List<Change> changes) {
     LaneId id = laneReport.id();
-    changes.add(Change.truncate(schemas.of(id, lastSeq), id.lane(), lastSeq, pos));
+    // A lane that has had no record below its base is described only from there on.
+    Schema schema = schemas.find(id, lastSeq, -1).orElseGet(() -> schemas.of(id, lastSeq + 1));
+    changes.add(Change.truncate(schema, id.lane(), lastSeq, pos));
     seq = lastSeq;
   }
 
@@ -376,9 +378,17 @@ final class Cursor {
     earlyMayJump = false;
   }
 
-  /** A table that takes a name from before a loss has events before it gets its truncate. */
+  /**
+   * A table that takes a name from before a loss has events before it gets its truncate. One that
+   * cannot be followed yet is not even described.
+   */
   private boolean jumpsTo(long fromSeq, long toSeq) {
-    return toSeq - fromSeq >= LOSS_SKIP && schemas.isBase(laneReport.id(), toSeq);
+    boolean waitsThere =
+        !laneReport.started()
+            && laneReport.isIdle()
+            && laneReport.seq() == toSeq
+            && laneReport.earlySeq() == toSeq;
+    return toSeq - fromSeq >= LOSS_SKIP && (waitsThere || schemas.isBase(laneReport.id(), toSeq));
   }
 
   private MissingRecordsException missing(boolean early, long lastSeq) {

@@ -20,7 +20,7 @@ public record Cut(
     OptionalLong gapPos) {
   /** Whether there are tables, and each that is still captured equals the source here. */
   public boolean isExact() {
-    return tables.values().stream().anyMatch(TablePosition::exact)
+    return !tables.isEmpty()
         && tables.values().stream()
             .allMatch(table -> table.exact() || table.state() == TablePosition.State.RETIRED);
   }

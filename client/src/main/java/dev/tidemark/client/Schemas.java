@@ -44,14 +44,18 @@ final class Schemas {
     }
   }
 
-  /** By lane, where both its seqs have begun at once, as they do at a jump. */
+  /** By lane, where its seqs have jumped to. */
   private final Map<LaneId, Set<Long>> bases = new HashMap<>();
 
   /** By lane, the last seq of each table that was started in it and has ended. */
   private final Map<LaneId, NavigableSet<Long>> writtenEnds = new HashMap<>();
 
+  /** The last early seq of each lane that has not been described since its last report. */
+  private final Map<LaneId, Long> earlyEnds = new HashMap<>();
+
   /** Takes the lane of a last report. */
   void ended(Json lane) {
+    earlyEnds.put(LaneId.of(lane), lane.number("early_seq"));
     if (lane.has("format")) {
       writtenEnds
           .computeIfAbsent(LaneId.of(lane), unused -> new TreeSet<>())
@@ -79,8 +83,11 @@ final class Schemas {
             LaneReport.isReadable(json),
             schema,
             json.has("early") ? schema(json, json.object("early")) : schema);
-    if (version.seq > 1 && version.seq == version.earlySeq) {
-      bases.computeIfAbsent(LaneId.of(json), unused -> new HashSet<>()).add(version.seq - 1);
+    // Both seqs begin at a jump, except that releases up to 0.6.0 can describe the early one first.
+    Long earlyEnd = earlyEnds.remove(LaneId.of(json));
+    if ((version.seq > 1 && version.seq == version.earlySeq)
+        || (earlyEnd != null && version.earlySeq - earlyEnd > Cursor.LOSS_SKIP)) {
+      bases.computeIfAbsent(LaneId.of(json), unused -> new HashSet<>()).add(version.earlySeq - 1);
     }
     Deque<Version> versions =
         newestFirst.computeIfAbsent(LaneId.of(json), unused -> new ArrayDeque<>());

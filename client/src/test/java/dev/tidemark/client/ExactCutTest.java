@@ -40,6 +40,15 @@ class ExactCutTest {
   }
 
   @Test
+  void aCutIsExactOnceItsOnlyTableIsRetired() {
+    script.table("s.t").state = "retired";
+    script.report();
+    script.open(wanted().tables(List.of("s.t")));
+    script.drain();
+    assertThat(script.cuts.getLast().isExact()).isTrue();
+  }
+
+  @Test
   void aCutWithNoRollCallIsNotExact() {
     script.table("s.t").insert(1);
     script.report(0);

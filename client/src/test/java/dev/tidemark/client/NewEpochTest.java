@@ -161,6 +161,56 @@ class NewEpochTest {
     assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEarlySeqMayJumpAlone(boolean hasEvents) {
+    script.open(wanted().events());
+    script.drain();
+    startBlank();
+    table.revive();
+    table.state = "pending";
+    table.earlySeq = BASE;
+    table.describe("n", "json");
+    if (hasEvents) {
+      table.early(3);
+    }
+    script.report();
+    script.drain();
+
+    assertThat(script.values()).isEqualTo(hasEvents ? List.of(1L, 2L, 3L) : List.of(1L, 2L));
+    assertThat(script.position("s.t").gapPos()).isPresent();
+  }
+
+  @Test
+  void aSchemaAfterManyLostEarlyRecordsIsNoJump() {
+    script.open(wanted().events());
+    script.drain();
+    table.earlySeq = BASE;
+    startBlank();
+    table.revive();
+    table.describe("n", "json");
+    script.report();
+
+    assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
+  }
+
+  @Test
+  void aTableThatFailsUndescribedAtItsBaseHasLostNoRecord() {
+    script.open(wanted().events());
+    script.drain();
+    startBlank();
+    table.revive();
+    table.state = "failed";
+    table.seq = BASE;
+    table.earlySeq = BASE;
+    table.firstSeq = BASE + 1;
+    script.report();
+    script.drain();
+
+    assertThat(script.position("s.t").state()).isEqualTo(TablePosition.State.FAILED);
+    assertThat(script.position("s.t").gapPos()).isPresent();
+  }
+
   private void startBlank() {
     table.end("pending");
     script.epoch = 1_000_000;

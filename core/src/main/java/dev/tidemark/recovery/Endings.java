@@ -1,12 +1,12 @@
 package dev.tidemark.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -70,14 +70,19 @@ record Endings(
    */
   List<Lane> lastReports(ShardProgress report) {
     return report.lanes().stream()
-        .filter(lane -> lane.settings() != null)
+        .filter(lane -> lane.settings() != null || lane.earlySeq() > lane.placement().baseSeq())
         .map(lane -> ended(report, lane))
         .toList();
   }
 
   private Lane ended(ShardProgress report, LaneProgress lane) {
     TableName name = lane.placement().table();
-    Shape shape = shapes.getOrDefault(name, new Shape(name, 0, 0, List.of(), List.of(), List.of()));
+    Shape none = new Shape(name, 0, 0, List.of(), List.of(), List.of());
+    Settings settings = lane.settings();
+    Capture capture =
+        settings == null
+            ? new Capture(none, lane.placement(), Settings.of(Format.JSON), List.of())
+            : new Capture(shapes.getOrDefault(name, none), lane.placement(), settings, List.of());
     LaneProgress last =
         lane.state() == TableState.RETIRED
             ? lane
@@ -87,7 +92,7 @@ record Endings(
                 ERROR,
                 debts.stream().anyMatch(debt -> debt.isDoubted() && lane.equals(debt.last())));
     return new Lane(
-            new Capture(shape, lane.placement(), requireNonNull(lane.settings()), List.of()),
+            capture,
             lane.lane(),
             lane.freshSeq(),
             ShardProgress.ending(

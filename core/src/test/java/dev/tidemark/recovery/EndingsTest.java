@@ -1,13 +1,23 @@
 package dev.tidemark.recovery;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A table was dropped as it moved from shard 0 to shard 1. */
 class EndingsTest {
@@ -25,6 +35,22 @@ class EndingsTest {
   @Test
   void itIsBuriedIfBothStartBlank() {
     assertThat(isBuriedWith(List.of(0, 1))).isTrue();
+  }
+
+  @Test
+  void itsNewLaneGetsALastReportOnceItHasEarlyRecords(@TempDir Path spills) {
+    Capture table = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
+    Endings endings = new Endings(List.of(0), Set.of(), Map.of(), List.of());
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(new Mark.Created(table, false, false, false, null));
+    assertThat(endings.lastReports(ShardProgress.ending(0, 1, 200, 0, shard.lane()))).isEmpty();
+
+    shard.insert(table);
+
+    assertThat(endings.lastReports(ShardProgress.ending(0, 1, 200, 0, shard.lane())))
+        .flatExtracting(lane -> requireNonNull(lane.lastReport()).lanes())
+        .extracting(LaneProgress::earlySeq)
+        .containsExactly(1L);
   }
 
   private static boolean isBuriedWith(List<Integer> blank) {

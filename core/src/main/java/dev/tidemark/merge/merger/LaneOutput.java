@@ -522,8 +522,7 @@ final class LaneOutput {
     Shape shape = own.capture().shape();
     boolean alike =
         shape.columns().equals(early.shape().columns()) && shape.key().equals(early.shape().key());
-    long base =
-        isStarted() && isInherited() && count instanceof Count.GivenUp given ? given.seqBase() : 0;
+    long base = isInherited() && count instanceof Count.GivenUp given ? given.seqBase() : 0;
     emitter.schema(own, alike ? null : early.shape(), base);
   }
 

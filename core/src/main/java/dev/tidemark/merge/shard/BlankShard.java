@@ -71,7 +71,11 @@ public final class BlankShard {
     // A doubt must be in a report from the first, as the checkpoint may be lost again.
     for (Debt debt : debts) {
       if (debt.isDoubted() && (debt.last() == null || debt.last().settings() == null)) {
-        lanes.add(LaneProgress.ofDoubt(debt.capture().placement(), debt.index()));
+        LaneProgress doubt = LaneProgress.ofDoubt(debt.capture().placement(), debt.index());
+        lanes.removeIf(lane -> lane.slot().equals(doubt.slot()) && !lane.doubted());
+        if (lanes.stream().noneMatch(lane -> lane.slot().equals(doubt.slot()))) {
+          lanes.add(doubt);
+        }
       }
     }
     store(log, at, state, binding, last.blank(binding.epoch(), pos == 0 ? 0 : last.pos(), lanes));

@@ -27,5 +27,8 @@ class ForgivenDebtTest {
     shard.mark(new Mark.Resnapshot(KEPT.placement(), true));
 
     assertThat(shard.lane().seq()).isEqualTo(5000);
+    assertThat(shard.schemas)
+        .as("consumers can tell the jump from a loss")
+        .contains(List.of(5001L, 5001L));
   }
 }

@@ -32,6 +32,9 @@ public final class ScriptedMerger extends MutedOutput {
   /** The records of tables' topics and of early, each as its kind and its seq. */
   final List<String> records = new ArrayList<>();
 
+  /** The seq and the early seq of each schema. */
+  final List<List<Long>> schemas = new ArrayList<>();
+
   Merger merger;
   long pos;
   private final Path spills;
@@ -187,7 +190,9 @@ public final class ScriptedMerger extends MutedOutput {
   }
 
   @Override
-  public void schema(Lane lane, long seq, long at) {}
+  public void schema(Lane lane, long seq, long at) {
+    schemas.add(List.of(seq, lane.earlySeq()));
+  }
 
   private Merger open(MergerState state) {
     return new Merger(0, state, _ -> staged, new MemoryWindowStore(), this, 1 << 20, spills);
