@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.ArrayList;
@@ -66,6 +67,18 @@ class KeptPartitionTest {
     script.open(wanted());
     script.drain();
     assertThat(rows()).containsExactly(1L);
+  }
+
+  @Test
+  @KnownIssue("a late consumer has a moved table's older kept rows if it has ended with an error")
+  void aLateConsumerKnowsThatTheNextCopyWasOnceWhole() {
+    detached.state = "live";
+    catchUp();
+    detached.members += "'error':'its history was lost',";
+    detached.forget();
+    script.epoch++;
+    catchUp();
+    assertEveryConsumerHas(2L);
   }
 
   @Test
