@@ -137,7 +137,10 @@ final class Progress {
 
   /** A lane whose reports were all missed still has records to deliver. */
   private static void reportEnded(Shard shard) {
-    for (Ending ending : shard.lastReports.values()) {
+    // Of two reports with equal seqs, the one that is merged first gives the state.
+    List<Ending> newestFirst = new ArrayList<>(shard.lastReports.values());
+    newestFirst.sort(Comparator.comparingLong(ending -> -ending.report.number("epoch")));
+    for (Ending ending : newestFirst) {
       Json report = ending.report;
       SourcePosition end = new SourcePosition((int) report.number("epoch"), report.number("pos"));
       if (end.compareTo(new SourcePosition(shard.epoch, shard.pos)) <= 0) {

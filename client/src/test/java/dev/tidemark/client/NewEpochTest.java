@@ -211,6 +211,20 @@ class NewEpochTest {
     assertThat(script.position("s.t").gapPos()).isPresent();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15})
+  void aLateConsumerGoesByTheLastReportOfTheLatestEpoch(int laterEpochs) {
+    startBlank();
+    script.epoch += laterEpochs;
+    table.forget();
+    script.report();
+
+    script.open(wanted());
+    script.drain();
+
+    assertThat(script.position("s.t").state()).isEqualTo(TablePosition.State.RETIRED);
+  }
+
   private void startBlank() {
     table.end("pending");
     script.epoch = 1_000_000;
