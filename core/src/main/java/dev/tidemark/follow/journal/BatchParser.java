@@ -3,14 +3,16 @@ package dev.tidemark.follow.journal;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.Description;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Reads what {@link BatchBuilder} wrote. Images are views of the given bytes. */
+/** Reads what {@link BatchBuilder} wrote. Images may be views of the given bytes. */
 public final class BatchParser {
   private static final Entry COMMIT = new Entry.Commit();
 
@@ -69,8 +71,17 @@ public final class BatchParser {
   }
 
   private static Entry row(ByteReader in) {
-    return new Entry.Row(
-        in.readVarLong(), in.readVarLong(), in.readInt(), in.readSized(), in.readSized());
+    return new Entry.Row(in.readVarLong(), in.readVarLong(), in.readInt(), image(in), image(in));
+  }
+
+  /** A small row may wait for Kafka, and must not keep a large neighbour in memory meanwhile. */
+  private static @Nullable Slice image(ByteReader in) {
+    Slice image = in.readSized();
+    return image != null
+            && LargeRowLock.isLarge(image.array().length)
+            && !LargeRowLock.isLarge(image.length())
+        ? Slice.of(image.toArray())
+        : image;
   }
 
   private static Entry selectedRow(ByteReader in) {
