@@ -58,7 +58,7 @@ A control character takes six bytes, so a row or an update of over 94 MiB as JSO
 
 ## What remains
 
-`debezium` spells arrays out, which the rule for rows cannot know. Such a record goes out compressed, or is parked. It was not tried. A relay does not hand its role to a node with a larger heap.
+`debezium` spells arrays out, which the rule for rows cannot know. Such a record goes out compressed, or is parked. One of over 200 MiB [was tried](bugs/row-grows-as-it-is-encoded.md).
 The simulator has no rows of this size.
 
 ## Details, as built

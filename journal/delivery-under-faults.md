@@ -44,7 +44,7 @@ Four shards with denied topics and refused records, during the copy and under 12
 
 Rows of 20 MiB in six refusing topics ended a node of 256 MB again and again, as each shard parked and drained outside `LargeRowLock`.
 - A merger now keeps that lock until its large row is stored or parked.
-- A sender borrows it to drain one, and puts the drain off if it cannot, as its own merger may hold the lock and wait for it. So large rows that arrive without a pause can hold a backlog up.
+- A sender borrows it to drain one, and puts the drain off if it cannot, as its own merger may hold the lock and wait for it. The merger then [gives it a turn](bugs/large-rows-held-parked-records-up.md).
 - That was not enough: one update of 40 MiB was copied four times on its way to `_parked`. Its pieces are now slices of it, and are encoded a few at a time.
 
 ## Large rows

@@ -8,4 +8,7 @@
 
 **Not fixed.** No attempt was made. A row would have to be covered in part, which changes the merge and what it stores.
 
+Two ways around that were thought through, and not built. To emit the copies over several commits would hold the lane's later changes back, in a queue that a checkpoint must save.
+To park them as one counted record would have the sender encode, and the table show as `failed` meanwhile.
+
 **Test.** `ResourcesIT`, expected to fail.

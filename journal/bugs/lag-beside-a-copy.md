@@ -21,4 +21,7 @@ Each is one run on a busy machine. The lag is that of a table that took four ins
 **Tried and failed.** A copy also crawls when Kafka is slow for another reason, and the longer rests make that worse: with waits of 3 s, a shard rests 4 s after each chunk instead of 0.5.
 Putting up to 3 s down to the way let eight shards in the model queue for 4 s, and 64 for over 5. A shard cannot tell the others' queue from a slow Kafka, so the lag comes first.
 
+No change to one shard's limit can pass the marked tests. The first wants a shard to begin with no chunk. The second wants it to grow at a steady wait of 3 s, where `doesNotTakeTheQueueThatItStartsBehindForTheLengthOfTheWay` wants it to stay at one.
+Both need an allowance for the whole cluster.
+
 **Tests.** `InFlightLimitTest.manyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds` passes. `soDoTheirFirstChunks` and `alsoFromThreeSecondsOfIt` are marked as known issues. All are models of the brokers' queue.

@@ -17,6 +17,17 @@ That was with the launcher's parallel collector. A `debezium` array of 30 MiB en
 
 **Cost.** A value of over 1 MiB is compressed and opened once more.
 
-**What is left.** By reading, a repair, `verify` and parking still open such a record whole, and with no compression it is held whole on its way out.
-
 **Test.** `ResourcesIT.rowsWithinTheLimitEndNoNode`.
+
+## When it is read again
+
+**Seen.** A node of 256 MB died as it repaired a record of 90 MiB, and as it parked one of over 200.
+
+**Cause.** Whatever took a batch apart opened each record whole, and a read copied it once more.
+
+**Fix.** A large value stays in compressed pieces when a batch is split, parked, drained, scanned at a takeover or written again. A repair and `verify` must decode it, so they open it, but only up to a quarter of the heap. Beyond that they name the heap that it needs, and the repair is tried again, on any node.
+
+**What is left.** With no larger node that repair waits, and so does that of another table in the same partition of a shared topic. Decoding in a stream would end that, and was not tried.
+With compression off, a record of over half the heap makes its shard wait in the same way.
+
+**Test.** `ResourcesIT.aRecordThatHasGrownPastTheHeapIsParkedAndDelivered` and `theRepairOfARecordThatHasGrownWaitsForALargerHeap`.

@@ -13,6 +13,6 @@
 | End reads at once | Most reads of a range end sooner by themselves. |
 | Hand the snapshot to new transactions, which the build does not wait for | Each reader would need a second connection, and could do so only between pieces. Not tried. |
 
-**Cost.** A scan with a shared snapshot can start over at each such build, so it may not end until a series of them has. Reads on a standby are not concerned.
+**Cost.** A scan with a shared snapshot starts over at such a build. [The next one](index-builds-kept-a-scan-from-ending.md) lets later builds pass. Reads on a standby are not concerned.
 
 **Test.** `GivingWayIT.everyPartOfAScanGivesWayToAnIndexBuildBeforeItsTimeIsUp`. `aScanGoesOnWhileOnlyMaintenanceWaitsForIt` demanded the old behaviour, and became `aScanGoesOnWhileNobodyWaitsForIt`.

@@ -13,4 +13,9 @@
 
 **Why no client can do it.** Whoever is granted a place may freeze before it connects. If the place is never given to another, one frozen node keeps a new coordinator out for good. If it is, both may connect.
 
-**Test.** `ConnectionLimitIT`, expected to fail.
+**A relay that wakes.** The same holds for WAL senders with any role, as PostgreSQL counts none against a role's limit. A relay that froze just before it connected and one that died there leave the server the same state.
+The successor must start in the second case, so there can be two WAL senders in the first, until one finds the slot taken.
+
+**A dead node's watchdog** is no such case. It has no client by design, there is one for the whole pipeline, and its place is one of the six that are set aside. `GivingWayIT.manyReadersShareOneWatchdogWhichLeavesWithTheLast` shows that.
+
+**Test.** `ConnectionLimitIT.theLimitHoldsForASuperuserToo` and `itHoldsThoughARelayWakesAfterItsSuccessorHasStarted`, both expected to fail.

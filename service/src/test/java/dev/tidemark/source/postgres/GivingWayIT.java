@@ -1,8 +1,10 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
@@ -177,13 +179,14 @@ class GivingWayIT {
 
   /** The new index of its values out of line could lack some that the scan sees. */
   @Test
-  void itStillGivesWayToARebuildOfItsOwnTable() {
+  @KnownIssue("a scan starts over at each concurrent rebuild of its own table's indexes")
+  void soItDoesWithARebuildOfItsOwnTable() {
     loseAScan();
     Snapshot scan = connect("node").snapshot(shape);
     scan.share();
 
     database.execute("SET lock_timeout = '10s'", "REINDEX TABLE CONCURRENTLY t");
-    assertThatThrownBy(() -> scan.readPiece(1, 0, 1, _ -> {})).isInstanceOf(SourceException.class);
+    assertThatCode(() -> scan.readPiece(1, 0, 1, _ -> {})).doesNotThrowAnyException();
   }
 
   private void loseAScan() {

@@ -1,0 +1,47 @@
+# What a node holds, and what bounds it
+
+We listed each field of `core`, `kafka`, `postgres` and `server` that is initialised with a collection or a byte buffer, and read the classes in which one could grow with rows, commits or time.
+The others were judged by their keys. Heap dumps of nodes that ran out of memory gave the rest. Commands and local variables were not searched.
+
+## Had no bound, and have one now
+
+| what | grew with | bound |
+|---|---|---|
+| A lane's [doubtful commits](bugs/outage-in-mid-copy-filled-the-heap.md) | Commits while no node ran | 1,024, or those of 5 s |
+| A batch or a chunk [from a larger node](bugs/large-relay-killed-a-small-merger.md), and a row that a reader gets | The row | About a sixth of the heap |
+| A [record that has grown](bugs/row-grows-as-it-is-encoded.md) | Up to 13 times the row | It stays compressed, or is opened up to a quarter of the heap. |
+| [Each shard's](bugs/many-shards-small-heap.md) output batches, journal fetches, chunk in hand and last bundle | Shards, times megabytes | Shares of the heap for all together |
+| The metadata of each shard's own client | Shards, times partitions | Its own partitions |
+| A merger's windows [after `shards` is raised](bugs/mergers-kept-their-old-budget.md) | The ratio of the two numbers | The new share |
+
+## Had a bound already
+
+| what | bound |
+|---|---|
+| `HeldEvents`, `Outbox`, `WindowBuffer`, `RowMultiset`, `BatchParts`, `LargeRow`, `SortedPartition` | They spill. |
+| `Sender`, `Prefetcher`, `RecentChunks`, `RunIndexCache`, `PartCopy`, `ParkedRecords` | Bytes or permits |
+| `RollCalls`, `Returns`, a mark or another message in the log, a name on the wire | 20,000 commits, 2,000 tables, 16 MiB and 1 KiB |
+| The coordinator's maps, routes, gates, lanes, writers, ledgers and reports | An entry for each table, lane or topic |
+| Membership, the planner's inbox and the tasks | An entry for each node or task |
+
+## Still grow
+
+| what | by how much |
+|---|---|
+| What is kept for each table, and a transaction's DDL until its commit | With the number of tables and columns. Nothing spills. |
+| Kafka's consumer of each shard's journal, and the pool of shared clients | With the square of `shards`: about 50 MB at 128 |
+| A journal fetch | A broker sends at least one batch, and a large relay makes them up to 8 MiB. Many shards that are all behind can hold two each. |
+| `RollCalls` | Up to 0.5 MB for each shard, while it merges log that has no heartbeats |
+| The index of a spilled window | 2 KiB for each spill: from 0.05% of the window with 8 shards on 256 MB, to about 1% with 128, and more if many tables share a shard's budget |
+| `BatchStarts`, the replayer's bookmarks, `Outbox`'s index | Tens to hundreds of bytes for each second of an open window, or each batch on disk |
+
+## Storage
+
+None of these is a buffer, and none was changed.
+
+| what | why it has no bound |
+|---|---|
+| `_parked` | It holds saved changes, which would take the same room in their topic. [A bound would be a gap.](parked-lanes.md#no-bound-and-giving-up) It is trimmed only while its shard has no backlog, so delivered records stay beside one that lasts. |
+| The catalog and `schemas` | They are the record of tables that have gone, which consumers and later namesakes need. That is [about 4 KiB a table](full-scale-0.6.0.md). |
+| Kafka's `__transaction_state` | Kafka compacts it by segments of 100 MiB, which the run of two hours did not fill. |
+| The store's half-made copy | The store is the test bench. One is left by each crash during a rewrite. |
