@@ -48,7 +48,12 @@ final class LostKeys {
 
   /** The capture with its former key, if it has lost one and still has the columns. */
   Capture keep(PendingTable table, Capture next) {
-    SinkKey last = table.record().sinkKey();
+    SinkKey last =
+        Stream.concat(Stream.of(table.record()), siblings(table))
+            .filter(one -> dealingOf(one).equals(dealingOf(table.record())))
+            .flatMap(one -> Stream.ofNullable(one.sinkKey()))
+            .findFirst()
+            .orElse(null);
     if (next.sinkKey()
         .filter(own -> !own.after(last, next.shape().attachment()).equals(own))
         .isPresent()) {
@@ -93,6 +98,10 @@ final class LostKeys {
         .orElseGet(() -> Dealing.of(keyed, 0, placement))
         .in(keyed, -1)
         .map(dealing -> dealing.hashes(next.shape()));
+  }
+
+  private static Optional<Dealing> dealingOf(TableRecord leaf) {
+    return Optional.ofNullable(leaf.dealing()).map(Dealing::forSiblings);
   }
 
   private Stream<TableRecord> siblings(PendingTable table) {

@@ -122,6 +122,17 @@ class DealingsTest {
   }
 
   @Test
+  void norIsANewLeafThatHasItsRootsFormerKey() {
+    reconciler = coordinator("output.topic = 'n.{root}'");
+    Mark keyed = define(leaf("old", 7), NARROW, 1);
+    changeTheRoot(false);
+    world.lanes.clear();
+    define(leaf("old", 7), NARROW, 0);
+
+    assertSameKeys(define(leaf("new", 8), NARROW, 1), keyed);
+  }
+
+  @Test
   void alsoIfAnEarlierReleaseBeganIt() {
     reconciler = coordinator("output.topic = 'n.{root}'");
     Mark keyed = define(leaf("old", 7), NARROW, 1);
