@@ -6,7 +6,7 @@
 
 **Cause, by reading.** The heir's insert and delete both go to `early`, and its copy lacks the row. So the key's last record is the kept one.
 
-**It is no limit,** as the log has the delete. There was no time to test a fix.
+**It is no limit,** as the log has the delete. A draft of the second way failed 1 of the first 1,000 seeds (seed 6: "a row counts twice"), and there was no time to trace that.
 
 | way | what stands against it |
 |---|---|
