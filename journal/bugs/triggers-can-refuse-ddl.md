@@ -13,8 +13,9 @@ The first lock could go if the secret lay in sequences. But `pg_dump` writes a s
 One question clears all commits that were visible before it, so a flood of forgeries costs few. The counter by which a rewrite is known cannot be signed then, and lies in a table.
 
 **Cost.** If such a message's receipt is lost from the table and the large object alike, its DDL is found only by the fingerprint. So the command is still refused while the large object cannot be used.
-A member of `pg_write_all_data` can write receipts, and no longer needs the secret too. Output waits while the commit of such a message awaits a synchronous standby.
+Output waits while the commit of such a message awaits a synchronous standby.
 
 **Wrong at first.** The relay took a wait of 50 ms in the index of receipts for a receipt, as it does for signed messages. On a slow server, any role's forgery could have passed.
+A member of `pg_write_all_data` could also write a receipt for its own forgery, where in 0.6.0 it needed the secret too. A trigger now keeps it from the receipts and the counters.
 
 **Test.** `SourceHazardsIT.ddlGoesThroughWhileAJobRefreshesEveryView`, and `UnsignedDdlIT`.

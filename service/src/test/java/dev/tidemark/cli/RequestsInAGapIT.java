@@ -81,7 +81,7 @@ class RequestsInAGapIT {
       open.setAutoCommit(false);
       statement.execute("SELECT txid_current()");
       rig.startNodes();
-      awaitStatement("pg_create_logical_replication_slot");
+      awaitStatement("CREATE_REPLICATION_SLOT");
       result =
           CompletableFuture.supplyAsync(
               () -> rig.run(command, arguments), task -> Thread.ofPlatform().start(task));

@@ -106,6 +106,21 @@ class UnsignedDdlIT {
 
   @ParameterizedTest
   @ValueSource(
+      strings = {
+        "INSERT INTO @name@.tidemark_scratch_receipts VALUES (8)",
+        "UPDATE @name@.tidemark_scratch_receipts SET ledger = NULL",
+        "DELETE FROM @name@.tidemark_scratch_receipts",
+        "INSERT INTO @name@.tidemark_scratch_counters VALUES (pg_current_xact_id(), 1)"
+      })
+  void aRoleThatMayWriteEveryTableCannotWriteWhatStandsInForTheSecret(String write) {
+    database.execute(names.sql("CREATE ROLE @name@ IN ROLE pg_write_all_data; SET ROLE @name@"));
+
+    assertThatThrownBy(() -> database.execute(names.sql(write)))
+        .hasMessageContaining("only Tidemark's administrator");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
       strings = {"ALTER SCHEMA kinds RENAME TO glad", "ALTER TYPE kinds.mood ADD VALUE 'glad'"})
   void aMigrationMayTurnReadOnly(String ddl) {
     database.execute("BEGIN", ddl, "SET TRANSACTION READ ONLY", "COMMIT");

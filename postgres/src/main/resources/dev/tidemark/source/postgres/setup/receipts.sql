@@ -41,6 +41,16 @@ EXCEPTION WHEN lock_not_available THEN
   PERFORM @name@.trim_receipts();
 END $$;
 
+-- Members of pg_write_all_data pass every grant.
+CREATE OR REPLACE FUNCTION @name@.refuse_others() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT has_table_privilege(TG_RELID, 'TRIGGER') THEN
+    RAISE insufficient_privilege USING MESSAGE = 'only Tidemark''s administrator may write to ' || TG_TABLE_NAME;
+  END IF;
+  RETURN NULL;
+END $$;
+
 -- Makes what is missing, and says whether receipts will outlast a crash.
 CREATE OR REPLACE FUNCTION @name@.prepare_receipts() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -49,6 +59,10 @@ BEGIN
     PERFORM @name@.run('CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (pos bigint PRIMARY KEY, ledger oid)
       WITH (vacuum_truncate = false)');
   END IF;
+  PERFORM @name@.run(format('CREATE OR REPLACE TRIGGER refuse_others BEFORE INSERT OR UPDATE OR DELETE ON %s
+                             EXECUTE FUNCTION @name@.refuse_others()', id))
+  FROM unnest('{receipts, counters}'::text[]) part, to_regclass('@name@.tidemark_scratch_' || part) id
+  WHERE id IS NOT NULL AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = id AND tgname = 'refuse_others');
   PERFORM @name@.make_ledger() WHERE @name@.ledger() IS NULL;
   -- vacuumlo removes the large objects that no row names.
   INSERT INTO @name@.tidemark_scratch_receipts VALUES (0, @name@.ledger())
