@@ -8,6 +8,7 @@ The others were judged by their keys. Heap dumps of nodes that ran out of memory
 | what | grew with | bound |
 |---|---|---|
 | A lane's [doubtful commits](bugs/outage-in-mid-copy-filled-the-heap.md) | Commits while no node ran | 1,024, or those of 5 s |
+| A large [journal batch of which a row was still held](bugs/large-batches-outlasted-their-turn.md) | Shards, times 64 MiB | One for the node |
 | A batch or a chunk [from a larger node](bugs/large-relay-killed-a-small-merger.md), and a row that a reader gets | The row | About a sixth of the heap |
 | A [record that has grown](bugs/row-grows-as-it-is-encoded.md) | Up to 13 times the row | It stays compressed, or is opened up to a quarter of the heap. |
 | [Each shard's](bugs/many-shards-small-heap.md) output batches, journal fetches, chunk in hand and last bundle | Shards, times megabytes | Shares of the heap for all together |

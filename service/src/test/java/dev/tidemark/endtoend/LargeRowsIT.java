@@ -139,6 +139,31 @@ class LargeRowsIT {
     }
   }
 
+  /** A new relay sends each change to all of a table's shards. */
+  @Test
+  void aRestartedNodeCatchesUpWithLargeUpdatesInManyLanes() {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .heapMegabytes(512)
+            .set("shards", 8)
+            .set("tables.\"public.t\".partitions", 8)
+            .build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      rig.checker()
+          .rebase(() ->
+              server.execute(
+                  "CREATE TABLE t (id int PRIMARY KEY, seen int, note text); ALTER TABLE t REPLICA IDENTITY FULL",
+                  "INSERT INTO t SELECT n, 0, repeat('x', 31 << 20) FROM generate_series(1, 3) n"));
+      rig.startNodes();
+      rig.assertExact();
+      rig.nodes().getFirst().stop();
+      server.execute("INSERT INTO t SELECT generate_series(4, 100); UPDATE t SET seen = 1");
+      rig.startNodes();
+      rig.assertExact();
+    }
+  }
+
   private static void copyAndUpdate(Rig rig, int rowMegabytes) {
     PostgresServer server = ((TestPostgres) rig.source()).server();
     rig.checker()

@@ -127,6 +127,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
               .forEach(lane -> apply(lane, _ -> SourceChanges.truncate(lane, relation)));
       case Entry.Altered altered -> altered(altered);
     }
+    // A row is a view of its batch, which may be large.
+    merging = null;
   }
 
   /** Takes an entry from before the saved state, to refill the windows. */
