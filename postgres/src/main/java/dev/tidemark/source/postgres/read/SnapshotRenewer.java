@@ -37,7 +37,9 @@ final class SnapshotRenewer implements AutoCloseable {
       WITH locks AS MATERIALIZED (SELECT * FROM pg_lock_status())
       SELECT true FROM locks own JOIN locks waiter USING (virtualxid)
       WHERE own.pid = pg_backend_pid() AND NOT waiter.granted AND NOT EXISTS (
-        SELECT FROM locks WHERE pid = waiter.pid AND relation = ?::oid AND mode = 'ShareUpdateExclusiveLock')
+        SELECT FROM locks held JOIN locks wanted USING (pid)
+        WHERE held.relation = ?::oid AND held.mode = 'ShareUpdateExclusiveLock'
+          AND wanted.locktype = 'virtualxid' AND NOT wanted.granted)
       """;
 
   /** Reads the rows of a stretch of pages in one statement. */
