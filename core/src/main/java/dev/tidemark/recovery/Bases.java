@@ -2,19 +2,25 @@ package dev.tidemark.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * Numbers above any that were used before a loss. They go by the clock, as that holds even if every
@@ -104,6 +110,36 @@ public final class Bases {
         fresh.parkedPos(),
         fresh.delivered(),
         false);
+  }
+
+  /**
+   * Puts the jumps of these marks on record, so that a later move counts from above them. A mark
+   * whose table has begun to move by then is returned as one for former lanes.
+   */
+  public static List<Mark> belowAnyMove(List<Mark> marks, Catalog catalog) {
+    Map<Placement.Id, Long> jumps = new HashMap<>();
+    for (Mark mark : marks) {
+      if (mark instanceof Mark.FreshCopy fresh) {
+        jumps.put(fresh.placement().id(), fresh.seqBase());
+      }
+    }
+    Map<TableName, TableRecord> records =
+        catalog.update(
+            jumps.keySet().stream().map(Placement.Id::table).distinct().sorted().toList(),
+            (_, last) ->
+                last == null
+                    ? null
+                    : last.jumpingTo(jumps.getOrDefault(last.placement().id(), 0L)));
+    Predicate<Placement> isFormer =
+        table ->
+            records.get(table.table()) instanceof TableRecord now
+                && now.placement().version() > table.version();
+    return marks.stream()
+        .map(mark ->
+            mark instanceof Mark.FreshCopy fresh && isFormer.test(fresh.placement())
+                ? fresh.ofFormerLanes()
+                : mark)
+        .toList();
   }
 
   static int epoch(int highestFound, long wallMillis) {

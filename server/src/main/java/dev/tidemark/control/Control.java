@@ -95,7 +95,6 @@ public final class Control implements AutoCloseable {
   private void askFor(List<Placement> tables, Remedy remedy, Duration timeout) {
     ProgressView progress = pipeline().progress();
     long base = remedy.isFresh() ? chooseBase(tables, progress) : 0;
-    var records = pipeline().catalog().tables();
     List<Placement> deleted =
         remedy.isFresh() && reader.cluster().nodes().isEmpty()
             ? pipeline().withoutTheirTopics(tables)
@@ -108,14 +107,12 @@ public final class Control implements AutoCloseable {
           && anyLane(table, lane -> lane.seq() > table.baseSeq())) {
         mark = Bases.aheadOfALoss(fresh, base);
       }
-      var record = records.get(table.table());
-      boolean isFormer = record != null && record.placement().version() > table.version();
-      marks.add(isFormer && mark instanceof Mark.FreshCopy fresh ? fresh.ofFormerLanes() : mark);
+      marks.add(mark);
     }
     if (remedy.isFresh()) {
       pipeline().readoptTopics(tables);
     }
-    requireEffect(request(marks, timeout));
+    requireEffect(request(Bases.belowAnyMove(marks, pipeline().catalog()), timeout));
   }
 
   private long chooseBase(List<Placement> tables, ProgressView progress) {

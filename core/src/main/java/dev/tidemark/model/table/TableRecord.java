@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param questions those that lost histories have raised, one for each placement
  * @param dealing null until the table has had a key and several lanes in this debezium topic
  * @param sinkKey that of its latest start in this topic; null if it had none, or it is not known
+ * @param freshBase the highest seq to which a fresh copy may have made its lanes jump; or zero
  */
 public record TableRecord(
     int version,
@@ -39,7 +40,8 @@ public record TableRecord(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Question> questions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Dealing dealing,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey sinkKey) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey sinkKey,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshBase) {
 
   /**
    * An operator must say whether a placement's kept rows stay. Its checkpoint has that too, but can
@@ -95,7 +97,8 @@ public record TableRecord(
         null,
         List.of(),
         null,
-        null);
+        null,
+        0);
   }
 
   /**
@@ -119,7 +122,8 @@ public record TableRecord(
               null,
               List.of(),
               null,
-              null);
+              null,
+              0);
     }
     return record.buried(placements.getLast());
   }
@@ -200,7 +204,8 @@ public record TableRecord(
         tombstone,
         all,
         dealing,
-        sinkKey);
+        sinkKey,
+        freshBase);
   }
 
   private List<Placement> earlierAnd(Placement last) {
@@ -212,7 +217,7 @@ public record TableRecord(
   public TableRecord withVersion(int other) {
     return new TableRecord(
         other, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions, dealing, sinkKey);
+        questions, dealing, sinkKey, freshBase);
   }
 
   public TableRecord withTopic(String topic) {
@@ -220,7 +225,25 @@ public record TableRecord(
     Tombstone dead = tombstone == null ? null : tombstone.in(other);
     return new TableRecord(
         version, other, relations, parents, first, admission, earlier, leaving, dead, questions,
-        dealing, sinkKey);
+        dealing, sinkKey, freshBase);
+  }
+
+  /** Stored before the mark, so that a move is either on record by then or counts from above it. */
+  public TableRecord jumpingTo(long seqBase) {
+    return new TableRecord(
+        version,
+        placement,
+        relations,
+        parents,
+        first,
+        admission,
+        earlier,
+        leaving,
+        tombstone,
+        questions,
+        dealing,
+        sinkKey,
+        Math.max(freshBase, seqBase));
   }
 
   public TableRecord withRelation(long relation) {
@@ -230,13 +253,13 @@ public record TableRecord(
   public TableRecord withParents(List<TableName> latest) {
     return new TableRecord(
         version, placement, relations, latest, first, admission, earlier, leaving, tombstone,
-        questions, dealing, sinkKey);
+        questions, dealing, sinkKey, freshBase);
   }
 
   public TableRecord with(@Nullable Admission latest) {
     return new TableRecord(
         version, placement, relations, parents, first, latest, earlier, leaving, tombstone,
-        questions, dealing, sinkKey);
+        questions, dealing, sinkKey, freshBase);
   }
 
   /** Whether only this record could tell a namesake how its topic's keys are dealt out. */
@@ -247,13 +270,13 @@ public record TableRecord(
   public TableRecord withDealing(Dealing latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions, latest, sinkKey);
+        questions, latest, sinkKey, freshBase);
   }
 
   public TableRecord withSinkKey(@Nullable SinkKey latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions, dealing, latest);
+        questions, dealing, latest, freshBase);
   }
 
   /** For a start with this capture. */
@@ -297,7 +320,8 @@ public record TableRecord(
         (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead),
         left.isEmpty() ? List.of() : questions,
         dealing,
-        sinkKey);
+        sinkKey,
+        freshBase);
   }
 
   /**
@@ -319,7 +343,8 @@ public record TableRecord(
         Tombstone.base(next, seqBase),
         questions,
         staysInTopic ? dealing : null,
-        staysInTopic ? sinkKey : null);
+        staysInTopic ? sinkKey : null,
+        freshBase);
   }
 
   /** The lanes of the placement that it left are gone. */
@@ -336,12 +361,13 @@ public record TableRecord(
         tombstone,
         questionOf(placement).stream().toList(),
         dealing,
-        sinkKey);
+        sinkKey,
+        freshBase);
   }
 
   private TableRecord with(List<Long> others) {
     return new TableRecord(
         version, placement, others, parents, first, admission, earlier, leaving, tombstone,
-        questions, dealing, sinkKey);
+        questions, dealing, sinkKey, freshBase);
   }
 }

@@ -179,7 +179,6 @@ record MovePlanner(
                 earlier.earlySeqs().stream().mapToLong(Long::longValue));
     return LongStream.concat(
             buried, lanes.stream().mapToLong(lane -> Math.max(lane.seq(), lane.earlySeq())))
-        .max()
-        .orElse(0);
+        .reduce(record.freshBase(), Math::max);
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.cluster.coordinator.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
@@ -10,6 +11,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Admission;
 import dev.tidemark.model.table.TableRecord.Leaving;
+import dev.tidemark.recovery.Bases;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +167,21 @@ class MovePlannerTest {
     assertThat(planner.moved(plain.with((Admission) null), now, next, 0).leaving())
         .as("those of a namesake")
         .isEqualTo(Leaving.ABANDON);
+  }
+
+  @Test
+  void aMoveCountsFromAboveAJumpThatNoLaneHasReportedYet() {
+    long base = 250_000_000_000_000L;
+    FakeWorld catalog = new FakeWorld();
+    catalog.write(List.of(started(leaf("day", 1)).withVersion(1)));
+    Mark.FreshCopy fresh = new Mark.FreshCopy(leaf("day", 1), base, false, List.of(), null);
+    assertThat(Bases.belowAnyMove(List.of(fresh), catalog)).containsExactly(fresh);
+    TableRecord record = catalog.tables().get(name("day"));
+    TableRecord moved = planner("").moved(record, listing(record), leaf("day", 2), 0);
+
+    assertThat(moved.placement().baseSeq()).isGreaterThan(base + Placement.SEQ_STRIDE);
+    catalog.write(List.of(moved.withVersion(record.version() + 1)));
+    assertThat(Bases.belowAnyMove(List.of(fresh), catalog)).containsExactly(fresh.ofFormerLanes());
   }
 
   private Optional<Placement> destination(String config, TableRecord record) {
