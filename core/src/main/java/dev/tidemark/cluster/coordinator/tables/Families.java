@@ -10,6 +10,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Description;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,9 @@ public final class Families {
   /** For each family's topic, the leaf whose shards the others get. */
   private final Map<String, Placement> models = new LinkedHashMap<>();
 
+  /** By their parents, the tables that have been started in shared topics; the latest last. */
+  private final Map<List<TableName>, List<Placement>> siblings = new HashMap<>();
+
   /** Topics whose leaves have rows on different shards. Only an upgrade brings those. */
   private final Set<String> scattered = new HashSet<>();
 
@@ -51,6 +55,9 @@ public final class Families {
     this.records = records;
     for (TableRecord record : records) {
       Placement leaf = record.placement();
+      if (leaf.shared() && record.admission() != null) {
+        siblings.computeIfAbsent(record.parents(), _ -> new ArrayList<>()).add(leaf);
+      }
       if (leaf.family() && record.admission() != null) {
         Placement model = models.putIfAbsent(leaf.topic(), leaf);
         if (model != null && !model.shards().equals(leaf.shards())) {
@@ -107,11 +114,9 @@ public final class Families {
    * A new one goes with those, as no later config could bring it back to them.
    */
   private Optional<Placement> besideSiblings(TableName table, List<TableName> parents) {
-    return records.stream()
-        .filter(other -> other.admission() != null && other.parents().equals(parents))
-        .map(TableRecord::placement)
-        .filter(other -> other.shared() && config.includes(other.table()))
-        .reduce((_, later) -> later)
+    return siblings.getOrDefault(parents, List.of()).reversed().stream()
+        .filter(other -> config.includes(other.table()))
+        .findFirst()
         .filter(other -> config.topics().conflict(other, parents).isPresent())
         .filter(other -> !Widening.isAskedFor(config, other) && misfit(other).isEmpty())
         .map(other -> {
