@@ -62,4 +62,4 @@ The new shards were at first opened one after another, twice. Among 48 brokers, 
 - A `debezium` table in a shared topic that is created before the config's shards are there keeps fewer lanes than the config asks for. Nodes then ask for another topic when they start.
 - The simulator gives no more partitions to a table under `on_drop = "keep"`, and only its refusal is tested.
 - Seed 21806 failed at f1b899e0. After a new epoch in mid-move, the old and the new lane of a table that was being retired each wrote a truncate to one partition, the new one first.
-  The oracle names a lane without its placement, and takes the second for a resend. By my reading no row is wrong, but neither is changed.
+  The oracle names a lane without its placement, and takes the second for a resend. No row is wrong, as a new lane gets no start while an old one is reported, so none lies between the two. `PassingMovesTest` scripts it.

@@ -54,9 +54,23 @@ At first a gap, a `resnapshot` or a rewrite froze a swap, and a drop then left f
 
 Seed 7219 of 697232e8 was another bug of the adopted debt: one lane's failed repair made the other's debt `Unreadable`, which forgot its base.
 
+## Seeds that still failed
+
+We ran the family simulation alone, under `"keep"`, for the seeds from 20,000 to 47,999, on the way to this commit. These of its 11,200 runs failed, and there was no time to fix them.
+
+| seed | what is known |
+|---|---|
+| 23684 | A `json` partition with two lanes retires with its rows, is attached again under another name, and loses a shard. A later retire mark empties only the other lane. We did not find why it is sent. |
+| 31365 | The second lost history in mid-swap, as below. It is announced, but the oracle counts only new epochs and this was one shard's loss. |
+| 31387 | [A return across two new epochs](bugs/return-after-a-lost-history-doubled.md). |
+| 41330 | A dropped table has retired with its rows. After a new epoch and then one shard's loss, that shard's lane gets a debt, and deletes its row unasked. The cause is not traced. |
+| 45529 | A catch-all asks after its move, and is then truncated and dropped. `--keep-rows` leaves the truncated rows, with an `error`. |
+
 ## What remains
 
 - A lost history in mid-swap takes the window and the addresses of the stored copy, so nothing is left to finish from. The same holds if Kafka loses the runs. The table is not live from then until its next copy ends, and the source has the only whole copy.
   A drop in that time is the limit "dropped while it is not live", and is announced as such (`KeptDebtTest.soIsOneAfterASecondLostHistoryHasTakenTheStoredCopy`). A detach stops and asks, as in family seed 9628 of 5a2f0b85. The oracle allows that only after two lost histories, and only if it is announced.
 - `resnapshot --fresh` empties a kept table before it is read, as the operator has asked.
 - A table that is attached and detached between two lists never reaches its root's topic. If it is then dropped, its rows stay in its own.
+  No read can recover the rows that it had at the detach, but it should ask, as a leaf that is detached before it is live does (`PassingMovesTest`). That is not built.
+  Only the lane knows the parents that it has passed, and only the coordinator whether those mean another topic under `"keep"`, so the reports would have to carry them.

@@ -10,6 +10,7 @@
 
 **Still open.** The rows themselves. Those that were never read are gone with the table. The changes in `early` could be read back and emitted, but they may be of rows that the topic lacks, or
 has in another shape, so its counts could go negative. That was not tried.
+Only the unread rows are beyond any fix: two tables that differ in a row which is never written or read leave the same bytes after their drops. A row that `early` shows inserted and never removed could be emitted, so that part is a bug.
 
 **Cost.** A lane's saved state has one more field, which is absent unless it is true. A table that happens to be whole gets the `error` too, if it was not live at its drop.
 

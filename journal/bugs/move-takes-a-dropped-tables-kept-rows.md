@@ -14,5 +14,7 @@ The first version also changed its mind for a lane whose shard had lost the move
 **Cost.** None.
 
 **Left.** A move still deletes before it copies. So a table that is dropped after the move's mark loses its rows, and says so.
+The fix is to keep the old lanes until the new ones are live. We did not build it: a move would need a state after `leaving`, which `new-epoch` must turn into a debt, or the old topic would keep stale rows in silence.
+`KeptRowsGuardTest.aDropJustAfterAMoveLeavesThem` shows it.
 
 **Tests.** `RetirementsTest.keptRowsGoOnlyForAMoveThatCanEmitThemAgain`, `DebtsTest.oneThatHasGoneInTheMiddleOfAMoveAsks` and `KeptRowsGuardTest`.

@@ -11,6 +11,9 @@
 
 We expected the second to be a lost note, as the tester had at first. That hole was there too, by reading: a return that still awaited its copy made `new-epoch` drop the note. It now keeps it.
 
+The simulator later found a third way (family seed 31387). After two new epochs only an operator can say whose the rows are, and a lane with a debt of its own dropped such a note unasked.
+That is open. `Returns.welcome` could ask if the lane has reported no record itself (`PassingMovesTest.aKeptOneAsksIfItReturnsAcrossTwoNewEpochs`).
+
 An owed note must not be taken back by a start under another name, or a later `--delete-rows` would delete keyless rows twice.
 
 **Cost.** After a new epoch, a checkpoint has a note for each kept `debezium` table until that starts.

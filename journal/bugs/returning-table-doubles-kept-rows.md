@@ -21,6 +21,6 @@ That also covers a return under another name. `new-epoch` rebuilds the notes fro
 **Left.** Rows still double in these cases, by reading:
 - A new epoch comes between, and a namesake had taken the lane before it was forgotten, so that it has no last report.
 - Its note has gone: that of a drop after a day, and any beyond the 2,000. For a detach, [its last report](return-after-an-upgrade-doubled-rows.md) mostly makes up for that.
-- In `json` and `arrow`, a return under another name leaves the old name's rows. Consumers keep those tables apart.
+- In `json` and `arrow`, a return under another name [can leave](json-return-under-another-name.md) the old name's rows. Consumers keep those tables apart.
 
 **Tests.** `ReturnsTest`, `LeftoversTest`, `OwnedRowsTest.aTableThatIsBackOwesOnlyWhatItHasLeftUnderItsFormerName`, and the simulator's `LeftRowsOracle`, which `ShortcutsTest` shows to catch the old rule.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
@@ -45,6 +46,21 @@ class PassingMovesTest {
     assertThat(shard.merger.report(shard.pos, true).lanes())
         .hasSize(2)
         .allMatch(lane -> lane.state() == TableState.RETIRED && lane.digest().rows() == 0);
+  }
+
+  @Test
+  @KnownIssue("a kept partition that returns across two new epochs leaves its old rows unasked")
+  void aKeptOneAsksIfItReturnsAcrossTwoNewEpochs() {
+    Capture back = Samples.capture(OWN.withVersion(1, 1000), Format.DEBEZIUM).keepingOnDrop();
+    Debt debt = new Debt(back, 0, null, new Abandoned(1001, null, false, 0), Verdict.UNWATCHED);
+    Stretch former = new Stretch(new TableName("public", "former"), 1, 2, 0);
+    LeftRows doubted = new LeftRows(OWN, 0, 7, former, Verdict.VANISHED);
+    ScriptedMerger shard =
+        new ScriptedMerger(
+            spills, MergerState.blank(0, false, List.of(debt), 5000).with(List.of(doubted)));
+    shard.mark(shard.startOf(back));
+
+    assertThat(shard.lane().error()).endsWith("--keep-rows");
   }
 
   @Test

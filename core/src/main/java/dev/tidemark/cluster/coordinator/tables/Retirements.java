@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.config.Config;
@@ -10,12 +11,15 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.TableRecord.Leaving;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +109,44 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     return byParents
         ? asPartition
         : config.keepOnDrop().of(record.name(), List.of()).orElse(asPartition);
+  }
+
+  /**
+   * For a name that has retired with a detached partition's rows, in a format with truncates. They
+   * go once that partition is live in their topic again, under another name.
+   *
+   * @param lanesOf the present lanes of a name
+   */
+  Optional<Mark.Retire> ofReturned(
+      List<LaneProgress> lanes, Function<TableName, List<LaneProgress>> lanesOf) {
+    return lanes.stream()
+        .filter(
+            lane -> lane.placement().isTiedLeaf() && lane.keepsOnDrop() && lane.digest().rows() > 0)
+        .filter(lane -> requireNonNull(lane.settings()).format().hasTruncate())
+        .findFirst()
+        // A retired lane gets no debt, so a shard that is lost with the mark would keep its rows.
+        .filter(former -> Set.copyOf(former.placement().shards()).size() == 1)
+        .filter(former -> areAll(lanes, TableState.RETIRED, former.relation()))
+        .filter(former -> config.includes(former.placement().table()))
+        .filter(former -> {
+          Listing table = existing.get(former.relation());
+          return table != null && replace(lanesOf.apply(table.name()), former);
+        })
+        .map(former ->
+            new Mark.Retire(
+                former.placement(), PendingTable.basis(lanes), true, true, listedAfter));
+  }
+
+  private static boolean replace(List<LaneProgress> lanes, LaneProgress former) {
+    return areAll(lanes, TableState.LIVE, former.relation())
+        && lanes.getFirst().placement().topic().equals(former.placement().topic())
+        && !lanes.getFirst().placement().parents().isEmpty();
+  }
+
+  private static boolean areAll(List<LaneProgress> lanes, TableState state, long relation) {
+    return !lanes.isEmpty()
+        && lanes.size() == lanes.getFirst().placement().lanes()
+        && lanes.stream().allMatch(lane -> lane.state() == state && lane.relation() == relation);
   }
 
   /** Whether a shard has yet to tell what it has seen of a kept table's end, or missed in a gap. */

@@ -265,6 +265,10 @@ public final class TableReconciler implements AutoCloseable {
     return pendingTables;
   }
 
+  private List<LaneProgress> lanesOf(TableName table) {
+    return Optional.ofNullable(placements.of(table)).map(progress::lanes).orElse(List.of());
+  }
+
   private Retirements retirements() {
     return new Retirements(config, existing, listedAfter);
   }
@@ -288,6 +292,7 @@ public final class TableReconciler implements AutoCloseable {
       } else if (record != null && !moves.holds(name, lanes)) {
         retirements
             .choose(record, lanes)
+            .or(() -> retirements.ofReturned(lanes, this::lanesOf))
             .ifPresent(mark -> {
               decisions.add(new Decision(placement, mark, LIST_MILLIS));
               if (!config.includes(name)) {

@@ -178,6 +178,36 @@ class RetirementsTest {
         .isEqualTo(TableRecord.Leaving.DELETE);
   }
 
+  @Test
+  void aKeptJsonPartitionLosesItsFormerNamesRowsOnceItIsLiveThereAgain(@TempDir Path spills) {
+    ScriptedMerger former = new ScriptedMerger(spills, MergerState.EMPTY);
+    former.goLiveWithARow(tied("former", "p.root"));
+    former.mark(Mark.Retire.ofMove(former.lane().placement(), true, false));
+    List<LaneProgress> left = List.of(former.lane());
+    Listing listed = new Listing(new TableName("public", "back"), 7, 1, 1, 0);
+    Retirements retirements =
+        new Retirements(config(""), Map.of(7L, listed), new Token(1000, List.of()));
+
+    ScriptedMerger aside = new ScriptedMerger(spills, MergerState.EMPTY);
+    aside.goLiveWithARow(tied("back", "p.aside"));
+    assertThat(retirements.ofReturned(left, _ -> List.of(aside.lane()))).isEmpty();
+    ScriptedMerger back = new ScriptedMerger(spills, MergerState.EMPTY);
+    back.mark(back.startOf(tied("back", "p.root")));
+    assertThat(retirements.ofReturned(left, _ -> List.of(back.lane()))).isEmpty();
+
+    back.cover();
+    former.mark(retirements.ofReturned(left, _ -> List.of(back.lane())).orElseThrow());
+    assertThat(former.lane().digest().rows()).isZero();
+    assertThat(former.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  private static Capture tied(String name, String topic) {
+    List<TableName> parents = List.of(new TableName("public", "root"));
+    Placement table =
+        new Placement(new TableName("public", name), topic, true, List.of(0), parents);
+    return Samples.capture(table.with(Placement.Tie.ROOT), Format.JSON).keepingOnDrop();
+  }
+
   private static Mark.Retire dropBetweenTwoLists(Path spills, Attachment... logged) {
     Shape plain = DAY.shape().withAttachment(Attachment.NONE);
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
