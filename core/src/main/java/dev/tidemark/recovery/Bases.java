@@ -132,8 +132,9 @@ public final class Bases {
                     : last.jumpingTo(jumps.getOrDefault(last.placement().id(), 0L)));
     Predicate<Placement> isFormer =
         table ->
-            records.get(table.table()) instanceof TableRecord now
-                && now.placement().version() > table.version();
+            Optional.ofNullable(records.get(table.table()))
+                .filter(now -> now.placement().version() > table.version())
+                .isPresent();
     return marks.stream()
         .map(mark ->
             mark instanceof Mark.FreshCopy fresh && isFormer.test(fresh.placement())
