@@ -16,7 +16,7 @@ Rows marked † were not judged here: they repeat what their authors reported.
 | open | A narrower case is left, which the plan does not allow. | 2 |
 
 Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50, 53 and 54 with remainders. So 15, 18, 22, 27, 30, 33 and 53 fall short of the plan.
-[Known issues](../docs/known-issues.md#wrong-rows-and-lost-events) has those cases, and the wrong rows that were found since.
+[Known issues](../README.md#wrong-rows-and-lost-events) has those cases, and the wrong rows that were found since.
 
 ## The 58
 
@@ -130,7 +130,7 @@ Items 2 to 5 mostly take over a tester's verdicts. Family seeds 3795 and 344296 
 
 These are what the authors and testers reported when each finished. Few have a marked test, and a later commit may have closed some. A seed draws differently at another commit.
 
-Those that give a wrong row, a lost event or a leak are also in [Known issues](../docs/known-issues.md#wrong-rows-and-lost-events). Most of its entries with no test come from reading, and their remedies were not tried.
+Those that give a wrong row, a lost event or a leak are also in [Known issues](../README.md#wrong-rows-and-lost-events). Most of its entries with no test come from reading, and their remedies were not tried.
 
 ### The simulator
 

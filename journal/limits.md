@@ -14,22 +14,15 @@ Most proofs give two histories that leave Tidemark the same bytes, of which one 
 | An idle partition loses its last records | It was fixed meanwhile (`RefilledHoleTest.aRunningOwnerEndsAtAnIdlePartitionsLoss`). |
 | A failover goes back to before an upgrade | [Debuts](undone-tables.md#tables-of-earlier-releases) cover it. We did not run it again. |
 | A forgotten name counts from 1, a keyless `debezium` table's loss shows only in `fresh_seq`, and `verify` proves the output right | The manual was wrong in all three, and is corrected. |
-
-## The slot is dropped, and Kafka goes back by less than a confirmation
-
-We reproduced it on real processes at the first try. Kafka was copied, two inserts were emitted, the node was killed within 0.3 s, and the slot was dropped. After the restore, the `seq`s 1 and 2 came again with other rows, and `--wait-live` exited 0.
-
-In the other history the relay dies just before it appends those inserts, the broker restarts, and the slot is dropped. Both sides then hold the same bytes, and the fault model calls all three faults healed.
-
-| option | verdict |
-|---|---|
-| Note each confirmation in the source first | It would pass the marked test and close nothing, as records are emitted before they are confirmed. |
-| Note each commit before its append | The note is the same in both histories. |
-| Let `seq` jump at the gap | Consumers would still hold the lost rows, which no repair can subtract. |
-| Emit only what the source knows to be journaled | It closes the case. But each commit waits for another write to the source and another append, and output stops when the source does. Left to try. |
-| Stop for `--accept-gap` if the slot is missing and Kafka has restarted | It closes it too, as for a restarted source. But it narrows the fault model. |
+| A dropped slot hides a restore of Kafka | [It stops](bugs/dropped-slot-hid-a-restore-of-kafka.md). An expired log still hides one. |
+| After an upgrade from plain batches, an idle partition loses its last records | [`upgrade` saves its end](bugs/upgrade-left-plain-partitions-unwatched.md), but not for 0.3.0 and earlier. |
+| A hole in `early` concerns a table that has left the reports | It had been fixed (`HolesTest.aForgottenTableGetsThatGapInANewLastReport`). |
+| Two lanes truncate one partition in mid-move | It is scripted, and no row is wrong. |
+| A kept table is made again during a halt | [It asks](bugs/namesake-in-a-halt-took-kept-rows.md), but for two cases after a restart of the source. |
 
 ## No fix is possible
+
+More arguments are in the pages on [consumers](consumers-limits.md), [faults that ask](healed-faults-that-ask.md), [torn commits](torn-commits.md) and [intents](intents.md#what-is-left).
 
 | case | why |
 |---|---|
@@ -42,24 +35,21 @@ In the other history the relay dies just before it appends those inserts, the br
 
 ## Left to try
 
-We ran the marked tests of the hidden rewrite and the lost request, which still fail. The others are judged by reading.
+The README names their marked tests.
 
 | case | silent? | the fix, and its cost |
 |---|---|---|
 | A hidden rewrite | For seconds | Compare the table's file whenever `pgoutput` describes it again. The catalog shows only the present, so a relay that is behind would take each later honest rewrite for a hidden one. |
 | A hidden detach deletes a sibling's key | Yes | The same, for its parents. |
-| Kafka loses records and the next intent too | Yes | [Only a record outside Kafka](intents.md#what-is-left) tells. A doubt after every outage that is longer than the retention would mostly be false. |
-| After an upgrade from plain batches, an idle partition loses its last records | Yes | Save offsets that need no marker before them. |
-| A hole in `early` concerns a table that has left the reports | Only `early_seq` shows it | Give the shard a gap of its own. |
 | A client of 0.3.0 misses a dropped table's end | Yes | A higher version in the reports stops it, but also every library up to 0.6.0. To keep dropped tables would let the reports grow for ever. |
 | A stock sink skips Debezium's truncate event | Yes, unless it has the manual's `truncate.enabled` | Always stop for `--emptied`, which would take healing from every sink that obeys the event. |
 | Aborted records come again with other headers after an upgrade | Only to readers of uncommitted records | Refuse an upgrade after an unclean stop. |
 | A kept table is attached and detached between two lists | Yes; its rows stay in its own topic | Move by the log, and not by the list. |
-| Two lanes truncate one partition in mid-move | No row was wrong, by reading | Its seed no longer takes that course. Script it. |
 | A kept table's `TRUNCATE` in a gap, and its changes in `early` | No | A trigger on each kept table, and a replay of `early` that [may go negative](bugs/kept-table-lacked-its-last-rows.md). |
-| A kept table is made again during a halt | No | Ask for `--keep-rows`, as for one that is gone. |
 | Keys that a detached partition overwrote under an earlier release | No | Emit them again from the topic, while it has their records. |
 | `purge` of a shared topic | No | Copy all its tables afresh, and cut before the first copy. |
 | A waiting request goes with a crash and the slot | The command has exited 1 | Keep requests in the catalog. |
 | A reader of the secret repeats a waiting request | No | The same. |
 | No command takes the rows of a table that has left the reports | No | A mark that brings its lane back. `LeftRowsIT` tests the way around. |
+| An heir's early delete leaves a kept row | Yes | [A draft](bugs/heirs-early-delete-leaves-a-kept-row.md) doubled a row in the simulator. |
+| A late consumer takes a kept table's older rows | Yes | [Say in the last report](bugs/late-consumer-takes-older-kept-rows.md) that it was once live. |

@@ -19,6 +19,11 @@ Independent testers (models) read the code and ran it on real processes. Each fi
 | The fixes for triggers and gates | 56d31e1e | 30 | 5, all holes in those fixes or caused by them | Swaps at every isolation level; restores of one schema |
 | The fixes for large changes and late markers | 58433a46 | 32 | 2, both caused by those fixes | Large rows through lost parts and kills |
 | The fixes for kept rows, parking and key swaps | 947c36d6 | 25 | 3, two of them caused by those fixes | Heirs of an asking leaf; parked lanes through a gap |
+| The core, with a record checked against the promises | 07f37349 | 55 | 2 | Two recorded runs with 157,000 records and 29 faults; real compaction |
+| Clients and connectors | 07f37349 | 55 | 6 | Three runs on three brokers; 68 of 76 migrations in a real sink |
+| The operator's tools | 07f37349 | 48 | 5 | Upgrades from 0.5.0 and 0.6.0 in mid-copy, in three formats; an administrator who is no superuser |
+| The fixes for lost keys and the triggers | e5089768 | 30 | 2, both holes in those fixes | 30 changes of key; 54 migrations across a crash |
+| The fixes for dropped slots, heaps and scans | 61acae2b | 27 | 2, both caused by those fixes | Six losses of the slot; tables that are included again |
 
 The machine was overloaded for much of that time, so none of them judged lag. No fix's cost in speed has been measured.
 
@@ -26,7 +31,11 @@ The machine was overloaded for much of that time, so none of them judged lag. No
 
 - One run of many migrations on PostgreSQL 15 had every event, but five lanes with a gap from 0, which 0.6.0 had not shown.
 - `resnapshot --fresh` once exited 1 with "the source keeps losing its log", on kept `arrow` tables after a restore.
-- A schema's rename and then `SET TRANSACTION READ ONLY` once failed at the commit, inside Tidemark's trigger.
 - On the store, a renamed and a new table announced gaps in a migration. That was not compared with 0.6.0.
 - On a standby, renames of excluded schemas once cost a third more rows read.
-- By reading: a lost answer to any part of a large batch but the first restarts the relay; errors of the decoder itself bypass the rule for lasting errors; and one pipeline's undo script takes the full identity from another's tables.
+- By reading: a lost answer to any part of a large batch but the first restarts the relay.
+- By reading: `purge` of a live table deletes a kept namesake's rows despite `--keep`. An owed purge, a rename and a restore may make it refuse for good.
+- By reading: a replayed unsigned message whose receipt has been trimmed is dropped. After 50 ms of contention, DDL still changes `lastval()`.
+- A `debezium` table that was made again with no key, and got one 8 s later, stopped a JDBC sink.
+- A scan on three nodes beside index builds met "too many connections for role" ten times.
+- The delivery of 700 MB of parked rows timed out once on a busy machine, after the fix for that delivery and not before it.
