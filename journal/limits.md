@@ -53,3 +53,16 @@ The README names their marked tests.
 | No command takes the rows of a table that has left the reports | No | A mark that brings its lane back. `LeftRowsIT` tests the way around. |
 | An heir's early delete leaves a kept row | Yes | [A draft](bugs/heirs-early-delete-leaves-a-kept-row.md) doubled a row in the simulator. |
 | A late consumer takes a kept table's older rows | Yes | [Say in the last report](bugs/late-consumer-takes-older-kept-rows.md) that it was once live. |
+
+## Contradictions in the manual of 0.6.0
+
+| it said both | now |
+|---|---|
+| No lock blocks a write, and the set-up and a trigger take exclusive locks | **Open.** A superuser's triggers no longer do. The set-up script and another administrator's still do. |
+| Any DDL heals, and some gives a gap or waits | **Open** for the cases in the README. |
+| PostgreSQL enforces `max_connections`, and a waking relay passes it | [A limit](bugs/unlimited-role-passes-max-connections.md), which both pages name. |
+| A broker's death heals, and can stop a shard | A takeover mends a torn commit. |
+| Two rows never share a key, and some types' keys can be alike | That was so only before 0.6.0, as the page now says. |
+| A table has one partition by default, and several | A large one has several. |
+| The config moves no table, and more `partitions` do | Only a new `topic` by itself moves none. |
+| A restore stops the pipeline, and is repaired unasked | The second holds for a recovery to a point in time, as the README now says. |
