@@ -254,10 +254,10 @@ final class LaneStarter {
         !next.shape().continues(old.shape())
             || !next.hasLanesOf(old)
             || Codecs.changesValues(old, next)
-            || Codecs.changesKeys(old, next)
-            || next.hasFormerKey();
+            || Codecs.changesKeys(old, next);
     if (!output.hasTruncate()) {
-      return unlike && (hadRows || waitsForItsCopy(lane, next));
+      // Under a former key an empty lane waits too, or lanes would delete and copy in turn.
+      return next.hasFormerKey() || (unlike && (hadRows || waitsForItsCopy(lane, next)));
     }
     boolean namesake = output.rows().dropped() && !output.isOf(next.shape().relation());
     // A repair of rows that are all wrong costs twice the records, but it never leaves none.

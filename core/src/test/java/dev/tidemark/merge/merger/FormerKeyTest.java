@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.Fixtures;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
@@ -48,6 +49,18 @@ class FormerKeyTest {
     shard.commit(new Entry.Truncate(1, TABLE.shape().relation()));
 
     assertDeletesAndThenACopy(shard);
+  }
+
+  @Test
+  void anEmptyLaneIsNotCopiedWhileAnotherDeletesItsRows() {
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    Capture wide =
+        new Capture(TABLE.shape(), Samples.placement("p", "t", 0, 1), TABLE.settings(), List.of());
+    shard.mark(shard.startOf(wide));
+
+    shard.mark(Fixtures.start(wide, 0, shard.pos, true, 0, 0));
+
+    assertThat(shard.lane().retracting()).isTrue();
   }
 
   @Test
