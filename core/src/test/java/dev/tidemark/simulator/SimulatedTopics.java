@@ -36,19 +36,21 @@ record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
           && sent.placement().topic().equals(own.topic())
           && sent.placement().partition(sent.id().lane()) == own.partition(lane.index())
           && expired.merge(sent.id(), -1, Integer::sum) < 0) {
-        Recorder.Written record =
-            encode(recorders.computeIfAbsent(broker.captures.get(sent), Recorder::new), sent.row());
-        sink.accept(
-            new TopicReader.Stored(
-                offset++,
-                Slice.utf8(sent.id().table().toString()),
-                sent.row().seq(),
-                sent.row().pos(),
-                record.value(),
-                record.key().isEmpty() || record.headers().containsKey("former_key")
-                    ? null
-                    : Slice.utf8(record.key()),
-                sent.placement().version()));
+        for (Recorder.Written record :
+            encode(
+                recorders.computeIfAbsent(broker.captures.get(sent), Recorder::new), sent.row())) {
+          sink.accept(
+              new TopicReader.Stored(
+                  offset++,
+                  Slice.utf8(sent.id().table().toString()),
+                  sent.row().seq(),
+                  sent.row().pos(),
+                  record.value(),
+                  record.key().isEmpty() || record.headers().containsKey("former_key")
+                      ? null
+                      : Slice.utf8(record.key()),
+                  sent.placement().version()));
+        }
       }
     }
   }
@@ -73,7 +75,7 @@ record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
         .orElse(Image.values(row, 2).get(1));
   }
 
-  private static Recorder.Written encode(Recorder recorder, OutputRow row) {
+  private static List<Recorder.Written> encode(Recorder recorder, OutputRow row) {
     recorder.records.clear();
     recorder.splitter.change(
         new Change(
@@ -85,6 +87,6 @@ record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
             row.commitMicros(),
             row.origin()),
         RecordFlags.LAST);
-    return recorder.records.getFirst();
+    return recorder.records;
   }
 }
