@@ -13,8 +13,8 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test that shows a bug from docs/known-issues.md. The test runs, and one of its assertions
- * must fail. If it passes, or ends in any other exception, the build fails.
+ * Marks a test that shows a known issue or a limit. The test runs, and one of its assertions must
+ * fail. If it passes, or ends in any other exception, the build fails.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -47,7 +47,7 @@ public @interface KnownIssue {
         return;
       }
       fail(
-          "This no longer shows, so remove its mark and its entry in docs/known-issues.md: "
+          "This no longer shows, so remove its mark and its entry in the README or the limits: "
               + issue);
     }
   }
