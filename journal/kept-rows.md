@@ -66,6 +66,14 @@ We ran the family simulation alone, under `"keep"`, for the seeds from 20,000 to
 | 41330 | A dropped table has retired with its rows. After a new epoch and then one shard's loss, that shard's lane gets a debt, and deletes its row unasked. The cause is not traced. |
 | 45529 | A catch-all asks after its move, and is then truncated and dropped. `--keep-rows` leaves the truncated rows, with an `error`. |
 
+A later sweep found these with partitions. They are open and have no scripted test, as there was no time.
+
+| seed | what is known |
+|---|---|
+| 11471 | A partition is in mid-move from one lane to two in its topic, and is dropped while a new epoch is unfinished. One message then retires both placements, the former first. But in lane 0 the later placement truncates first, and the former follows with a lower `seq`, which a consumer would take for a resend. Both records empty the lane of a dropped table. We did not find whether a recent fix caused it. |
+| 59601 | "A sink keeps a row that no drop or detach has left." Not traced. |
+| 95521 | After a lost history a table stops for `--delete-rows` or `--keep-rows`, which the oracle does not allow there. Not traced. |
+
 ## What remains
 
 - A lost history in mid-swap takes the window and the addresses of the stored copy, so nothing is left to finish from. The same holds if Kafka loses the runs. The table is not live from then until its next copy ends, and the source has the only whole copy.
