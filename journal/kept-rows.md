@@ -71,8 +71,8 @@ A later sweep found these with partitions. They are open and have no scripted te
 | seed | what is known |
 |---|---|
 | 11471 | A partition is in mid-move from one lane to two in its topic, and is dropped while a new epoch is unfinished. One message then retires both placements, the former first. But in lane 0 the later placement truncates first, and the former follows with a lower `seq`, which a consumer would take for a resend. Both records empty the lane of a dropped table. We did not find whether a recent fix caused it. |
-| 59601 | "A sink keeps a row that no drop or detach has left." Not traced. |
-| 95521 | After a lost history a table stops for `--delete-rows` or `--keep-rows`, which the oracle does not allow there. Not traced. |
+| 59601 | A partition is detached and renamed in one transaction, and later attached again. After two new epochs a sink still has a row from under its former name, which no drop or detach explains. It resembles 31387. The cause is not traced. |
+| 95521 | A `debezium` family under `"keep"` has three new epochs, with an attach between the last two. A leaf then stops for `--delete-rows` or `--keep-rows`, which the oracle does not allow there. We did not find whether the stop or the oracle is wrong. |
 
 ## What remains
 
