@@ -66,3 +66,20 @@ By an independent reviewer (a model), who wrote none of them, read the diffs and
 | Give no cut while a table's records are parked | `ParkedLaneTest`; a parked table holds up cuts of rows. | Rightly corrected | It demanded the cuts that the marked case shows to be wrong. The cost is recorded. |
 | Save losses and the start of schemas with a commit's place | A case of `LateMarksTest` is deleted. `Stops`, `HolesTest` | Stricter | The case read a flag that has gone with its halt. So has the oracle's excuse. |
 | Let index builds pass a scan that one has already ended | `LargeRowsIT`, `FakeTable` | As strict | The load is heavier, and a shared snapshot keeps its id. |
+
+## The last changes
+
+By an independent reviewer (a model), who wrote none of them, read the diffs and ran nothing. Changes that are not listed add cases or checks, remove a mark from an unchanged case, or follow a signature.
+
+| commit | change | verdict | why |
+|---|---|---|---|
+| Record what a node holds, and the bugs of heaps and scans | `GivingWayIT.itStillGivesWayToARebuildOfItsOwnTable` is inverted and marked. | **Rejected** | It guarded against lost values. The marked case checks no rows, so removing the guard would satisfy it. An unmarked one must demand that the scan fails or has every value, also in the middle of a rebuild. |
+| Keep a table's Kafka keys and their partitions when it loses its key | The outside check "F4 key", a null key for a keyless table, no longer holds. | **Rejected** in part | The rule may change, but its tests are weaker. `DealingsTest` checks one row's key, and none asserts `former_key`. One must check each record's key and header before, during and after the loss, and that a table which never had a key has neither. The outside check must demand the same. |
+| Mend check and allow, and give the trial's source a disk of its own | `SlowLinkIT`, `HostedKafkaIT` | Both rejections are met | One record of random bytes outlasts the time-out, in each direction. The healing case is marked and listed. |
+| The same | The trial's source can have its own disk. | Accepted | It is an easier set-up, so it shows no fix of the stalls on a shared disk. |
+| Copy a table with a former key again instead of repairing it; Bring the known issues up to date | Shared former keys; a dropped slot and a restart of Kafka | Both rejections are met | Each has a marked test and a known issue. Both bugs are still open. |
+| Narrow the simulator's excuses to what a fault has touched | `KeptRowsOracle`, `FamilyOracle`, `ArrivalOracle`, `Stops` | Stricter, but wide | They now judge after losses and restores, and have planted bugs. But any fresh copy or any shard's gap excuses an arrival's event, and `hasUndoneAHalt` never ends. |
+| The same | `PartitionTrees` publishes a table that arrives. | Rightly corrected | So does the other simulation's `ArrivalTrigger`. Seeds can take other courses. |
+| Find a returning table's old rows in its last reports | A case of `ReturnsTest` is unmarked and gets a new input. | Rightly corrected | The coordinator now supplies it. The case without it stays marked. |
+| Give up a former placement's rows once a later one has replaced them; Keep other roles from writing receipts | `KeptPartitionTest`, `RequestsInAGapIT` | As strict | They follow real reports and the slot's new statement. The assertions stand. |
+| Compare the root in the sink, which now names its tables by topic; Keep a leaf's name out of a key that includes its root's former one | `JdbcSinkIT` | As strict | The root has both leaves' rows, and a leaf now gets its key first. |
