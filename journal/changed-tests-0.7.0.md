@@ -83,3 +83,7 @@ By an independent reviewer (a model), who wrote none of them, read the diffs and
 | Find a returning table's old rows in its last reports | A case of `ReturnsTest` is unmarked and gets a new input. | Rightly corrected | The coordinator now supplies it. The case without it stays marked. |
 | Give up a former placement's rows once a later one has replaced them; Keep other roles from writing receipts | `KeptPartitionTest`, `RequestsInAGapIT` | As strict | They follow real reports and the slot's new statement. The assertions stand. |
 | Compare the root in the sink, which now names its tables by topic; Keep a leaf's name out of a key that includes its root's former one | `JdbcSinkIT` | As strict | The root has both leaves' rows, and a leaf now gets its key first. |
+
+Added since, and not reviewed: `RebuiltValuesIT` demands that a scan is ended or has every value, after a rebuild, with one in mid-read, and beside a harmless build.
+`DealingsTest` checks each record's key and `former_key` before, during and after the loss, and that a table which never had a key has neither.
+It fails without the header. Without the guard, only the case after a rebuild fails. The other two pass, so the middle of a rebuild still lacks a test that can fail.

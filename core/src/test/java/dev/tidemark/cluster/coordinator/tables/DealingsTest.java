@@ -1,8 +1,10 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
@@ -14,7 +16,11 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
 import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.source.Session.Listing;
@@ -22,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +106,16 @@ class DealingsTest {
   }
 
   @Test
+  void eachRecordHasTheKeyAndSaysWhileItIsAFormerOne() {
+    // The change of key is a delete and an insert.
+    List<String> keys = Stream.of(1, 2, 2, 2, 3, 3).map(id -> "{\"id\":" + id + "}").toList();
+
+    assertRecords(define(NARROW), keys, null);
+    assertRecords(withoutAKey(2 * LOOKS_IN_A_MINUTE).getFirst(), keys, 1L);
+    assertRecords(define(NARROW), keys, null);
+  }
+
+  @Test
   void soDoThoseOfAPartitionedTableAndOfItsNewLeaves() {
     reconciler = coordinator("output.topic = 'n.{root}'");
     Mark keyed = define(leaf("old", 7), NARROW, 1);
@@ -156,6 +174,11 @@ class DealingsTest {
     assertThat(
             IntStream.range(0, 5 * LOOKS_IN_A_MINUTE).mapToObj(_ -> look()).flatMap(List::stream))
         .noneMatch(mark -> mark instanceof Mark.Start start && start.capture().sinkKey().isEmpty());
+  }
+
+  @Test
+  void aTableThatNeverHadAKeyHasNeitherKeyNorHeader() {
+    assertRecords(define(new Listing(TABLE, 7, 1, 1, 0), NARROW, 0), nCopies(5, ""), null);
   }
 
   @Test
@@ -397,6 +420,25 @@ class DealingsTest {
   private static void assertSameKeys(Mark start, Mark earlier) {
     assertThat(kafkaKey(start)).isEqualTo(kafkaKey(earlier)).isEqualTo("{\"id\":5}");
     assertThat(lanes(start, "#")).isEqualTo(lanes(earlier, "#"));
+  }
+
+  /** Of a copied row, an insert, an update, a change of key and a delete. */
+  private static void assertRecords(Mark start, List<String> keys, @Nullable Long formerKey) {
+    Recorder out = new Recorder(((Mark.Start) start).capture());
+    Slice two = Samples.image("2");
+    Slice three = Samples.image("3");
+    var copied = Samples.segments(1, List.of(Samples.image("1"))).getFirst();
+    out.splitter.rows(new CopiedRows(1, 1, 0, copied, false), RecordFlags.LAST);
+    Stream.of(
+            new Change(2, 2, null, two, 5, 5, null),
+            new Change(3, 3, two, two, 5, 5, null),
+            new Change(4, 4, two, three, 5, 5, null),
+            new Change(5, 5, three, null, 5, 5, null))
+        .forEach(change -> out.splitter.change(change, RecordFlags.LAST));
+
+    assertThat(out.records).map(Recorder.Written::key).isEqualTo(keys);
+    assertThat(out.records)
+        .allSatisfy(record -> assertThat(record.headers().get("former_key")).isEqualTo(formerKey));
   }
 
   private static String kafkaKey(Mark start) {
