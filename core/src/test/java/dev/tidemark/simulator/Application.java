@@ -106,8 +106,7 @@ final class Application {
     }
     if (dropped) {
       database.takenAt.put(relation.name, database.pos);
-      database.droppedAt.put(relation.id, database.pos);
-      database.droppedAs.put(relation.id, relation.name);
+      database.drops.add(relation, database.micros());
       world.after(world.random.nextInt(500), () -> createInTheStorm(relation.name));
     } else if (!relation.usable) {
       world.after(world.random.nextInt(world.pick(List.of(5, 500))), () -> grant(relation));
@@ -138,7 +137,7 @@ final class Application {
     database.recordTruth(relation.name);
     // A table may wait for an operator once a secret has left its name.
     if (logged && relation.announced && world.stormy && !database.secretsMoved) {
-      database.owed.add(new ArrivalOracle.Owed(relation.name, pos));
+      database.owed.add(new ArrivalOracle.Owed(relation.name, database.history(), pos));
     }
   }
 
@@ -249,11 +248,11 @@ final class Application {
   }
 
   private void drop(Relation relation) {
+    long alteredMicros = database.alteredMicros.getOrDefault(relation.name, -1L);
     database.relations.remove(relation);
     commitDdl(
         List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), relation.name);
-    database.droppedAt.put(relation.id, database.pos);
-    database.droppedAs.put(relation.id, relation.name);
+    database.drops.add(relation, alteredMicros);
   }
 
   private void refuse(Relation relation) {

@@ -155,10 +155,10 @@ final class Broker {
         : ((long) binding.epoch() << Integer.SIZE) + (binding.history().isNew() ? 0 : 1);
   }
 
-  Catalog.Binding bind(Catalog.Binding next) {
+  Catalog.Binding bind(Host writer, Catalog.Binding next) {
     if (bound() == null || next.supersedes(binding)) {
       world.trace(next);
-      oracle.excuses.bound(next);
+      oracle.excuses.bound(writer, next);
       if (binding != null && binding.epoch() != next.epoch()) {
         tables.forgetRelations();
         gates.forgetRelations();
@@ -174,6 +174,7 @@ final class Broker {
   /** What a new epoch does to the catalog, for tests that run only a relay. */
   void beginEpoch(Database source) {
     bind(
+        new Host(Operator.NAME),
         new Catalog.Binding(
             binding.address(),
             source.identity,

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -98,8 +99,7 @@ final class Database {
   /** By table and generation, where its first scan was announced. */
   final Map<List<Object>, Long> scannedAt = new HashMap<>();
 
-  final Map<Long, Long> droppedAt = new HashMap<>();
-  final Map<Long, TableName> droppedAs = new HashMap<>();
+  final Drops drops = new Drops(this);
   final List<Wipe> wipes = new ArrayList<>();
   final List<ArrivalTrigger.Announced> arrivals = new ArrayList<>();
   final List<ArrivalOracle.Owed> owed = new ArrayList<>();
@@ -167,6 +167,11 @@ final class Database {
     return world.wallMillis() * 1000 + histories.size() - 1;
   }
 
+  /** The present one. */
+  int history() {
+    return histories.size() - 1;
+  }
+
   static int historyOf(long commitMicros) {
     return (int) (commitMicros % 1000);
   }
@@ -221,6 +226,7 @@ final class Database {
   /** The last commit has taken all of the relation's rows from this name. */
   void recordWipe(TableName name, Relation relation, boolean logged) {
     wipes.add(new Wipe(name, relation.id, pos, micros()));
+    world.trace(wipes.getLast());
     if (!logged || confirmed < 0) {
       unlogged.add(pos);
     }
@@ -235,12 +241,21 @@ final class Database {
 
   /** As above, with those that the history has taken over from earlier ones. */
   NavigableMap<Long, Write> allWrites(int history, TableName name) {
-    NavigableMap<Long, Write> all = new TreeMap<>();
+    return stitched(history, maker -> writes(maker, name));
+  }
+
+  /** By position, all that the table has held in that history. */
+  NavigableMap<Long, Truth> truths(int history, TableName name) {
+    return stitched(history, maker -> histories.get(maker).getOrDefault(name, new TreeMap<>()));
+  }
+
+  private <T> NavigableMap<Long, T> stitched(int history, IntFunction<NavigableMap<Long, T>> made) {
+    NavigableMap<Long, T> all = new TreeMap<>();
     ancestries
         .get(history)
         .forEach((fromPos, maker) -> {
           all.tailMap(fromPos, false).clear();
-          all.putAll(writes(maker, name).tailMap(fromPos, false));
+          all.putAll(made.apply(maker).tailMap(fromPos, false));
         });
     return all;
   }
@@ -320,6 +335,7 @@ final class Database {
     log.clear();
     backup.log().forEach(commit -> log.put(commit.pos(), commit));
     pos = backup.pos();
+    world.trace("restored to " + pos);
     nextTxid = backup.txid();
     confirmed = backup.confirmed();
     confirmedByTail = backup.confirmedByTail();

@@ -193,10 +193,10 @@ final class EventOracle {
     });
   }
 
-  /** Whether every change of this commit of the first history has its event. */
-  boolean hasAll(TableName table, long pos, int lanes) {
-    List<Database.Half> told = toldByAll(table, lanes, new Commit(0, pos));
-    return without(database.writes(0, table).get(pos).halves(), told).isEmpty();
+  /** Whether every change of this commit has its event. */
+  boolean hasAll(TableName table, int history, long pos, int lanes) {
+    List<Database.Half> told = toldByAll(table, lanes, new Commit(history, pos));
+    return without(database.writes(history, table).get(pos).halves(), told).isEmpty();
   }
 
   private List<Database.Half> toldByAll(TableName table, int lanes, Commit commit) {

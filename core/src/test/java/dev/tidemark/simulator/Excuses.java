@@ -31,6 +31,9 @@ final class Excuses {
   /** The tables whose parked records an operator has given up. */
   final Spells givenUp;
 
+  /** Those that have been copied afresh, as they had failed for what Kafka has lost or refused. */
+  final Spells damaged;
+
   /** Those that have waited for an operator, as an unseen birth may have hidden a secret. */
   final Spells heldBack;
 
@@ -109,6 +112,7 @@ final class Excuses {
     this.database = database;
     stops = new Stops(database);
     givenUp = new Spells(database);
+    damaged = new Spells(database);
     heldBack = new Spells(database);
   }
 
@@ -133,9 +137,9 @@ final class Excuses {
         && losses.stream().anyMatch(loss -> loss.shard == shard && loss.what == Lost.OUTPUT);
   }
 
-  void bound(Catalog.Binding binding) {
+  void bound(Host writer, Catalog.Binding binding) {
     bases.add(binding.history().seqBase());
-    stops.bound(binding);
+    stops.bound(writer, binding);
   }
 
   void blanked(int shard) {
@@ -149,6 +153,7 @@ final class Excuses {
 
   void copyAfresh(TableName table, long base) {
     stops.chose(base);
+    damaged.begin(table);
     freshMicros.put(table, database.micros());
     freshBases.computeIfAbsent(table, _ -> new HashSet<>()).add(base);
   }
@@ -195,6 +200,7 @@ final class Excuses {
 
   /** A batch that lands after the next run's relay has read the head is beyond all it says. */
   void journaled(int shard, Batch batch) {
+    stops.journaled(shard, batch);
     Batch furthest = furthestBatches.getOrDefault(shard, batch);
     Batch.Lineage lineage = batch.lineage();
     boolean restarted = furthest.lineage().boot() != lineage.boot();
@@ -282,11 +288,23 @@ final class Excuses {
         || (!canTruncate && isRecent(table, database.truncatedMicros));
   }
 
+  /** Whether nothing but this drop, and what took the name later, has met it since it was live. */
+  boolean wasLiveUntil(Drops.Drop drop, Placement table) {
+    return !(isRecent(table, drop.alteredMicros())
+        || isRecent(table, database.truncatedMicros)
+        || isRecent(table, askedMicros)
+        || mayBeRestored(table)
+        || hasLost(table));
+  }
+
   /** A table is copied again in all its lanes, even if only one of them has lost something. */
   private boolean isInterrupted(Placement table) {
+    return hasLost(table) || isRecent(table, database.alteredMicros);
+  }
+
+  private boolean hasLost(Placement table) {
     return isRecent(table, database.expiredMicros)
         || isCopiedAfresh(table)
-        || isRecent(table, database.alteredMicros)
         || suffers(table, loss -> table.shards().contains(loss.shard));
   }
 
@@ -331,6 +349,7 @@ final class Excuses {
     }
     settledMicros.put(table, micros);
     givenUp.settled(table, micros);
+    damaged.settled(table, micros);
     heldBack.settled(table, micros);
   }
 

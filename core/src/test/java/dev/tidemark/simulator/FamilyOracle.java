@@ -51,6 +51,7 @@ final class FamilyOracle implements Judge {
   private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
   private final List<ShardProgress> endings = new ArrayList<>();
   private final Set<Integer> epochs = new HashSet<>();
+  private final Map<Integer, Long> reportedPos = new HashMap<>();
   private final Map<Run, Long> seqs = new HashMap<>();
   private final Map<Slot, Held> sink = new HashMap<>();
   private final Map<Slot, Integer> partitions = new HashMap<>();
@@ -81,6 +82,9 @@ final class FamilyOracle implements Judge {
    * By name and shard, the placement that answers for its changes from each position on, or null.
    */
   private final Map<List<Object>, NavigableMap<Long, Placement>> followers = new HashMap<>();
+
+  /** By the same key, where the events end of a lane that has said so. */
+  private final Map<List<Object>, Long> eventsTo = new HashMap<>();
 
   FamilyOracle(World world, Database database, Setup setup) {
     this.world = world;
@@ -195,9 +199,21 @@ final class FamilyOracle implements Judge {
   }
 
   @Override
+  public void blanked(ShardProgress report) {
+    world.trace("blank " + report);
+    followers.forEach((lane, since) -> {
+      if (lane.getLast().equals(report.shard())) {
+        long pos = eventsTo.getOrDefault(lane, reportedPos.get(report.shard()));
+        since.put(Math.max(since.lastKey(), pos + 1), null);
+      }
+    });
+  }
+
+  @Override
   public void reported(ShardProgress report, long boot) {
     world.trace(report);
     epochs.add(report.epoch());
+    reportedPos.merge(report.shard(), report.pos(), Math::max);
     if (report.gap() != null) {
       report
           .gap()
@@ -215,6 +231,7 @@ final class FamilyOracle implements Judge {
             (_, pos) -> pos < report.pos() ? null : pos);
       }
       TableName name = lane.placement().table();
+      eventsTo.compute(List.of(name, report.shard()), (_, _) -> lane.eventsTo());
       if (lane.eventsTo() == null || lane.state() == TableState.RETIRED) {
         followers
             .computeIfAbsent(List.of(name, report.shard()), _ -> new TreeMap<>())
@@ -330,9 +347,8 @@ final class FamilyOracle implements Judge {
                               gaps.getOrDefault(table, Set.of()).stream(),
                               shardGaps.keySet().stream()
                                   .filter(shard ->
-                                      hasLost
-                                          || (database.expiredMicros >= 0
-                                              && lacksALane(shard, table, pos)))
+                                      (hasLost || database.expiredMicros >= 0)
+                                          && lacksALane(shard, table, pos))
                                   .flatMap(shard -> shardGaps.get(shard).stream()))
                           .anyMatch(gap -> gap.from() < pos && pos <= gap.to()),
                   "the change to %s at %d has no event, and is in none of %s",

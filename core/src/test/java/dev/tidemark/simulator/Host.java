@@ -15,7 +15,16 @@ final class Host {
   long cutFromSourceUntil;
   long cutFromKafkaUntil;
 
+  /** Whether its latest relay has read a journal whose head was lost, or found no slot. */
+  boolean foundNoHead;
+
+  boolean foundNoSlot;
+
   Host(String name) {
     this.name = name;
+  }
+
+  boolean isOperator() {
+    return name.startsWith(Operator.NAME);
   }
 }

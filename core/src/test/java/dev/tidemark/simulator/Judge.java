@@ -13,6 +13,9 @@ interface Judge {
 
   void reported(ShardProgress report, long boot);
 
+  /** A command has ended all of the shard's lanes. */
+  void blanked(ShardProgress report);
+
   /** What has been committed to the lane's topics, in order. */
   List<Oracle.Sent> records(Oracle.LaneId lane);
 

@@ -3,23 +3,28 @@ package dev.tidemark.simulator;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
-import java.util.Collection;
+import dev.tidemark.simulator.Drops.Drop;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks {@code on_drop = "keep"}: a drop takes no row back, and nothing but a drop leaves any. A
- * restore brings dropped tables back, so the first check ends with it.
+ * report is judged by the histories that its lane can have seen, and the end by the one that
+ * stands.
  */
 final class KeptRowsOracle {
   private final World world;
@@ -32,6 +37,11 @@ final class KeptRowsOracle {
   /** The relations whose rows an operator has had deleted. */
   private final Set<Long> deletedOnRequest = new HashSet<>();
 
+  private final Set<Long> keptOnRequest = new HashSet<>();
+
+  /** The relation with which each lane was last live. */
+  private final Map<Oracle.LaneId, Long> liveRelations = new HashMap<>();
+
   KeptRowsOracle(World world, Database database, Excuses excuses) {
     this.world = world;
     this.database = database;
@@ -41,6 +51,10 @@ final class KeptRowsOracle {
   /** The answer is for all lanes, and one that has only a debt reports no relation. */
   void deleteOnRequest(List<LaneProgress> lanes) {
     lanes.forEach(lane -> deletedOnRequest.add(relationAt(lane, Long.MAX_VALUE)));
+  }
+
+  void keepOnRequest(LaneProgress lane) {
+    keptOnRequest.add(lane.relation());
   }
 
   static boolean asksWhetherRowsStay(LaneProgress lane) {
@@ -54,28 +68,26 @@ final class KeptRowsOracle {
 
   /**
    * Only a namesake's truncate may follow a drop, or one that finds no row to keep, or the rest of
-   * a repair whose scan was stored before it. {@link #wholeAt} judges where that one ends.
+   * a repair whose scan was stored before it. {@link #checkRetired} judges where that one ends.
    */
   void committed(Oracle.Sent sent, Oracle.Mirror reported, Oracle.Mirror present) {
     OutputRow row = sent.row();
-    LaneProgress last = reported.progress;
-    if (row.origin() == Change.Origin.REPAIR
-        && isKeptAt(last, reported.livePos, row.pos())
-        && !wasScannedBeforeItsDrop(last)) {
-      long takenPos = database.takenAt.getOrDefault(sent.id().table(), 0L);
-      long droppedPos = database.droppedAt.get(last.relation());
-      Oracle.require(
-          row.op() == Op.TRUNCATE
-              && (takenPos > droppedPos
-                  || present.counts.isEmpty()
-                  || wasEmptied(sent, present.pos, droppedPos)),
-          "kept rows are taken back: %s",
-          sent);
+    if (row.origin() != Change.Origin.REPAIR) {
+      return;
     }
+    keptSince(reported.started, reported, row.pos())
+        .filter(drop -> !wasScannedBefore(reported.started, drop.pos()))
+        .ifPresent(drop ->
+            Oracle.require(
+                row.op() == Op.TRUNCATE
+                    && (database.takenAt.getOrDefault(sent.id().table(), 0L) > drop.pos()
+                        || present.counts.isEmpty()
+                        || wasEmptied(sent, present.pos, drop)),
+                "kept rows are taken back: %s",
+                sent));
   }
 
-  private boolean wasScannedBeforeItsDrop(LaneProgress lane) {
-    long droppedPos = database.droppedAt.get(lane.relation());
+  private boolean wasScannedBefore(LaneProgress lane, long droppedPos) {
     return lane.state() == TableState.REPAIRING
         && database.scannedAt.entrySet().stream()
             .filter(scan -> scan.getKey().getFirst().equals(lane.placement().table()))
@@ -86,10 +98,10 @@ final class KeptRowsOracle {
             .anyMatch(scan -> scan.getValue() < droppedPos);
   }
 
-  /** Whether the source deleted all of the lane's rows between these positions. */
-  private boolean wasEmptied(Oracle.Sent sent, long fromPos, long toPos) {
-    return database.histories.getFirst().get(sent.id().table()).entrySet().stream()
-        .filter(entry -> fromPos < entry.getKey() && entry.getKey() < toPos)
+  /** Whether the source deleted all of the lane's rows between there and the drop. */
+  private boolean wasEmptied(Oracle.Sent sent, long fromPos, Drop drop) {
+    return database.truths(drop.history(), sent.id().table()).entrySet().stream()
+        .filter(entry -> fromPos < entry.getKey() && entry.getKey() < drop.pos())
         .map(Map.Entry::getValue)
         .anyMatch(truth ->
             database.laneFunctions.of(sent.id().table(), truth.key()).stream()
@@ -98,15 +110,20 @@ final class KeptRowsOracle {
                         .noneMatch(row -> hasher.lane(row, sent.lanes()) == sent.id().lane())));
   }
 
-  void reported(LaneProgress earlier, LaneProgress lane, long livePos) {
+  void reported(LaneProgress earlier, LaneProgress lane, Oracle.Mirror mirror) {
     if (lane.relation() != 0 && relationAt(lane, Long.MAX_VALUE) != lane.relation()) {
+      // Positions can fall in a new epoch.
+      relationsOf(lane).tailMap(lane.generation()).clear();
       relationsOf(lane).put(lane.generation(), lane.relation());
+    }
+    if (lane.state() == TableState.LIVE) {
+      liveRelations.put(idOf(lane), lane.relation());
     }
     if (lane.state() == TableState.REPAIRING && lane.frozen() == null) {
       world.count(
-          database.droppedAt.containsKey(lane.relation()) ? "copy after a drop" : "replacement");
+          database.drops.last(lane.relation()).isPresent() ? "copy after a drop" : "replacement");
     }
-    if (isKeptAt(earlier, livePos, lane.generation())) {
+    if (keptSince(earlier, mirror, lane.generation()).isPresent()) {
       world.count("kept rows");
       Oracle.require(
           (lane.state() != TableState.REPAIRING && lane.state() != TableState.LIVE)
@@ -120,54 +137,110 @@ final class KeptRowsOracle {
    * The lane has retired with these rows, or has ceased to count them, by {@code pos}. Each must
    * have been in the table since it was last truncated or renamed.
    */
-  void left(LaneProgress lane, Collection<Slice> rows, long pos) {
-    Oracle.require(
-        lane.keepsOnDrop()
-            && (database.histories.size() > 1
-                || relationsOf(lane).values().stream().anyMatch(database.droppedAt::containsKey)
-                || database.wipes.stream().anyMatch(wipe -> mayBeMissed(wipe, lane))),
-        "rows are left that no drop explains: %s",
-        lane);
-    TableName table = lane.placement().table();
-    for (Database.Wipe wipe : database.wipes) {
-      if (wipe.table().equals(table)
-          && wipe.pos() <= pos
+  void left(LaneProgress lane, Oracle.Mirror mirror, long pos, int fromHistory, int toHistory) {
+    requireOne(fromHistory, toHistory, lane, history -> faultOfLeft(lane, mirror, pos, history));
+  }
+
+  /** One of these histories must explain the rows with which a kept lane has retired. */
+  void checkRetired(Oracle.Mirror mirror, int fromHistory, int toHistory) {
+    LaneProgress lane = mirror.progress;
+    if (lane != null && lane.state() == TableState.RETIRED && lane.keepsOnDrop()) {
+      requireOne(
+          fromHistory,
+          toHistory,
+          lane,
+          history ->
+              faultOfLeft(lane, mirror, lane.generation(), history)
+                  .or(() -> faultOfWhole(lane, mirror, history)));
+    }
+  }
+
+  private static void requireOne(
+      int fromHistory, int toHistory, LaneProgress lane, IntFunction<Optional<String>> fault) {
+    if (IntStream.range(fromHistory, toHistory).mapToObj(fault).allMatch(Optional::isPresent)) {
+      fault
+          .apply(toHistory)
+          .ifPresent(text -> {
+            throw new AssertionError(text + ": " + lane);
+          });
+    }
+  }
+
+  private Optional<String> faultOfLeft(
+      LaneProgress lane, Oracle.Mirror mirror, long pos, int history) {
+    if (mirror.counts.isEmpty()) {
+      return Optional.empty();
+    }
+    if (!lane.keepsOnDrop()
+        || !(relationsOf(lane).values().stream()
+                .anyMatch(one -> database.drops.in(history, one).isPresent())
+            || keptOnRequest.contains(lane.relation())
+            || wipes(lane, history).anyMatch(wipe -> mayBeMissed(wipe, lane, mirror)))) {
+      return Optional.of("rows are left that no drop explains");
+    }
+    for (Database.Wipe wipe : wipes(lane, history).toList()) {
+      if (wipe.pos() <= pos
           && relationAt(lane, wipe.pos()) == wipe.relation()
           // A namesake that has started since has never had these rows.
           && (wipe.relation() == lane.relation() || wipe.pos() <= lane.generation())
-          && !mayBeMissed(wipe, lane)) {
+          && !mayBeMissed(wipe, lane, mirror)) {
         world.count("rows kept since a wipe");
-        Set<Slice> stale = new HashSet<>(rows);
-        database.histories.getFirst().get(table).tailMap(wipe.pos()).values().stream()
+        Set<Slice> stale = new HashSet<>(mirror.counts.keySet());
+        database.truths(history, wipe.table()).tailMap(wipe.pos()).values().stream()
             .map(truth -> truth.counts().keySet())
             .forEach(stale::removeAll);
-        Oracle.require(stale.isEmpty(), "rows have outlasted %s: %s", wipe, lane);
+        if (!stale.isEmpty()) {
+          return Optional.of("rows have outlasted " + wipe);
+        }
       }
     }
+    return Optional.empty();
   }
 
-  /** A kept lane that retires with no error must equal its table just before the drop. */
-  OptionalLong wholeAt(LaneProgress lane) {
-    if (lane.state() != TableState.RETIRED
-        || !lane.keepsOnDrop()
-        || lane.error() != null
+  /** It must equal its table just before the drop, unless it has an error that a fault explains. */
+  private Optional<String> faultOfWhole(LaneProgress lane, Oracle.Mirror mirror, int history) {
+    Placement table = lane.placement();
+    Drop drop = database.drops.in(history, lane.relation()).orElse(null);
+    if (drop == null
+        || !drop.table().equals(table.table())
         || (deletedOnRequest.contains(lane.relation()) && lane.digest().rows() == 0)
-        || !lane.placement().table().equals(database.droppedAs.get(lane.relation()))
-        || database.histories.size() > 1
-        || excuses.hasEverLost(lane.placement().shards().get(lane.lane()))) {
-      return OptionalLong.empty();
+        || (lane.error() != null
+            && !(liveRelations.getOrDefault(idOf(lane), 0L) == lane.relation()
+                && excuses.wasLiveUntil(drop, table)))) {
+      return Optional.empty();
     }
-    world.count("kept rows whole");
-    return OptionalLong.of(database.droppedAt.get(lane.relation()) - 1);
+    world.count(history == 0 ? "kept rows whole" : "kept rows whole after a restore");
+    Database.Truth truth = database.truth(history, table.table(), drop.pos() - 1);
+    for (RowHasher hasher : database.laneFunctions.of(table.table(), truth.key())) {
+      Map<Slice, Long> own = new TreeMap<>(truth.counts());
+      own.keySet().removeIf(row -> hasher.lane(row, table.lanes()) != lane.lane());
+      if (own.equals(mirror.counts)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of("the kept rows are not those of " + drop);
   }
 
-  private boolean mayBeMissed(Database.Wipe wipe, LaneProgress lane) {
-    return wipe.table().equals(lane.placement().table())
-        && (database.histories.size() > 1
-            || database.unlogged.contains(wipe.pos())
-            || excuses.givenUp.covers(wipe.table(), wipe.pos())
-            || precedesItsFirstStart(wipe, lane)
-            || excuses.hasLostSince(lane.placement().shards().get(lane.lane()), wipe.micros()));
+  private Stream<Database.Wipe> wipes(LaneProgress lane, int history) {
+    return database.wipes.stream()
+        .filter(wipe -> wipe.table().equals(lane.placement().table()))
+        .filter(wipe -> database.makerOf(history, wipe.pos()) == Database.historyOf(wipe.micros()));
+  }
+
+  private boolean mayBeMissed(Database.Wipe wipe, LaneProgress lane, Oracle.Mirror mirror) {
+    return database.unlogged.contains(wipe.pos())
+        || (mirror.liveHistory < database.history() && isAnnounced(wipe, lane))
+        || excuses.givenUp.covers(wipe.table(), wipe.pos())
+        || precedesItsFirstStart(wipe, lane)
+        || excuses.hasLostSince(lane.placement().shards().get(lane.lane()), wipe.micros());
+  }
+
+  private static boolean isAnnounced(Database.Wipe wipe, LaneProgress lane) {
+    return lane.error() != null
+        && lane.gap() != null
+        && lane.gap()
+            .stretches()
+            .anyMatch(gap -> gap.from() < wipe.pos() && wipe.pos() <= gap.to());
   }
 
   /** A blank lane knows no relation until then. It must report both the gap and the doubt. */
@@ -187,22 +260,32 @@ final class KeptRowsOracle {
   }
 
   private NavigableMap<Long, Long> relationsOf(LaneProgress lane) {
-    return relations.computeIfAbsent(
-        new Oracle.LaneId(lane.placement().table(), lane.lane()), _ -> new TreeMap<>());
+    return relations.computeIfAbsent(idOf(lane), _ -> new TreeMap<>());
+  }
+
+  private static Oracle.LaneId idOf(LaneProgress lane) {
+    return new Oracle.LaneId(lane.placement().table(), lane.lane());
   }
 
   /**
-   * The deletes for a truncate or a rename may follow the drop, unless the lane was live between.
+   * The drop by which the lane's rows must stay at {@code pos}. The deletes for a truncate or a
+   * rename may follow it, unless the lane was live between.
    */
-  private boolean isKeptAt(LaneProgress lane, long livePos, long pos) {
-    return lane != null
-        && lane.keepsOnDrop()
-        && lane.digest().rows() != 0
-        && !deletedOnRequest.contains(lane.relation())
-        && database.histories.size() == 1
-        && database.droppedAt.getOrDefault(lane.relation(), Long.MAX_VALUE) <= pos
-        && database.wipes.stream()
-            .noneMatch(
-                wipe -> wipe.table().equals(lane.placement().table()) && wipe.pos() > livePos);
+  private Optional<Drop> keptSince(LaneProgress lane, Oracle.Mirror mirror, long pos) {
+    if (lane == null
+        || !lane.keepsOnDrop()
+        || lane.digest().rows() == 0
+        || deletedOnRequest.contains(lane.relation())
+        || database.wipes.stream()
+            .filter(wipe -> wipe.table().equals(lane.placement().table()))
+            .anyMatch(wipe ->
+                wipe.pos() > mirror.livePos
+                    || Database.historyOf(wipe.micros()) > mirror.liveHistory)) {
+      return Optional.empty();
+    }
+    return database
+        .drops
+        .lasting(lane.relation())
+        .filter(drop -> drop.history() <= mirror.deliveredHistory && drop.pos() <= pos);
   }
 }

@@ -112,8 +112,15 @@ final class Operator {
     for (LaneProgress lane : lanes) {
       if (KeptRowsOracle.asksWhetherRowsStay(lane)) {
         world.count("asked whether rows stay");
-        boolean keepsRows = table.table().equals(database.droppedAs.get(lane.relation()));
-        if (!keepsRows) {
+        boolean keepsRows =
+            database
+                .drops
+                .last(lane.relation())
+                .filter(drop -> drop.table().equals(table.table()))
+                .isPresent();
+        if (keepsRows) {
+          broker.oracle.kept.keepOnRequest(lane);
+        } else {
           broker.oracle.kept.deleteOnRequest(lanes);
         }
         return new Mark.Resnapshot(table, keepsRows, lane.generation());

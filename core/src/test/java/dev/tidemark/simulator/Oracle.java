@@ -49,6 +49,9 @@ final class Oracle implements Judge {
     boolean closed = true;
     LaneProgress progress;
 
+    /** The last that had settings. It outlasts a blank start, as the rows do. */
+    LaneProgress started;
+
     /** Its shard's last report. */
     ShardProgress report;
 
@@ -57,6 +60,8 @@ final class Oracle implements Judge {
 
     /** The same, while the lane was live. */
     long livePos;
+
+    int liveHistory;
 
     /** That of its shard's last report at which it had nothing parked. */
     int deliveredHistory;
@@ -76,6 +81,8 @@ final class Oracle implements Judge {
       copy.report = report;
       copy.steadyPos = steadyPos;
       copy.livePos = livePos;
+      copy.liveHistory = liveHistory;
+      copy.started = started;
       copy.deliveredHistory = deliveredHistory;
 
       return copy;
@@ -153,8 +160,8 @@ final class Oracle implements Judge {
     this.canTruncate = canTruncate;
     events = new EventOracle(world, database);
     order = new OrderOracle(world, database);
-    arrivals = new ArrivalOracle(world, database, events);
     excuses = new Excuses(database, canTruncate);
+    arrivals = new ArrivalOracle(world, database, events, excuses);
     kept = new KeptRowsOracle(world, database, excuses);
   }
 
@@ -301,9 +308,9 @@ final class Oracle implements Judge {
   }
 
   /** The shard has no lane any more, and vouches for none until it reports it again. */
-  void blanked(ShardProgress report) {
+  @Override
+  public void blanked(ShardProgress report) {
     world.trace("blank " + report);
-    excuses.blanked(report.shard());
     if (!histories.containsKey(report.shard())) {
       neverReported.add(report.shard());
     }
@@ -323,7 +330,7 @@ final class Oracle implements Judge {
     world.trace(report);
     int history = database.historyOf(report.commitMicros(), boot);
     events.reported(report, history);
-    arrivals.reported(report);
+    arrivals.reported(report, history);
     histories.put(report.shard(), history);
     for (LaneProgress lane : report.lanes()) {
       LaneId id = new LaneId(lane.placement().table(), lane.lane());
@@ -358,7 +365,8 @@ final class Oracle implements Judge {
             "a second copy that no fault explains: %s",
             lane);
       }
-      kept.reported(earlier, lane, mirror.livePos);
+      kept.reported(earlier, lane, mirror);
+      mirror.started = lane.settings() == null || lane.inherited() ? mirror.started : lane;
       count(id, lane.firstSeq() - 1);
       boolean afresh = excuses.hasBeenBlank(report.shard()) || emptied.contains(id.table());
       if (!canTruncate && afresh && lane.parked() == null && mirror.seq < lane.firstSeq()) {
@@ -371,16 +379,11 @@ final class Oracle implements Judge {
           && !mirror.counts.isEmpty()) {
         world.count("rows left to a namesake");
         LaneProgress leaver = earlier == null || earlier.settings() == null ? lane : earlier;
-        kept.left(leaver, mirror.counts.keySet(), report.pos());
+        kept.left(leaver, mirror, report.pos(), mirror.liveHistory, history);
         mirror.counts.clear();
       }
       count(id, lane.seq());
-      if (lane.state() == TableState.RETIRED && lane.keepsOnDrop() && !mirror.counts.isEmpty()) {
-        kept.left(lane, mirror.counts.keySet(), lane.generation());
-      }
-      kept.wholeAt(lane)
-          .ifPresent(
-              pos -> compare(id, mirror, lane.placement().lanes(), pos, true, IntStream.of(0)));
+      kept.checkRetired(mirror, mirror.liveHistory, history);
       long earlySeq = earlySeqs.getOrDefault(id, 0L);
 
       require(
@@ -436,7 +439,7 @@ final class Oracle implements Judge {
               || excuses.stops.asksAboutALostDebut(report.epoch(), lane)
               || (KeptRowsOracle.asksWhetherRowsStay(lane)
                   && (lane.eventsTo() != null || lane.gap() != null)
-                  && database.droppedAt.containsKey(lane.relation())),
+                  && database.drops.last(lane.relation()).isPresent()),
           "a table failed: %s",
           lane.error());
     }
@@ -451,6 +454,7 @@ final class Oracle implements Judge {
           && mirror.report.commitMicros() != report.commitMicros()) {
         mirror.steadyPos = mirror.report.epoch() == report.epoch() ? mirror.report.pos() : 0;
         mirror.livePos = lane.state() == TableState.LIVE ? mirror.steadyPos : mirror.livePos;
+        mirror.liveHistory = lane.state() == TableState.LIVE ? history : mirror.liveHistory;
       }
       mirror.report = report;
       mirror.deliveredHistory = lane.parked() == null ? history : mirror.deliveredHistory;
@@ -504,7 +508,10 @@ final class Oracle implements Judge {
   /** P2, once the faults are over and every table is live. */
   void healed() {
     events.healed();
-    arrivals.healed(excuses);
+    arrivals.healed();
+    counted
+        .values()
+        .forEach(mirror -> kept.checkRetired(mirror, database.history(), database.history()));
   }
 
   /**

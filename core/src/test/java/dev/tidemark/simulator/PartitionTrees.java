@@ -299,6 +299,8 @@ final class PartitionTrees {
     TableName name = table.name;
     atCommit.add(pos -> leftRows.named(table.id, name, pos));
     names.computeIfAbsent(table.id, _ -> new ArrayList<>()).add(table.name);
+    // As the trigger does, in case a node has released it under its last name.
+    table.published = true;
     Arrival arrival = new Arrival(table.shape(), table.parents, past, null);
     halves.putIfAbsent(table.name, new ArrayList<>());
     entries.add(log -> log.arrived(arrival));

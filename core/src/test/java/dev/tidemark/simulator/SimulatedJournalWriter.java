@@ -26,6 +26,7 @@ final class SimulatedJournalWriter implements JournalWriter {
   SimulatedJournalWriter(Broker broker, Host host) {
     this.broker = broker;
     this.host = host;
+    host.foundNoHead = false;
     landsAt = new long[broker.shardCounts(host).journaled()];
   }
 
@@ -40,6 +41,7 @@ final class SimulatedJournalWriter implements JournalWriter {
     long[] offset = {Long.MAX_VALUE};
     Supplier<Optional<byte[]>> earlier =
         () -> {
+          host.foundNoHead |= broker.oracle.excuses.stops.lacksItsHead(shard);
           offset[0] = Math.min(offset[0], journal.end()) - 1;
           return journal.get(offset[0]);
         };

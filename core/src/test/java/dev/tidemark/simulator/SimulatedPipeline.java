@@ -61,7 +61,7 @@ record SimulatedPipeline(Broker broker, Host host)
 
   @Override
   public Binding bind(Binding binding) {
-    return broker.call(host, () -> broker.bind(binding));
+    return broker.call(host, () -> broker.bind(host, binding));
   }
 
   @Override
@@ -70,7 +70,7 @@ record SimulatedPipeline(Broker broker, Host host)
         host,
         () -> {
           if (last.equals(broker.bound())) {
-            broker.bind(next);
+            broker.bind(host, next);
             records.forEach(broker.tables::write);
           }
           return broker.binding;

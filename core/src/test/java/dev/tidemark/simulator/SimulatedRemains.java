@@ -42,7 +42,7 @@ record SimulatedRemains(Broker broker, Host host) implements Remains {
         () -> {
           if (broker.catalogLost) {
             broker.catalogLost = false;
-            broker.bind(binding.above(broker.binding.epoch()));
+            broker.bind(host, binding.above(broker.binding.epoch()));
           }
           return true;
         });

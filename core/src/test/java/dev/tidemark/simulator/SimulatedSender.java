@@ -157,7 +157,7 @@ final class SimulatedSender {
     private void show(ShardProgress progress) {
       topics.pausedTables =
           Objects.requireNonNullElse(progress.pausedTables(), topics.pausedTables);
-      if (host.name.startsWith(Operator.NAME)) {
+      if (host.isOperator()) {
         topics.report = progress;
         topics.lanes.clear();
         progress.lanes().forEach(lane -> topics.lanes.put(lane.slot(), lane));
@@ -177,8 +177,9 @@ final class SimulatedSender {
     }
 
     private void judge(ShardProgress progress) {
-      if (host.name.startsWith(Operator.NAME)) {
-        broker.oracle.blanked(progress);
+      if (host.isOperator()) {
+        broker.oracle.excuses.blanked(progress.shard());
+        broker.judge.blanked(progress);
       } else {
         broker.judge.reported(progress, Places.boot(commit.place()));
         broker.lanesOracle.reported(progress);

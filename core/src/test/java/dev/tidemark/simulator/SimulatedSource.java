@@ -60,6 +60,7 @@ record SimulatedSource(Database database, Host host, Gates gates) implements Sou
       List.copyOf(database.connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
       connection.tailing = true;
       confirmedBefore = database.confirmedByTail;
+      connection.host.foundNoSlot = confirmedBefore == 0 && database.expiredMicros >= 0;
       if (confirmedBefore == 0 && database.crashes > 0) {
         database.doubt();
       }

@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.merge.delivery.Destination;
@@ -36,14 +37,17 @@ final class Stops {
   private final Map<Long, Long> chosenBases = new HashMap<>();
   private long happenings;
 
+  private long halts;
   private long boundBase;
   private Halt standing;
 
-  /** What stood when Kafka was restored. A command that was under way may write it again. */
-  private Halt undone;
-
+  private boolean hasUndoneAHalt;
   private boolean hasLostCatalog;
-  private boolean hasLostJournal;
+
+  /** The shards whose journal is lost, and has had no batch since that a relay could go by. */
+  private final Set<Integer> headless = new HashSet<>();
+
+  private int boundEpoch;
 
   /** The run of the source in which the present epoch began. */
   private long epochBoot;
@@ -54,13 +58,28 @@ final class Stops {
 
   void loseCatalog() {
     hasLostCatalog = true;
+    halts++;
   }
 
   void lose(int shard, Excuses.Lost what) {
     if (what == Excuses.Lost.JOURNAL || what == Excuses.Lost.CHECKPOINTS) {
       lostShards.put(shard, ++happenings);
     }
-    hasLostJournal |= what == Excuses.Lost.JOURNAL;
+    if (what == Excuses.Lost.JOURNAL) {
+      headless.add(shard);
+    }
+  }
+
+  void journaled(int shard, Batch batch) {
+    if (batch.lineage().epoch() == boundEpoch
+        && batch.lineage().boot() == 1L + database.crashes
+        && batch.to().pos() >= database.confirmedByTail) {
+      headless.remove(shard);
+    }
+  }
+
+  boolean lacksItsHead(int shard) {
+    return headless.contains(shard);
   }
 
   /** What is lost while a command is under way may be lost after it. */
@@ -98,16 +117,21 @@ final class Stops {
   }
 
   /** Judges whatever this binding halts that was not halted before. */
-  void bound(Catalog.Binding binding) {
+  void bound(Host writer, Catalog.Binding binding) {
     Halt halt = binding.history().halt();
-    if (halt != null && !halt.equals(undone) && (standing == null || !standing.isOfAll())) {
+    // An operator goes by a halt that was judged, and a restore of Kafka may have undone that
+    // since.
+    boolean commanded = writer.isOperator() && hasUndoneAHalt;
+    if (halt != null && !commanded && (standing == null || !standing.isOfAll())) {
       boolean explained =
           halt.isOfAll()
-              ? explainsAll(binding, halt)
+              ? explainsAll(writer, binding, halt)
               : halt.shards().stream().allMatch(this::explains);
       Oracle.require(explained, "a halt that no fault explains: %s", halt);
     }
     standing = halt;
+    halts += halt == null ? 0 : 1;
+    boundEpoch = binding.epoch();
     boundBase = binding.history().seqBase();
     chose(boundBase);
     hasLostCatalog = false;
@@ -118,12 +142,12 @@ final class Stops {
     return lostShards.containsKey(shard) || (standing != null && standing.covers(shard));
   }
 
-  private boolean explainsAll(Catalog.Binding binding, Halt halt) {
+  private boolean explainsAll(Host writer, Catalog.Binding binding, Halt halt) {
     boolean unproved =
         binding.boot() != 1L + database.crashes
-            && (hasLostJournal
-                || (database.expiredMicros >= 0
-                    && halt.reason().startsWith("the source has restarted")));
+            // Beside a shard's halt, it offers no gap.
+            && (halt.unproved() != null || standing != null)
+            && (writer.foundNoHead || writer.foundNoSlot);
     // A shard that is lost before its epoch has begun takes the epoch with it.
     // So does a source that goes back to before the command, as the first stop has not ended yet.
     boolean predates =
@@ -131,15 +155,12 @@ final class Stops {
             && database.seqBase < binding.history().seqBase()
             && halt.reason().startsWith("the source was restored");
     boolean unbegun = binding.history().isNew() && (standing != null || predates);
-    // That is the word of an operator, who has seen an earlier halt.
-    boolean commanded = halt.reason().startsWith("a new epoch has been begun");
     Long forkPos = database.timeline.forks().get(binding.timeline());
     boolean undoesAKeptTable =
         halt.reason().startsWith("a failover may have undone")
             && forkPos != null
             && cameAfter(binding.epoch(), forkPos).anyMatch(retired::contains);
-    return commanded
-        || undoesAKeptTable
+    return undoesAKeptTable
         || hasLostCatalog
         || unproved
         || unbegun
@@ -172,10 +193,11 @@ final class Stops {
   Runnable backUp() {
     Runnable mendings = Backups.of(mended, number -> number);
     Halt then = standing;
+    long haltsThen = halts;
     boolean lostThen = hasLostCatalog;
     return () -> {
       mendings.run();
-      undone = standing;
+      hasUndoneAHalt |= halts > haltsThen;
       standing = then;
       hasLostCatalog |= lostThen;
     };
