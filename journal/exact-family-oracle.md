@@ -33,4 +33,4 @@ Two more changes came later.
 - `LanesOracle` took any deletes at a retirement for an emptying. It now follows each row. Some may stay only if one logged truncate or rename lies above all that any lane lost, and below all that this one keeps.
   Seeds 73786, 95726 and 95991 of 07f37349 then passed. All three failed again when one lane was made to delete its later rows too. `FamilyShortcutsTest` plants lanes that keep their earlier ones.
 
-These holes are still open. After a lost history, any shard's gap excuses a partition's missing event. `Edges` lets announced rows go after two. `KeptRowsOracle` checks little after a restore, and `Stops` accepts two halts by their text.
+[The checks, judged again](checks-that-can-fail.md) says which holes are left.

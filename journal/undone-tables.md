@@ -41,5 +41,5 @@ The likely cause is in the script. It went on once the table had left `status`, 
 
 ## What is not covered
 
-The simulator's oracles did not see this bug, and still have no rule for it.
+The simulator's oracles did not see this bug. `KeptRowsOracle` [now does](checks-that-can-fail.md).
 A failover that loses commits now reads all of `schemas` once. That was not timed.

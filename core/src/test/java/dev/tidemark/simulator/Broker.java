@@ -158,7 +158,7 @@ final class Broker {
   Catalog.Binding bind(Host writer, Catalog.Binding next) {
     if (bound() == null || next.supersedes(binding)) {
       world.trace(next);
-      oracle.excuses.bound(writer, next);
+      oracle.excuses.bound(writer, binding, next);
       if (binding != null && binding.epoch() != next.epoch()) {
         tables.forgetRelations();
         gates.forgetRelations();

@@ -137,9 +137,9 @@ final class Excuses {
         && losses.stream().anyMatch(loss -> loss.shard == shard && loss.what == Lost.OUTPUT);
   }
 
-  void bound(Host writer, Catalog.Binding binding) {
+  void bound(Host writer, Catalog.Binding last, Catalog.Binding binding) {
     bases.add(binding.history().seqBase());
-    stops.bound(writer, binding);
+    stops.bound(writer, last, binding);
   }
 
   void blanked(int shard) {

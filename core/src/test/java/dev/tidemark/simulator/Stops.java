@@ -117,11 +117,12 @@ final class Stops {
   }
 
   /** Judges whatever this binding halts that was not halted before. */
-  void bound(Host writer, Catalog.Binding binding) {
+  void bound(Host writer, Catalog.Binding last, Catalog.Binding binding) {
     Halt halt = binding.history().halt();
     // An operator goes by a halt that was judged, and a restore of Kafka may have undone that
     // since.
-    boolean commanded = writer.isOperator() && hasUndoneAHalt;
+    boolean commanded =
+        writer.isOperator() && (hasUndoneAHalt || (last != null && last.halt().isPresent()));
     if (halt != null && !commanded && (standing == null || !standing.isOfAll())) {
       boolean explained =
           halt.isOfAll()

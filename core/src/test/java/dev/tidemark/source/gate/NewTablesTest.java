@@ -4,6 +4,7 @@ import static dev.tidemark.source.gate.ScriptedLog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,34 @@ class NewTablesTest {
     anew.start(renamed);
 
     assertThat(anew.write(renamed)).startsWith("refused");
+  }
+
+  @Test
+  void aSecretsNewNameOutlastsTheLastPartitionThatHadIt() {
+    dropThePartitionAfterARename();
+
+    assertThat(log.create(table(9, "cards_2<cards 1:id 2:old 3:pan")).refusal()).contains("old");
+  }
+
+  @Test
+  @KnownIssue("a new epoch replaces what is remembered by the dropped table's empty gate")
+  void andANewEpochToo() {
+    dropThePartitionAfterARename();
+    log.stored.forgetRelations();
+
+    assertThat(log.create(table(9, "cards_2<cards 1:id 2:old 3:pan")).refusal()).contains("old");
+  }
+
+  /** Leaves the two records that the coordinator then writes. */
+  private void dropThePartitionAfterARename() {
+    GateRules rules = log.all().latest();
+    Occasion altered = Occasion.Logged.ALTERATION;
+    Gate last = rules.next(table(7, "cards_1<cards 1:id 2:old 3:pan"), altered);
+    Gate emptied = rules.next(new TableColumns(7, last.name(), List.of()), altered);
+    log.stored.restore(
+        GateHistory.blank(0, last.name()).next(0, List.of(new GateHistory.Step(0, last)), 0));
+    log.stored.restore(
+        GateHistory.blank(7, last.name()).next(0, List.of(new GateHistory.Step(0, emptied)), 0));
   }
 
   @Test

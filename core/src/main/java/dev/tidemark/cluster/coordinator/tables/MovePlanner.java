@@ -83,12 +83,13 @@ record MovePlanner(
   TableRecord moved(TableRecord record, Listing table, Placement destination, long leastSeq) {
     List<LaneProgress> lanes = progress.lanes(record.placement());
     long seq = Math.max(record.placement().baseAfter(leastSeq), lastSeq(record, lanes));
-    return record
-        .movedTo(
+    TableRecord moved =
+        record.movedTo(
             asLaidOut(record, destination),
             leaving(record, table, destination, lanes),
-            (seq / Placement.SEQ_STRIDE + 2) * Placement.SEQ_STRIDE)
-        .withRelation(table.relation());
+            (seq / Placement.SEQ_STRIDE + 2) * Placement.SEQ_STRIDE);
+    // With a route before its first gate, it would pass for a table that is older than the lists.
+    return config.excludesColumns() ? moved : moved.withRelation(table.relation());
   }
 
   /** A table that comes back to its own topic may have been given more partitions since it left. */

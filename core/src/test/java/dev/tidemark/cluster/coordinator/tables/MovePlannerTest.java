@@ -80,6 +80,17 @@ class MovePlannerTest {
   }
 
   @Test
+  void aMoveGivesNoRouteToATableThatNeedsAGate() {
+    Placement placed = leaf("one", 1);
+    Listing table = listing(started(placed));
+    TableRecord unrouted = TableRecord.of(placed, false);
+    MovePlanner restricted = planner("tables.'public.orders'.exclude_columns = ['pan']");
+
+    assertThat(planner("").moved(unrouted, table, placed, 0).relations()).hasSize(1);
+    assertThat(restricted.moved(unrouted, table, placed, 0).relations()).isEmpty();
+  }
+
+  @Test
   void aNewEpochSendsNoneOfThemBackToATopicThatItHasAbandoned() {
     Placement now = leaf("one", 1).inFamily(List.of(1), null);
     TableRecord first = TableRecord.of(now.withTopic("fresh"), false).withRelation(7);

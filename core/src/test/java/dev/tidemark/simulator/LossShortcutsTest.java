@@ -1,0 +1,31 @@
+package dev.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Plants faults that show only after a loss, which must not excuse them. */
+class LossShortcutsTest {
+  @TempDir Path folder;
+
+  @Test
+  void aTableThatAFailoverHasUndoneKeepsItsRowsUnasked() throws Exception {
+    assertCaught("no drop explains", "merge/merger/Verdict", "? UNDONE : this", "? this : this");
+  }
+
+  @Test
+  void eachRestartAfterANewEpochHalts() throws Exception {
+    assertCaught(
+        "a halt that no fault explains",
+        "follow/relay/RestoreDetector",
+        "return unproved.stream()",
+        "return (binding.history().seqBase() == 0 || binding.boot() == tail.boot()) && unproved.stream()");
+  }
+
+  private void assertCaught(String words, String... edit) throws Exception {
+    assertThat(new Planted(folder).breaksAPromise(Simulation.class, List.of(edit), words)).isTrue();
+  }
+}
