@@ -9,6 +9,7 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.Purge;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
@@ -88,15 +89,16 @@ public final class PurgePlan {
     Map<TableName, Placement> living = living(config);
     living.values().forEach(table -> usedTopics.add(table.topic()));
     living.keySet().forEach(name -> livingNames.add(name.toString()));
-    Map<TableName, Set<String>> told = lists.all().isEmpty() ? Map.of() : toldColumns();
+    Map<TableName, List<Told>> told = lists.all().isEmpty() ? Map.of() : toldColumns();
     for (Placement table : new LinkedHashSet<>(routes.stream().map(Route::placement).toList())) {
       List<LaneProgress> lanes = pipeline.progress().lanes(table);
       boolean retired = lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED);
       boolean gone = retired && !living.containsKey(table.table());
       Set<String> listed = lists.of(table.table(), table.parents());
-      listed.retainAll(told.getOrDefault(table.table(), Set.of()));
-      boolean doubted = anyOwed || !unheeded.isEmpty() || (gone && !listed.isEmpty());
-      if (doubted && gone && hasRecords(table, List.of())) {
+      List<Told> shapes = told.getOrDefault(table.table(), List.of());
+      boolean doubted = anyOwed || !unheeded.isEmpty() || (gone && holdsAny(table, listed, shapes));
+      boolean isLeftAlone = gone || (retired && !below.containsKey(table.table()));
+      if (doubted && isLeftAlone && hasRecords(table, List.of())) {
         irreplaceable.add(table.table().toString());
       }
       if (doubted && !kept.contains(table.topic())) {
@@ -193,16 +195,39 @@ public final class PurgePlan {
     return living;
   }
 
-  /** By table, every column that its records have had. */
-  private Map<TableName, Set<String>> toldColumns() {
-    Map<TableName, Set<String>> told = new HashMap<>();
+  /** The columns that a lane's records have from a place on. */
+  private record Told(SchemaJson.Place from, List<String> columns) {}
+
+  private Map<TableName, List<Told>> toldColumns() {
+    Map<TableName, List<Told>> told = new HashMap<>();
     pipeline.readSchemas(value ->
         SchemaJson.shape(value)
             .ifPresent(shape -> {
-              Set<String> names = told.computeIfAbsent(shape.name(), _ -> new HashSet<>());
-              shape.columns().forEach(column -> names.add(column.name()));
+              List<String> names = shape.columns().stream().map(Column::name).toList();
+              told.computeIfAbsent(shape.name(), _ -> new ArrayList<>())
+                  .add(new Told(SchemaJson.place(value), names));
             }));
     return told;
+  }
+
+  /** Whether a record is left from when the table had one of these columns. */
+  private boolean holdsAny(Placement table, Set<String> columns, List<Told> shapes) {
+    for (int lane = 0; lane < table.lanes(); lane++) {
+      long cleanFrom = 0;
+      for (Told one : shapes) {
+        if (one.from.topic().equals(table.topic())
+            && one.from.partition() == table.partition(lane)) {
+          cleanFrom =
+              Collections.disjoint(one.columns, columns)
+                  ? Math.min(cleanFrom, one.from.seq())
+                  : Long.MAX_VALUE;
+        }
+      }
+      if (cleanFrom > 0 && purge.hasRecordsBefore(table, lane, cleanFrom)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The names that several tables have had. */

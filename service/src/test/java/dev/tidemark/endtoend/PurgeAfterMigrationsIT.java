@@ -282,6 +282,24 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
+  void butNotIfItWasPurgedBeforeItsDrop() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      List.of("cards", "cards_old").forEach(secrets::createCards);
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.exclude(Map.of("cards*", List.of("pan")));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+      rig.run("purge", "--yes").succeeded();
+      secrets.sql("DROP TABLE cards_old");
+      secrets.awaitLive();
+
+      assertThat(rig.run("purge").out()).contains("No record holds");
+    }
+  }
+
+  @Test
   void aKeptTablesBlobOutlastsThePurgeOfALaterOne() {
     try (Secrets secrets = new Secrets(1)) {
       Rig rig = secrets.rig;
