@@ -60,3 +60,9 @@ The fault tests print their times and do not assert them. On these shared cores,
 ## What a whole run needs
 A trial took 7 to 11 minutes on about four cores, and 11 to 16 on fewer. A fault test took 1 to 7. We had planned on six minutes a trial, which was wrong.
 Allow about 1,500 core-minutes, and give a trial on three brokers its eight cores.
+
+## A part of them on 07f37349
+We ran 19 of the 68 long tests, three to five at a time on 12 cores, and **all 19 passed.** The other 49 were not run, for lack of cores.
+
+- **Long trials:** `withStorms` 1 to 4, `withEverydayFaults` 1 and 2, and the first of `withLostTopics`, `withAMeddlingAdministrator`, `withBulkyTables` and `withAStandby`.
+- **Others:** the first two migration trials, and the long cases of `SlowTransactionIT`, `DivergedReplicaIT`, `FullDiskIT`, `GiantShardTest`, `ChunkCopiesIT`, `SilentBrokerIT` and `SourceFailoverIT`.

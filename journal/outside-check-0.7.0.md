@@ -24,6 +24,7 @@ Independent testers (models) read the code and ran it on real processes. Each fi
 | The operator's tools | 07f37349 | 48 | 5 | Upgrades from 0.5.0 and 0.6.0 in mid-copy, in three formats; an administrator who is no superuser |
 | The fixes for lost keys and the triggers | e5089768 | 30 | 2, both holes in those fixes | 30 changes of key; 54 migrations across a crash |
 | The fixes for dropped slots, heaps and scans | 61acae2b | 27 | 2, both caused by those fixes | Six losses of the slot; tables that are included again |
+| The fixes for kept rows, the client and `purge` | 4bf4d5be | 27 | 5: three holes in those fixes, and two caused by them | 192 comparisons of kept partitions through migrations and an upgrade |
 
 The machine was overloaded for much of that time, so none of them judged lag. No fix's cost in speed has been measured.
 
@@ -39,3 +40,4 @@ The machine was overloaded for much of that time, so none of them judged lag. No
 - A `debezium` table that was made again with no key, and got one 8 s later, stopped a JDBC sink.
 - A scan on three nodes beside index builds met "too many connections for role" ten times.
 - The delivery of 700 MB of parked rows timed out once on a busy machine, after the fix for that delivery and not before it.
+- `tail --follow` once exited 1 when a dropped partition's topic was deleted.

@@ -11,3 +11,5 @@
 **Cost.** A purge writes those blobs once more, and their retention starts anew. In return, their tables need no `resnapshot`.
 
 **Test.** `PurgeAfterMigrationsIT.aKeptTablesBlobOutlastsThePurgeOfALaterOne`.
+
+**It first missed a detached partition,** whose name lives on in another topic. Another tester lost such a blob. Any retired lane with records now keeps its name's blobs, unless that name is being purged. That script passes, and the project has no test of it.
