@@ -174,3 +174,5 @@ These 23 seeds failed after the fixes that followed 07f37349.
 | 92272 | **Open: a secret reached the journal.** After a restore, a new epoch and a crash of the source, the table's gate history is cut back to no gate. Its next gate allows two renamed columns that had been denied. Not scripted. |
 | 41807 | Open. A kept `json` table with three lanes retires, and the shards of two lose their state. Those two then get a `truncate`, which takes four kept rows, while the third keeps its own. Not scripted. |
 | 39063 | Open, and not traced. After a new epoch, the replacement of a kept `debezium` table's rows deletes one that the oracle does not count. |
+
+At 141e7441, 11471, 39063, 41807, 59601, 92272 and 95521 still fail. 92272 also fails without the fix for a dropped secret. The sweep was not repeated with the stricter oracles.

@@ -7,6 +7,7 @@ Both are `debezium` tables of one shard. Every other table was live within about
 
 **Cause.** Not known. A shard has one scan at a time, so `emptied` probably only waited for `ties`. That looks like a stall, and not like a lack of cores.
 Five runs by themselves passed, four of them on three or four cores. In the two that we looked into, `ties` was past its scan.
+A sixth, on two busy cores, also showed both at 0% after the storm, but `ties` reached 18% three minutes later, while the other repairs crawled too. A full run at 141e7441 passed it, with the two tables in different shards.
 We have not shown whether 07f37349 has it too. Since then, scans renew their snapshots, and records and reports are read back by other code.
 
 **Next.** Crash the broker while that scan is queued or being announced, and dump the planner's tasks.
