@@ -14,6 +14,7 @@ import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -126,18 +127,35 @@ class OpenBugsOfOutputIT {
   @Test
   @KnownIssue("no command takes a table that has left the reports")
   void theRowsOfSuchATableCanBeDeletedAgain() {
-    server.execute("CREATE TABLE gone (id int PRIMARY KEY); INSERT INTO gone VALUES (1)");
-    awaitLive();
-    server.execute("DROP TABLE gone");
-    Programs.await(
-        "it is forgotten",
-        () ->
-            topic("rig.schemas").stream()
-                .anyMatch(value -> value.contains("public.gone") && value.contains("last_report")));
+    comeAndGo("gone");
 
     CommandResult fresh = rig.run("resnapshot", "--fresh", "public.gone");
 
     assertThat(fresh.code()).as(fresh.toString()).isZero();
+  }
+
+  @Test
+  @KnownIssue("the record of a dropped table is kept for good")
+  void oneWhoseRecordsHaveExpiredLeavesNothingBehind() {
+    comeAndGo("passed");
+
+    new TopicAccess(rig).empty("rig.public.passed");
+    awaitLive();
+
+    assertThat(topic("rig.schemas")).noneMatch(value -> value.contains("public.passed"));
+  }
+
+  private static void comeAndGo(String table) {
+    server.execute(
+        "CREATE TABLE %1$s (id int PRIMARY KEY); INSERT INTO %1$s VALUES (1)".formatted(table));
+    awaitLive();
+    server.execute("DROP TABLE " + table);
+    Programs.await(
+        "it is forgotten",
+        () ->
+            topic("rig.schemas").stream()
+                .anyMatch(
+                    value -> value.contains("public." + table) && value.contains("last_report")));
   }
 
   private static void awaitLive() {

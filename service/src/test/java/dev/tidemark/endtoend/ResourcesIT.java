@@ -3,6 +3,7 @@ package dev.tidemark.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Settings and rows that the manual allows, and that ask much of one small node. */
 class ResourcesIT {
+  private static final String GROWING_ROW = "SELECT repeat(chr(1), 15 << 20) AS note";
+
   @Test
   void aNodeRefusesMoreShardsThanItsHeapHoldsAndFixesNothing() {
     try (Rig rig = Rig.on(Kind.STORE).nodes(1).heapMegabytes(256).set("shards", 256).build()) {
@@ -108,7 +111,7 @@ class ResourcesIT {
 
   @Test
   void theRepairOfARecordThatHasGrownWaitsForALargerHeap() {
-    try (Rig rig = withRows(small(), "SELECT repeat(chr(1), 15 << 20) AS note")) {
+    try (Rig rig = withRows(small(), GROWING_ROW)) {
       TestNode node = rig.nodes().getFirst();
       rig.startNodes();
       rig.assertExact();
@@ -121,6 +124,24 @@ class ResourcesIT {
       node.setEnvironment(Map.of("_JAVA_OPTIONS", "-Xmx512m"));
       rig.startNodes();
       rig.assertExact();
+    }
+  }
+
+  @Test
+  @KnownIssue("a repair opens each record whole, and only up to a quarter of the heap")
+  void orNeedsNone() {
+    try (Rig rig = withRows(small(), GROWING_ROW)) {
+      rig.startNodes();
+      rig.assertExact();
+      assertThat(rig.run("resnapshot", "public.t").code()).isZero();
+      rig.watch()
+          .await(
+              "it is live again",
+              () -> {
+                CommandResult status = rig.run("status", "--wait-live=3");
+                assertThat(status.out()).doesNotContain("it needs a heap of");
+                return status.code() == 0;
+              });
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.follow.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
@@ -142,6 +143,15 @@ class DealsTest implements JournalWriter {
     assertThat(progress.lanes(TABLE))
         .hasSize(5)
         .allMatch(lane -> lane.state() == TableState.PENDING && lane.eventsTo() < withheld);
+  }
+
+  @Test
+  @KnownIssue("a relay with the old config withholds a table's rows until its start is reported")
+  void orLosesNoChangeEvenThen() {
+    leaveOut();
+    start(BY_ID, pos);
+    beginRelay(BOOT);
+    assertThat(journalsARow()).isTrue();
   }
 
   @Test
