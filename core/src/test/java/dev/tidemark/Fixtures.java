@@ -57,7 +57,8 @@ public final class Fixtures {
         false,
         null,
         false,
-        false);
+        false,
+        null);
   }
 
   /** With no name for debezium records. */
@@ -79,7 +80,8 @@ public final class Fixtures {
         keepOnDrop,
         null,
         false,
-        false);
+        false,
+        null);
   }
 
   public static LaneProgress lane(

@@ -210,7 +210,8 @@ public record Config(
                 .orElse(this.name)
             : null,
         false,
-        debezium && output.debeziumSchemas() && lanes.stream().noneMatch(Config::hasOlderKeys));
+        debezium && output.debeziumSchemas() && lanes.stream().noneMatch(Config::hasOlderKeys),
+        null);
   }
 
   /** Other keys would have its rows deleted downstream, so it gets them only once it has none. */

@@ -1,7 +1,5 @@
 package dev.tidemark.control;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.follow.journal.Catalog;
@@ -22,9 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Lets in what a gate holds back. It is the only way in, as a config can only deny. */
 public final class Allowance {
@@ -121,13 +117,9 @@ public final class Allowance {
   }
 
   private static List<Long> relations(Session session, String name) {
-    Map<TableName, List<Long>> members = new TreeMap<>();
-    for (Listing table : session.list()) {
-      Stream.concat(Stream.of(table.name()), table.parents().stream())
-          .forEach(
-              one -> members.computeIfAbsent(one, _ -> new ArrayList<>()).add(table.relation()));
-    }
-    return requireNonNull(members.get(TableChoice.meant(name, members.keySet())));
+    return TableChoice.meant(name, session.list(), Listing::name, Listing::parents).stream()
+        .map(Listing::relation)
+        .toList();
   }
 
   /** Those of the wanted columns that the gate holds back, once it is clear that they may pass. */

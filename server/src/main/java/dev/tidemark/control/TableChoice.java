@@ -9,10 +9,12 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,16 +50,24 @@ public final class TableChoice {
             .noneMatch(parent -> parent.toString().equals(name))) {
       return List.of(tables.get(name));
     }
-    Map<TableName, List<Placement>> members = new TreeMap<>();
-    for (Placement table : tables.values()) {
-      Stream.concat(Stream.of(table.table()), parents(table).stream())
-          .forEach(one -> members.computeIfAbsent(one, _ -> new ArrayList<>()).add(table));
-    }
-    return requireNonNull(members.get(meant(name, members.keySet())));
+    return meant(name, tables.values(), Placement::table, this::parents);
   }
 
-  /** The one of these that the user means. */
-  static TableName meant(String name, Set<TableName> names) {
+  /** The table that the user means, or its partitions. */
+  static <T> List<T> meant(
+      String name,
+      Collection<T> tables,
+      Function<T, TableName> nameOf,
+      Function<T, List<TableName>> parentsOf) {
+    Map<TableName, List<T>> members = new TreeMap<>();
+    for (T table : tables) {
+      Stream.concat(Stream.of(nameOf.apply(table)), parentsOf.apply(table).stream())
+          .forEach(one -> members.computeIfAbsent(one, _ -> new ArrayList<>()).add(table));
+    }
+    return requireNonNull(members.get(resolve(name, members.keySet())));
+  }
+
+  private static TableName resolve(String name, Set<TableName> names) {
     List<TableName> found = names.stream().filter(one -> one.toString().equals(name)).toList();
     if (found.isEmpty()) {
       found = names.stream().filter(one -> one.table().equals(name)).toList();

@@ -164,7 +164,17 @@ class SinkAuditTest {
             .toList();
     Settings kept =
         new Settings(
-            Format.DEBEZIUM, false, true, false, false, false, true, "p", false, keyPrecision);
+            Format.DEBEZIUM,
+            false,
+            true,
+            false,
+            false,
+            false,
+            true,
+            "p",
+            false,
+            keyPrecision,
+            null);
     return Samples.capture(
         placement, kept, columns, IntStream.range(0, keyColumns).boxed().toList());
   }

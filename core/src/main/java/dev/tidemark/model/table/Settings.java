@@ -28,35 +28,9 @@ public record Settings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey formerKey) {
 
-  /** With no former key. */
-  public Settings(
-      Format format,
-      boolean stopOnSchemaChange,
-      boolean debeziumSchemas,
-      boolean tombstones,
-      boolean decimalStrings,
-      boolean compact,
-      boolean keepOnDrop,
-      @Nullable String pipeline,
-      boolean plainKeys,
-      boolean keyPrecision) {
-    this(
-        format,
-        stopOnSchemaChange,
-        debeziumSchemas,
-        tombstones,
-        decimalStrings,
-        compact,
-        keepOnDrop,
-        pipeline,
-        plainKeys,
-        keyPrecision,
-        null);
-  }
-
   /** With every option off. */
   public static Settings of(Format format) {
-    return new Settings(format, false, false, false, false, false, false, null, false, false);
+    return new Settings(format, false, false, false, false, false, false, null, false, false, null);
   }
 
   public Settings withKeepOnDrop(boolean keeps) {

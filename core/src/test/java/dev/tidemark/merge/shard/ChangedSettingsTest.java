@@ -85,9 +85,11 @@ class ChangedSettingsTest {
   void orAPrecision(boolean compact) {
     List<Column> columns = List.of(Samples.column("c", "numeric(18,0)"));
     Settings older =
-        new Settings(Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, false);
+        new Settings(
+            Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, false, null);
     Settings newer =
-        new Settings(Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, true);
+        new Settings(
+            Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, true, null);
     table.capture = capture(PLACEMENT, older, columns, List.of(0));
     table.goLive();
     shard.insert("1");

@@ -71,7 +71,17 @@ class ConnectSchemasTest {
   private static Recorder changeOfKey(String type, boolean keyPrecision) {
     Settings settings =
         new Settings(
-            Format.DEBEZIUM, false, true, false, false, false, false, "p", false, keyPrecision);
+            Format.DEBEZIUM,
+            false,
+            true,
+            false,
+            false,
+            false,
+            false,
+            "p",
+            false,
+            keyPrecision,
+            null);
     List<Column> columns = List.of(Samples.column("id", type));
     Recorder out =
         new Recorder(Samples.capture(CAPTURE.placement(), settings, columns, List.of(0)));

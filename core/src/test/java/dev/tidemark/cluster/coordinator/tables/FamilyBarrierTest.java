@@ -44,7 +44,8 @@ class FamilyBarrierTest {
   private static final Attachment NEW = new Attachment(100, "b", false, true);
 
   private static final Settings KEPT =
-      new Settings(Format.DEBEZIUM, false, false, false, false, false, true, "n", false, false);
+      new Settings(
+          Format.DEBEZIUM, false, false, false, false, false, true, "n", false, false, null);
   private static final Config CONFIG =
       Config.parse(
           """
