@@ -1,13 +1,29 @@
 # Two repairs stood still after a broker's crash
 
-**Found by** `ShortTrialIT`, in full runs at e5089768 and ade9731f, with a load of 130 to 150 on 32 cores. **It is open.**
+**Found by** `ShortTrialIT`, in full runs at e5089768 and ade9731f, on an overloaded machine.
 
-**Seen.** The repair of `ties` began, and the broker crashed some seconds later. Four minutes after the storm that followed, `ties` and `emptied` still showed 0%, with no share scanned.
-Both are `debezium` tables of one shard. Every other table was live within about half a minute, also one with a lane in that shard. No node logged anything about the two.
+**Seen.** The repair of `ties` began, and the broker crashed some seconds later. Four minutes after the storm that followed, `ties` and `emptied` still showed 0%.
+Both are in one shard, which has one scan at a time. No node logged anything about the two.
 
-**Cause.** Not known. A shard has one scan at a time, so `emptied` probably only waited for `ties`. That looks like a stall, and not like a lack of cores.
-Five runs by themselves passed, four of them on three or four cores. In the two that we looked into, `ties` was past its scan.
-A sixth, on two busy cores, also showed both at 0% after the storm, but `ties` reached 18% three minutes later, while the other repairs crawled too. A full run at 141e7441 passed it, with the two tables in different shards.
-We have not shown whether 07f37349 has it too. Since then, scans renew their snapshots, and records and reports are read back by other code.
+**Cause.** The brokers' folders of both runs were left, and their mail shows one task of that scan still running at the end, with no piece and no word from its planner. One run was traced further:
 
-**Next.** Crash the broker while that scan is queued or being announced, and dump the planner's tasks.
+1. While Kafka was down, the planner heard nothing of the scan's readers. It released them, but that message was lost.
+2. The scan's window then had no task, so the planner gave it up. That needs no mail on its own node, and the mark waited in the source's log. This step is inferred from the next.
+3. Kafka came back, and the planner adopted the scan, as it remembers a release for only ten seconds. A second later the reports showed the window closed.
+4. Since 0948567d a scan gets no piece unless a committed state has its window. It was to start over once its readers had stalled, but a reader that waits for a piece counts as getting on.
+
+So it waited for good, and held its snapshot. It takes no overload, and no release had it.
+
+**Fix.** A scan carries the position of its low mark. If the merger has been past that for a second and does not have the window, the scan starts over.
+That covers a window that an earlier planner gave up, and a low mark that the source lost.
+
+| turned down | why |
+|---|---|
+| Start over after a time with no window | A merger that lags would lose each scan, until a doubling patience had outgrown the lag. |
+| Remember releases for longer | A new planner remembers none. |
+
+**Wrong guesses.** The renewal of snapshots, the prefetcher's allowance and the view of progress had no part in it. Five runs of the trial by itself passed.
+
+**Cost.** None. The pieces of such a scan are read again, as they were before 0948567d.
+
+**Tests.** `CopyingTest.aScanStartsOverIfItsWindowIsGivenUpUnderIt` and `soItDoesIfItsPlannerHasNeverSeenThatWindow`. Both made no progress without the fix.

@@ -13,7 +13,7 @@ final class IssuedTask {
   private static final long DISMISSED_SILENCE_MILLIS = 600;
 
   /** The position that a mark returns may lie a little below the mark's own. */
-  private static final long SETTLE_MILLIS = 1_000;
+  static final long SETTLE_MILLIS = 1_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 

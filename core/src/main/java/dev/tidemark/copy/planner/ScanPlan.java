@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,6 +49,9 @@ final class ScanPlan {
   private final Map<Long, Sent> sent = new HashMap<>();
   private @Nullable ScanState scan;
 
+  /** Since when the merger has been past the scan's low mark without having its window. */
+  private OptionalLong closedMillis = OptionalLong.empty();
+
   ScanPlan(
       IssuedTasks issuedTasks, TaskDispatcher dispatcher, RunSweeper sweeper, long chunkBytes) {
     this.sweeper = sweeper;
@@ -70,6 +74,21 @@ final class ScanPlan {
     return true;
   }
 
+  /**
+   * Starts the scan over if the merger, which is at {@code pos}, has lost its window. That is given
+   * up when the readers fall silent, and they may be heard again, as after an outage of Kafka.
+   */
+  void review(long pos, Set<Long> windows) {
+    long now = dispatcher.nowMillis();
+    if (scan == null || pos < scan.opened().lowPos() || windows.contains(scan.opened().read())) {
+      closedMillis = OptionalLong.empty();
+    } else if (closedMillis.isEmpty()) {
+      closedMillis = OptionalLong.of(now);
+    } else if (now - closedMillis.getAsLong() > IssuedTask.SETTLE_MILLIS) {
+      reset();
+    }
+  }
+
   void scan(CopyView table, @Nullable Repair repair, int readers) {
     if (issuedTasks.standing(Kind.SCAN).anyMatch(issued -> issued.status().pos() > 0)) {
       return;
@@ -82,13 +101,10 @@ final class ScanPlan {
       reset();
     }
     table.showScan(scan == null ? 0 : 100 * done.size() / scan.layout().pieces());
-    if (scan != null && !sweeper.spares(scan.opened().read())) {
-      // Its window may never open, and it must not hold its snapshot for as long as a merger lags.
-      if (holders.stream().allMatch(IssuedTask::raced)) {
-        reset();
+    if (scan != null) {
+      if (sweeper.spares(scan.opened().read())) {
+        direct(table, repair, scan.layout(), scan.opened(), holders, readers);
       }
-    } else if (scan != null) {
-      direct(table, repair, scan.layout(), scan.opened(), holders, readers);
     } else if (tasks().stream().allMatch(IssuedTask::raced) && !issuedTasks.backingOff()) {
       ScanLayout layout =
           ScanLayout.of(table.estimatedBytes() / chunkBytes, readers, repair != null);
@@ -99,6 +115,7 @@ final class ScanPlan {
   void reset() {
     issuedTasks.dropIf(issued -> issued.is(Kind.SCAN));
     scan = null;
+    closedMillis = OptionalLong.empty();
     done.clear();
     sent.clear();
   }

@@ -131,6 +131,7 @@ final class TablePlan {
     }
     Set<Long> windows = table.windows().keySet();
     issuedTasks.review(mergedPos, windows, unwatchedMillis);
+    scans.review(pos, windows);
     if (!table.readable()) {
       issuedTasks.dropIf(issued -> !issued.is(Kind.GIVE_UP));
     }

@@ -28,6 +28,7 @@ final class ScanJob implements Job {
   private final ScanSource source;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private long read;
+  private long lowPos;
   private @Nullable Opened opened;
 
   private Work.@Nullable Scan answered;
@@ -83,10 +84,12 @@ final class ScanJob implements Job {
       source.join(toJoin, work.shared());
       opened = toJoin;
     } else if (read == 0) {
-      read = context.openWindow(Range.ALL);
+      read = context.newRead();
+      lowPos =
+          context.mark(new Mark.Low(context.placement(), context.generation(), read, Range.ALL));
       return TaskRunner.Step.BUSY;
     } else {
-      opened = source.open(read, work.repair() != null);
+      opened = source.open(read, lowPos, work.repair() != null);
     }
 
     publish(work);

@@ -31,7 +31,7 @@ final class ScanSource implements AutoCloseable {
   }
 
   /** For the task that has written the low mark of {@code read}. */
-  Opened open(long read, boolean repair) {
+  Opened open(long read, long lowPos, boolean repair) {
     boolean keyed = !repair && !context.capture().shape().key().isEmpty();
     // Every later snapshot sees what the primary showed now. A standby's token may be ahead of it.
     Token first = keyed ? context.session().token() : null;
@@ -40,11 +40,11 @@ final class ScanSource implements AutoCloseable {
     long extent = snapshot.extent();
     long file = keyed ? snapshot.file() : 0;
     if (first == null || file == 0) {
-      return new Opened(read, snapshot.token(), extent, 0, 0);
+      return new Opened(read, lowPos, snapshot.token(), extent, 0, 0);
     }
     close();
     secure();
-    return new Opened(read, first, extent, file, context.session().server());
+    return new Opened(read, lowPos, first, extent, file, context.session().server());
   }
 
   void join(Opened opened, List<String> ids) {

@@ -19,11 +19,12 @@ public record ScanState(
   /**
    * The scan's first snapshot.
    *
+   * @param lowPos what writing its low mark returned
    * @param file zero if every piece is read under that snapshot. Otherwise each has later ones, and
    *     the table must still be in this file.
    * @param server the primary on which all those later snapshots must be taken
    */
-  public record Opened(long read, Token token, long extent, long file, long server) {
+  public record Opened(long read, long lowPos, Token token, long extent, long file, long server) {
     public boolean byKey() {
       return file != 0;
     }

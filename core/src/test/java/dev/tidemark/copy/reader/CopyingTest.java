@@ -306,6 +306,29 @@ class CopyingTest {
     assertThat(crew.table.rowsRead).isEqualTo(ROWS);
   }
 
+  /** A planner gives up the window of readers that are cut off, and may then hear them again. */
+  @Test
+  void aScanStartsOverIfItsWindowIsGivenUpUnderIt() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+    assertItStartsOverWithoutItsWindow(crew);
+  }
+
+  @Test
+  void soItDoesIfItsPlannerHasNeverSeenThatWindow() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    crew.runUntil(() -> !crew.copy.windows().isEmpty());
+    assertItStartsOverWithoutItsWindow(crew);
+  }
+
+  private static void assertItStartsOverWithoutItsWindow(Crew crew) {
+    long read = crew.copy.windows().keySet().iterator().next();
+    crew.copy.apply(new Mark.GiveUp(crew.copy.capture().placement(), read));
+    crew.runFor(2_000);
+    assertThat(crew.table.snapshots).isEqualTo(2);
+    finish(crew);
+  }
+
   @Test
   void lostRunsCostOneMoreScan() {
     Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);

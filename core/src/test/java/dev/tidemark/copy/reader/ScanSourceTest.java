@@ -25,12 +25,12 @@ class ScanSourceTest {
 
   @Test
   void itsTokenIsThePrimarys() {
-    assertThat(task().open(1, false).token()).isEqualTo(ON_PRIMARY);
+    assertThat(task().open(1, 0, false).token()).isEqualTo(ON_PRIMARY);
   }
 
   @Test
   void noTaskJoinsItAfterAFailover() {
-    Opened opened = task().open(1, false);
+    Opened opened = task().open(1, 0, false);
     task().join(opened, List.of());
     server++;
 
@@ -39,7 +39,7 @@ class ScanSourceTest {
 
   @Test
   void noTaskJoinsItAfterARewrite() {
-    Opened opened = task().open(1, false);
+    Opened opened = task().open(1, 0, false);
     file++;
 
     assertThatThrownBy(() -> task().join(opened, List.of())).hasMessageContaining("rewritten");

@@ -26,7 +26,7 @@ class MessageTest {
   private static final Token TOKEN = new Token(9, List.of(7L));
   private static final RunAddress RUN = new RunAddress(1, 2, 3);
   private static final ScanLayout LAYOUT = new ScanLayout(2, true, 4);
-  private static final ScanState.Opened OPENED = new ScanState.Opened(5, TOKEN, 100, 0, 0);
+  private static final ScanState.Opened OPENED = new ScanState.Opened(5, 0, TOKEN, 100, 0, 0);
   private static final ScanState.Piece PIECE = new ScanState.Piece(1, RUN, Digest.EMPTY);
 
   @Test
