@@ -189,7 +189,12 @@ final class Excuses {
             && database.wipes.stream()
                 .anyMatch(
                     wipe -> wipe.relation() == record.relation() && wipe.pos() == record.lastPos());
-    if (database.triggerFailed || database.expiredMicros >= 0 || renamedUngated) {
+    boolean logUnseen =
+        database.triggerFailed
+            || database.expiredMicros >= 0
+            || record.epoch() > 1
+            || losses.stream().anyMatch(loss -> loss.what == Lost.JOURNAL);
+    if (logUnseen || renamedUngated) {
       heldBack.begin(record.name());
     }
   }

@@ -1,0 +1,20 @@
+# Restricted tables wait needlessly in a later epoch
+
+**Found by** the simulator's narrower `ArrivalOracle`, in seeds 20521, 64303, 89059, 95191 and 97399 of 2e519acf. **It is open.**
+
+**Seen.** A new table waited for `allow`, so its first changes had no events. Each had an announced gap, and no row was wrong.
+
+**Cause.** There are three.
+
+| seeds | cause |
+|---|---|
+| 64303, 95191, 97399 | The source crashed before the pipeline's first entry, so the relay began another epoch. A sight of a table [vouches for nothing there](tables-with-no-gate-went-by-names.md), so the first tables waited, and new ones with them. |
+| 89059 | A table was made under a name for which an earlier epoch had left a gate. `GateRules.first` adopts that gate, also where the log shows the table's birth. |
+| 20521 | A lost journal had shut the gates, and a table was made before they were open again. That is the listed limit of a table that appears in a gap. |
+
+**Fix.** None. Before the first entry, a crash and a restore of the source leave the same bytes, and to trust a sight there leaked a secret in three seeds.
+A birth could overrule a former gate, but a restore from a dump shows births too, and has the old values. We tried neither, as a mistake would be a leak.
+
+The oracle excused such a wait after any loss in 0.6.0, and then only after an expiry or a failed trigger. It now also does in a later epoch and after a lost journal, for a table whose gate waits, until that table is live.
+
+**Test.** `NeedlessWaitsTest` has the first two, marked.
