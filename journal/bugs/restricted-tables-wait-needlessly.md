@@ -16,5 +16,6 @@
 A birth could overrule a former gate, but a restore from a dump shows births too, and has the old values. We tried neither, as a mistake would be a leak.
 
 The oracle excused such a wait after any loss in 0.6.0, and then only after an expiry or a failed trigger. It now also does in a later epoch and after a lost journal, for a table whose gate waits, until that table is live.
+In seed 70099 an expired log had shut the gates, and two tables swapped names before the coordinator had opened them. Their gaps were announced, and the oracle allows that too.
 
 **Test.** `NeedlessWaitsTest` has the first two, marked.

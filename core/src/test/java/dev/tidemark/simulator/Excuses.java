@@ -181,6 +181,12 @@ final class Excuses {
   void gated(GateHistory record) {
     Gate gate = record.latest();
     boolean isFirst = gate != null && gatedRelations.add(record.relation());
+    boolean wasShut =
+        record.steps().stream().anyMatch(step -> step.gate() != null && step.gate().shut());
+    if (wasShut && database.expiredMicros >= 0) {
+      // It stays shut for a moment after the gap, under whatever name its table takes.
+      heldBack.begin(record.name());
+    }
     if (gate == null || gate.cells().stream().noneMatch(Gate.Cell::waits)) {
       return;
     }

@@ -156,6 +156,11 @@ final class Stops {
             && database.seqBase < binding.history().seqBase()
             && halt.reason().startsWith("the source was restored");
     boolean unbegun = binding.history().isNew() && (standing != null || predates);
+    // Only a head shows that a standby from before the epoch descends from the journal's source.
+    boolean unlinked =
+        writer.foundNoHead
+            && Catalog.isOfEarlierEpoch(database.catalogReach, binding.epoch())
+            && halt.reason().startsWith("the source was restored");
     Long forkPos = database.timeline.forks().get(binding.timeline());
     boolean undoesAKeptTable =
         halt.reason().startsWith("a failover may have undone")
@@ -165,6 +170,7 @@ final class Stops {
         || hasLostCatalog
         || unproved
         || unbegun
+        || unlinked
         || database.partedBoot > epochBoot;
   }
 
