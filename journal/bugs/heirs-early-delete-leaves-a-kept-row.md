@@ -1,17 +1,30 @@
-# An heir's early delete leaves a kept row (open)
+# An heir's early delete left a kept row (open in part)
 
 **Found by** an independent tester (a model).
 
 **Seen.** Under `on_drop = "keep"` and `{root}`, a `debezium` partition was split, and ten rows were deleted before its successors were live. A JDBC sink kept 100 rows for 90, and `verify` passed.
 
-**Cause, by reading.** The heir's insert and delete both go to `early`, and its copy lacks the row. So the key's last record is the kept one.
+**Cause.** The heir's insert and delete both go to `early`, and its copy lacks the row. So the key's last record was the kept one.
 
-**It is no limit,** as the log has the delete. A draft of the second way failed 1 of the first 1,000 seeds (seed 6: "a row counts twice"), and there was no time to trace that.
+**Fix.** `HeirDeletes` emits the uncopied row and its delete at the delete's position, with the origin `passing`. The lane's records still add up. It does so only where the partition may hold kept rows, and the lane has no record of that key.
 
-| way | what stands against it |
+- A lane that has had no start is first put into the state that a start and a freeze would leave, so its reports and its schema are those of any other. It saves that, as only a first start looks for rows that an earlier release has left.
+- Before its start, a table's dealing is a guess. With several lanes it writes only if a sibling deals alike.
+- A namesake writes in the lane that still counts the kept rows. A later deletion of those goes by each key's last record, and would have missed its digest. That is why the pair has an origin of its own, which that reading skips.
+- A table that has left rows of its own writes none, as its copy replaces those. The first draft did, which the simulator took for a doubled row (seed 6).
+
+On real processes, a JDBC sink is now exact after a split (in one lane and in three), a rebuild, a namesake after a drop or a rename, and a move of the rows into an empty `DEFAULT` partition.
+
+**Cost.** Two more records for each such delete. Each delete of an uncopied row in a kept family searches the shard's lanes and notes.
+
+**Still open.**
+
+| case | why |
 |---|---|
-| Repair the heir against the kept rows in its range | An empty partition in a dropped one's range would delete the history that `"keep"` protects. |
-| Emit the uncopied row and its delete as a pair, at the delete's position | The lane's records still add up, so this looks best. But a lane must then write before its start, when its key and its dealing are only the relay's guess. A pair in the wrong Kafka partition could remove a later row. |
-| After the copy, read the lane's deletes back from `early` | It needs a new kind of read, and those records may have expired. |
+| A table that exists already is attached, and the delete comes before its move, about a second later. Seen on real processes. | Until then its former lanes take the change. They lie in other shards, and cannot write to the root's topic. The coordinator would have to read their deletes back from `early`, and hand them on in marks. |
+| The heir has emitted rows, and is pending or in a repair, as a `DEFAULT` partition with rows is after a detach. | It may have a record of that key. If the same row came back, the repair would find no difference, and the sink would lack it. |
+| Before its start, the heir has other columns than its lane's schema, or another dealing than its siblings. | The pair would not fit the schema, or could lie in the wrong Kafka partition and remove a later row. |
 
-**Test.** `ReturnsTest.anHeirsEarlyDeleteTakesOneOfThem`, marked.
+**Turned down.** Repairing the heir against the kept rows in its range. An empty partition in a dropped one's range would delete the history that `"keep"` protects.
+
+**Tests.** `ReturnsTest.anHeirsEarlyDeleteTakesOneOfThem`, `HeirDeletesTest`, and `OwnedRowsTest.aNamesakesPassingRowLeavesTheLanesOwnInItsCount`. The first two open cases are marked in `HeirDeletesTest`.

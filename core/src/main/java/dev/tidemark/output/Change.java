@@ -45,7 +45,9 @@ public record Change(
   @SuppressWarnings("ImmutableEnumChecker")
   public enum Origin {
     BOUNDARY,
-    REPAIR;
+    REPAIR,
+    /** One of two that add a row and take it away, for the sake of a sink that goes by key. */
+    PASSING;
 
     private static final Origin[] ALL = values();
 

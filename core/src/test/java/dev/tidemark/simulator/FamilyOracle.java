@@ -128,6 +128,9 @@ final class FamilyOracle implements Judge {
       return;
     }
     records(sent.id()).add(sent);
+    if (row.origin() == Change.Origin.PASSING) {
+      world.count("passing row");
+    }
     if (setup.canTruncate()) {
       require(row.seq() == last + 1 || row.op() == Op.TRUNCATE, "seq jumps: %s", sent);
       Map<Slice, Held> mirror = mirrors.computeIfAbsent(run, _ -> new HashMap<>());

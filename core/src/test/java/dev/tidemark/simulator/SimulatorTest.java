@@ -52,6 +52,7 @@ class SimulatorTest {
           "REPAIR READ",
           "REPAIR TRUNCATE",
           "operator decided a column",
+          "passing row",
           "resend",
           "secret disguised",
           "retraction in a later lane",

@@ -33,7 +33,10 @@ final class Fields {
     Malformed.unless(fits, "its op does not fit its images");
     Malformed.unless(count > 0 || op.equals("truncate"), "its count is not positive");
     Malformed.unless(
-        origin == null || origin.equals("boundary") || origin.equals("repair"),
+        origin == null
+            || origin.equals("boundary")
+            || origin.equals("repair")
+            || origin.equals("passing"),
         "its origin is unknown");
     boolean business = origin == null && !op.equals("read") && !op.equals("truncate");
     Malformed.unless(!business || (txid != 0 && commitMicros != 0), "it lacks txid or ts");

@@ -8,6 +8,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
@@ -68,6 +69,7 @@ final class OwnedRows implements AutoCloseable {
   private @Nullable OutputRow decoded;
   private long oldestSeq = Long.MAX_VALUE;
   private long keptOffset = Long.MAX_VALUE;
+  private long passingSeq;
   private boolean hasUnknownRows;
   private boolean hasReportedSeq;
 
@@ -119,8 +121,7 @@ final class OwnedRows implements AutoCloseable {
         keptOffset = Math.min(keptOffset, record.offset());
       }
       if (key != null) {
-        hashes.set(bit(slot(key)));
-        latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value, decoder));
+        takeOwn(record, key, decoder);
       } else if (value != null && abandoned != null) {
         count(
             record.lastSeq(),
@@ -172,6 +173,21 @@ final class OwnedRows implements AutoCloseable {
   @Override
   public void close() {
     latest.close();
+  }
+
+  /** A namesake's passing row says nothing of the one that the lane still counts under its key. */
+  private void takeOwn(TopicReader.Stored record, Slice key, Consumer<Slice> decoder) {
+    Slice value = record.value();
+    decoded = null;
+    Slice row = value == null ? null : rowLeft(key, value, decoder);
+    if (abandoned == null && decoded != null && decoded.origin() == Change.Origin.PASSING) {
+      passingSeq = record.lastSeq();
+    }
+    // A delete shares its seq with its tombstone.
+    if (record.lastSeq() != passingSeq) {
+      hashes.set(bit(slot(key)));
+      latest.put(slot(key), record.offset(), row);
+    }
   }
 
   /** After a lost history, the deletes of a former placement lie above this one's first seqs. */

@@ -37,7 +37,7 @@ public record Debt(
         capture.placement(),
         index,
         new LaneOutput.Saved(
-            null, Rows.NONE, count, 0, emitted, capture, false, null, 0, records.fromSeq()),
+            null, Rows.NONE, count, 0, emitted, capture, false, null, 0, records.fromSeq(), false),
         verdict);
   }
 }

@@ -76,6 +76,12 @@ final class LaneEmitter {
     hold(new HeldChange(lane, otherHalf == null ? change : change.withOtherHalf(otherHalf)));
   }
 
+  /** Adds the row and takes it away again, in the place of its delete. */
+  void pass(Lane lane, Slice row) {
+    change(lane, null, row, Change.Origin.PASSING, null);
+    change(lane, row, null, Change.Origin.PASSING, null);
+  }
+
   /** A repair's replacement of one row by another, which no source transaction made. */
   void correct(Lane lane, Slice before, Slice after) {
     digest = digest.plus(before, -1).plus(after, 1);
@@ -170,7 +176,8 @@ final class LaneEmitter {
   }
 
   private Change numbered(Lane lane, Change change) {
-    long number = shard.number(lane, change.before() == null && change.after() != null);
+    boolean inserts = change.before() == null && change.after() != null;
+    long number = shard.number(lane, inserts && change.origin() != Change.Origin.PASSING);
     return number == 0 ? change : change.numbered(number);
   }
 

@@ -50,6 +50,7 @@ final class LaneOutput {
    * @param first whether no row precedes its fresh seq after all
    * @param keptSeq the first since its rows were disowned, until they are gone or repaired; or zero
    * @param ownSeq the rows of records below this were left by earlier tables; zero if not recorded
+   * @param ahead as {@link #isAhead}
    */
   record Saved(
       @Nullable Capture capture,
@@ -61,10 +62,21 @@ final class LaneOutput {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean first,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Paid paid,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keptSeq,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ahead) {
     static final Saved NEW =
         new Saved(
-            null, Rows.NONE, new Count.Exact(), 0, LaneEmitter.Saved.NEW, null, false, null, 0, 1);
+            null,
+            Rows.NONE,
+            new Count.Exact(),
+            0,
+            LaneEmitter.Saved.NEW,
+            null,
+            false,
+            null,
+            0,
+            1,
+            false);
   }
 
   /**
@@ -85,6 +97,7 @@ final class LaneOutput {
   private @Nullable Paid paid;
   private long keptSeq;
   private long ownSeq;
+  private boolean isAhead;
 
   LaneOutput(ShardContext shard, int index, Saved saved) {
     this.index = index;
@@ -97,6 +110,7 @@ final class LaneOutput {
     isFirst = saved.first();
     paid = saved.paid();
     keptSeq = saved.keptSeq();
+    isAhead = saved.ahead();
     ownSeq =
         saved.ownSeq() != 0 ? saved.ownSeq() : Math.max(1, Math.min(freshSeq, counted().fromSeq()));
     Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
@@ -113,12 +127,35 @@ final class LaneOutput {
         isFirst,
         paid,
         keptSeq,
-        ownSeq);
+        ownSeq,
+        isAhead);
   }
 
   /** Until then it may not own its topic. */
   boolean isStarted() {
     return lane != null;
+  }
+
+  /** Whether only {@link #openAhead} has started it, and no mark yet. */
+  boolean isAhead() {
+    return isAhead;
+  }
+
+  /** Leaves it as its first start would, had that been cut short at once. */
+  void openAhead(Capture table, boolean followsALoss) {
+    if (rows != Rows.NONE) {
+      leaveForGood();
+    } else if (followsALoss) {
+      beginAtBase();
+    }
+    setCapture(table);
+    describe(table);
+    isAhead = true;
+  }
+
+  /** A start mark has looked for rows that its table has left in the topic. */
+  void caughtUp() {
+    isAhead = false;
   }
 
   boolean isInherited() {

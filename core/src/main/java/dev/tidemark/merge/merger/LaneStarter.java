@@ -111,6 +111,7 @@ final class LaneStarter {
     }
     lane.shard.returns.recall(lane, start);
     lane.shard.returns.welcome(lane, next);
+    output.caughtUp();
     if (lane.verdict().question().isPresent()) {
       output.describe(next);
       lane.stop(lane.verdict().question().get());

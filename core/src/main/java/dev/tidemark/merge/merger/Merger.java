@@ -297,6 +297,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     boolean merged = false;
     for (LaneState lane : lanes.of(row.relation())) {
       if (lane.follows(row.relation()) && hashed.concerns(lane)) {
+        if (lane.placement.family() && !lane.isLive()) {
+          apply(lane, same -> HeirDeletes.passOn(lanes, same, hashed));
+        }
         apply(lane, same -> LaneMerger.row(same, hashed));
         merged = true;
       }

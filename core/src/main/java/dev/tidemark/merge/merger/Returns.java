@@ -65,6 +65,14 @@ final class Returns {
     }
   }
 
+  /** The relations that have left rows in this lane's partition. */
+  List<Long> relationsIn(Placement table, int lane) {
+    return left.stream()
+        .filter(rows -> rows.areOf(rows.relation(), table, lane))
+        .map(LeftRows::relation)
+        .toList();
+  }
+
   /** The lane will never delete the rows that it has owed, up to this seq. */
   void forgive(Placement table, int lane, long seq) {
     left.replaceAll(rows ->
@@ -95,7 +103,7 @@ final class Returns {
     Tombstone former = start.left();
     Predicate<LeftRows> areOwn = rows -> rows.areOf(start.relation(), lane.placement, lane.index);
     if (former == null
-        || lane.output.isStarted()
+        || (lane.output.isStarted() && !lane.output.isAhead())
         || lane.output.isInherited()
         || left.stream().anyMatch(areOwn)) {
       return;

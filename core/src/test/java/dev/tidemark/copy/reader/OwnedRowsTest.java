@@ -47,6 +47,20 @@ class OwnedRowsTest {
   }
 
   @Test
+  void aNamesakesPassingRowLeavesTheLanesOwnInItsCount() {
+    Capture table = table("t", true, 0);
+    Slice passing = Image.of(List.of("1", "b"));
+    insert(table, "1", "a");
+    change(table, null, passing, Change.Origin.PASSING);
+    change(table, passing, null, Change.Origin.PASSING);
+    TopicReader.Stored delete = topic.getLast();
+    topic.add(new TopicReader.Stored(4, delete.table(), 3, 3, null, delete.key()));
+
+    assertThat(scan(table, null)).isTrue();
+    assertThat(owned).containsExactly(Image.of(List.of("1", "a")));
+  }
+
+  @Test
   void anUnrelatedTableTakesNoKey() {
     Capture one = table("one", false, 0);
     insert(one, "1", "a");
@@ -223,9 +237,13 @@ class OwnedRowsTest {
   }
 
   private void change(Capture capture, Slice before, Slice after) {
+    change(capture, before, after, null);
+  }
+
+  private void change(Capture capture, Slice before, Slice after, Change.Origin origin) {
     Recorder recorder = new Recorder(capture);
     long seq = topic.size() + 1L;
-    recorder.splitter.change(new Change(seq, seq, before, after, 1, 1, null), RecordFlags.LAST);
+    recorder.splitter.change(new Change(seq, seq, before, after, 1, 1, origin), RecordFlags.LAST);
     Recorder.Written record = recorder.records.getFirst();
     Slice key = record.key().isEmpty() ? null : Slice.utf8(record.key());
     topic.add(

@@ -135,7 +135,27 @@ class ReturnsTest {
   }
 
   @Test
-  @KnownIssue("a kept row stays if its heir inserts and deletes its key before it is live")
+  void alsoIfItHasPassedOnADeleteBeforeItsStart() {
+    detach();
+    lastReport =
+        shard
+            .lane()
+            .raise(Tombstone.of(LEAF.placement(), List.of()))
+            .keeping(new Tombstone.Kept(0, 1, 2, shard.lane().digest()));
+    forget(List.of());
+    Stretch others = new Stretch(new TableName("public", "other"), 1, 1, 0);
+    LeftRows left = new LeftRows(LEAF.placement(), 0, 6, others, Verdict.OPEN);
+    shard = new ScriptedMerger(spills, shard.reopen().with(List.of(left)));
+    Capture back = leaf("leaf", 2, 7);
+    Tombstone base = Tombstone.of(back.placement(), List.of()).raised(0, 2000, 2000, true);
+    shard.mark(new Mark.Created(back, false, false, false, base));
+    shard.commit(new Entry.Row(1, 7, back.shape().layout(), Samples.image("1"), null));
+
+    assertThat(shard.records).contains("change 2002");
+    assertReplacesThem(back);
+  }
+
+  @Test
   void anHeirsEarlyDeleteTakesOneOfThem() {
     Slice row = Samples.image(String.valueOf(shard.pos - 1));
     Capture heir = leaf("heir", 0, 8);
@@ -327,7 +347,7 @@ class ReturnsTest {
     shard.reopen();
   }
 
-  private static Capture leaf(String name, int version, long relation) {
+  static Capture leaf(String name, int version, long relation) {
     Placement table =
         new Placement(
                 new TableName("public", name),

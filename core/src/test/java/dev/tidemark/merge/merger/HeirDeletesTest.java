@@ -1,0 +1,154 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A kept debezium leaf has a row in its topic, and another table deletes one with that key. */
+class HeirDeletesTest {
+  private static final Capture LEAF = ReturnsTest.leaf("leaf", 0, 7);
+  private static final Capture HEIR = ReturnsTest.leaf("heir", 0, 8);
+  private static final Slice ROW = Samples.image("1");
+
+  @TempDir private Path spills;
+  private ScriptedMerger shard;
+
+  @BeforeEach
+  void goLive() {
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(LEAF));
+    shard.cover();
+    change(LEAF, null, ROW);
+  }
+
+  @Test
+  void aNewLeafPassesItOnBeforeItsStart() {
+    attach(LEAF, Attachment.NONE);
+    create(HEIR);
+
+    assertThat(change(HEIR, ROW, null)).containsExactly("change 1", "early 1", "change 2");
+    assertThat(shard.lane())
+        .returns(HEIR.settings(), LaneProgress::settings)
+        .returns(Digest.EMPTY, LaneProgress::digest)
+        .returns(3L, LaneProgress::firstSeq);
+    assertThat(shard.reopen().lanes().getFirst().output().ahead()).isTrue();
+  }
+
+  @Test
+  void andDuringItsCopyWhenTheOldLaneIsForgotten() {
+    retire(LEAF);
+    shard.mark(shard.startOf(HEIR));
+
+    assertThat(change(HEIR, ROW, Samples.image("1", "a"))).containsExactly("early 1");
+    assertThat(change(HEIR, Samples.image("1", "a"), Samples.image("2")))
+        .containsExactly("change 1", "early 2", "change 2");
+  }
+
+  @Test
+  void aNamesakeDoesSoInTheLaneThatCountsTheKeptRow() {
+    Digest kept = shard.lane().digest();
+    Capture namesake = ReturnsTest.leaf("leaf", 0, 8);
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    create(namesake);
+
+    assertThat(change(namesake, ROW, null)).containsExactly("change 2", "early 1", "change 3");
+    assertThat(shard.lane())
+        .returns(kept, LaneProgress::digest)
+        .returns(1L, LaneProgress::firstSeq);
+  }
+
+  @Test
+  void aTopicWithNoKeptRowsGetsNone() {
+    create(HEIR);
+    assertThat(change(HEIR, ROW, null)).containsExactly("early 1");
+  }
+
+  @Test
+  void norDoesOneThatTheHeirHasLeft() {
+    attach(LEAF, Attachment.NONE);
+    create(HEIR);
+    attach(HEIR, Attachment.NONE);
+    assertThat(change(HEIR, ROW, null)).containsExactly("early 1");
+  }
+
+  @Test
+  void aTableThatIsBackLeavesItsOwnRowsToItsCopy() {
+    retire(LEAF);
+    Capture back = ReturnsTest.leaf("another", 0, 7);
+    create(back);
+    assertThat(change(back, ROW, null)).containsExactly("early 1");
+  }
+
+  @Test
+  @KnownIssue("a kept row stays if its heir deletes its key between an attach and the move")
+  void aTableThatIsAttachedPassesItOnBeforeItsMove() {
+    Placement tied = Samples.placement("p", "heir", 0).with(Placement.Tie.ROOT);
+    Capture own = Samples.capture(tied, Format.DEBEZIUM);
+    Capture plain = own.with(HEIR.shape().withAttachment(Attachment.NONE), List.of());
+    shard.mark(shard.startOf(plain));
+    shard.cover();
+    attach(LEAF, Attachment.NONE);
+    attach(plain, HEIR.shape().attachment());
+    change(plain, ROW, null);
+    Capture moved = ReturnsTest.leaf("heir", 1, 8);
+    shard.mark(Mark.Retire.ofMove(plain.placement(), false, true));
+    create(moved);
+    shard.mark(shard.startOf(moved));
+    shard.cover();
+
+    assertThat(shard.records).anyMatch(record -> record.startsWith("change"));
+  }
+
+  @Test
+  @KnownIssue("a kept row stays if an heir with rows of its own deletes its key before its repair")
+  void soDoesOneThatAwaitsARepair() {
+    shard.goLiveWithARow(HEIR);
+    attach(LEAF, Attachment.NONE);
+    shard.mark(new Mark.Resnapshot(HEIR.placement()));
+    change(HEIR, null, ROW);
+    change(HEIR, ROW, null);
+    shard.mark(shard.startOf(HEIR));
+    shard.cover();
+
+    assertThat(shard.records).anyMatch(record -> record.startsWith("change"));
+  }
+
+  /** Returns the records from this change on. */
+  private List<String> change(Capture table, Slice before, Slice after) {
+    shard.records.clear();
+    shard.commit(new Entry.Row(1, table.shape().relation(), table.shape().layout(), before, after));
+    return shard.records;
+  }
+
+  private void create(Capture table) {
+    shard.mark(new Mark.Created(table, false, false, false, null));
+  }
+
+  private void attach(Capture table, Attachment to) {
+    Shape now = table.shape().withAttachment(to);
+    shard.commit(new Entry.Altered(1, now.relation(), new Description.Usable(now), false));
+  }
+
+  private void retire(Capture leaf) {
+    shard.mark(Mark.Retire.ofMove(leaf.placement(), true, false));
+    shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(leaf.placement(), List.of()))));
+  }
+}
