@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Left.** A last report with an `error` does not say whether its lane was ever whole. So if a kept table ends empty while it is not live, its former rows come back, beside that `error`.
+**Left,** and [fixed later](late-consumer-takes-older-kept-rows.md): a last report with an `error` did not say whether its lane was ever whole.
 
 **Tests.** `KeptPartitionTest.butNotIfItHasBeenAttachedAgain` and `norDoThoseOfATopicThatTheConfigHasGivenUp`.

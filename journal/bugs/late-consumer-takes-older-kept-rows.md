@@ -1,11 +1,17 @@
-# A late consumer takes a moved table's older kept rows (open)
+# The client took a moved table's older rows
 
-**Found by** an independent tester (a model).
+**Found by** two independent testers (models).
 
-**Seen.** A kept partition was dropped, and a plain table took its name and became live. A restore undid that table, and the operator kept its rows. Running consumers had its 416 rows, and a late one had 406. Both show the table as `RETIRED`, and its last report has an `error`.
+**Seen.** Three cases, the last two with no fault:
 
-**Cause.** A former placement's kept rows stand until the latest has been whole. A running consumer saw that happen. A last report with an `error` does not say whether its lane had ever been live, so a late consumer reads the former placement.
+1. A kept partition was dropped, and a plain table took its name and became live. A restore undid that table, and the operator kept its rows. Running consumers had its 416 rows, and a late one had 406.
+2. A table had moved, and a consumer started during a later repair. It got the former placement's 100 rows for 10, until the repair ended.
+3. A kept partition was detached, its root renamed, and it was attached again and then renamed. Every consumer got its 100 old rows back, at an exact cut.
 
-**Not tried, for lack of time.** A lane could save that it has been live, and its debt and its last report could carry that. The client cannot infer it: a table that is dropped in its first copy ends with the same report, and there the former rows must stay.
+**Cause.** A former placement's rows stand until a later one has been whole under the same root. The client inferred the first from the present state, and the second from the root's name. It cannot do better by itself: a table that is dropped in its first copy ends with the same report as in the first case, and there the former rows must stay.
 
-**Test.** `KeptPartitionTest.aLateConsumerKnowsThatTheNextCopyWasOnceWhole`, marked.
+**Fix.** A lane saves the table with which it was last live, and the id of its root then. Its reports, its last report and its debt carry that as `was_live`. The table's id keeps a namesake's first copy from passing for whole.
+
+**Cost.** About 45 bytes in each report of a lane that has moved, or that a detach would move. Lanes that had ceased to be live before 0.7.0 have no such record, and go by the earlier rule.
+
+**Tests.** `KeptPartitionTest.aLateConsumerKnowsThatTheNextCopyWasOnceWhole`, `andSoDoesOneThatStartsInItsRepair` and `norIfItsRootHasBeenRenamedMeanwhile` in the client, and `ReturnsTest.itsReportsSayThatItWasLiveThroughGapsAndNewEpochs`.

@@ -146,7 +146,8 @@ public final class Fixtures {
         null,
         null,
         null,
-        0);
+        0,
+        null);
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

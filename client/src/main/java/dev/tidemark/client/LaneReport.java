@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param parked whether it has records that wait for their topic. It then counts none since.
  * @param eventsTo changes above this position may have no events, and no gap covers them yet
  * @param root the topmost table that it was placed as a partition of; empty if there was none
+ * @param rootId the source's id of the root under which it was last live; or zero
+ * @param rowsWereLive whether it has been live with the table whose rows it counts
  * @param wasWhole whether it has been live or has retired with no error, perhaps before a namesake
  */
 record LaneReport(
@@ -48,7 +50,9 @@ record LaneReport(
     long eventsTo,
     Optional<String> error,
     List<String> root,
+    long rootId,
     boolean keepsOnDrop,
+    boolean rowsWereLive,
     boolean wasWhole) {
   private static final long EVERY_EVENT = Long.MAX_VALUE;
 
@@ -61,6 +65,8 @@ record LaneReport(
     long base = lane.has("base_seq") ? lane.number("base_seq") : 0;
     long seq = Math.max(base, lane.number("seq"));
     long earlySeq = Math.max(base, lane.number("early_seq"));
+    Optional<Json> live =
+        lane.has("was_live") ? Optional.of(lane.object("was_live")) : Optional.empty();
     return new LaneReport(
         id,
         new TopicPartition(lane.text("topic"), (int) lane.number("partition")),
@@ -88,8 +94,11 @@ record LaneReport(
         eventsTo(lane, pos, lane.has("format") || Math.max(seq, earlySeq) > base),
         lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty(),
         root(lane),
+        live.filter(then -> then.has("root")).map(then -> then.number("root")).orElse(0L),
         lane.has("keep_on_drop") && lane.flag("keep_on_drop"),
-        state == TablePosition.State.LIVE
+        live.filter(then -> then.number("relation") == lane.number("relation")).isPresent(),
+        live.isPresent()
+            || state == TablePosition.State.LIVE
             || (state == TablePosition.State.RETIRED && lane.has("format") && !lane.has("error")));
   }
 
@@ -145,7 +154,9 @@ record LaneReport(
         eventsTo,
         sameRows ? later.error.or(this::error).or(ended::error) : later.error,
         root,
+        later.rootId != 0 ? later.rootId : Math.max(rootId, ended.rootId),
         keepsOnDrop || ended.keepsOnDrop,
+        sameRows ? rowsWereLive || ended.rowsWereLive : later.rowsWereLive,
         wasWhole || ended.wasWhole);
   }
 
@@ -174,8 +185,15 @@ record LaneReport(
         EVERY_EVENT,
         error,
         root,
+        rootId,
         keepsOnDrop,
+        rowsWereLive,
         wasWhole);
+  }
+
+  /** Either may have been renamed, and a restore may have given it another id. */
+  boolean hasRootOf(LaneReport other) {
+    return root.equals(other.root) || (rootId != 0 && rootId == other.rootId);
   }
 
   /** A lane that a new epoch has cut off is idle, with counts that may lack its last records. */

@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 /**
  * Which lanes of each table a consumer of rows reads, as it can hold only one placement's. That is
  * the latest, unless a former one has kept rows. Those may be the only copy, so they stand until
- * the latest is whole, and again if that ends with none. They go for good once a later placement
- * has been whole in their stead.
+ * the latest has been whole, and again if that ends with none. They go for good once a later
+ * placement has been whole in their stead.
  *
  * @param unread the latest lanes of the tables whose former ones are read
  */
@@ -60,7 +60,7 @@ record Placements(List<LaneReport> read, List<LaneReport> unread) {
       return false;
     }
     return former.stream().anyMatch(LaneReport::keepsOnDrop)
-        ? first.root().equals(former.get(0).root()) && later.stream().allMatch(LaneReport::wasWhole)
+        ? first.hasRootOf(former.get(0)) && later.stream().allMatch(LaneReport::wasWhole)
         : later.stream().allMatch(lane -> lane.wasWhole() || isWhole(lane));
   }
 
@@ -70,7 +70,7 @@ record Placements(List<LaneReport> read, List<LaneReport> unread) {
     }
     return lanes.stream().map(LaneReport::id).anyMatch(isHeld)
         || (lanes.size() == lanes.get(0).shards().size()
-            && lanes.stream().allMatch(Placements::isWhole));
+            && lanes.stream().allMatch(lane -> lane.rowsWereLive() || isWhole(lane)));
   }
 
   private static boolean isWhole(LaneReport lane) {

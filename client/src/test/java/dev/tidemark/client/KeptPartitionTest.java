@@ -3,7 +3,6 @@ package dev.tidemark.client;
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ class KeptPartitionTest {
   private static final String ROWS = "'format':'json','rows':1,";
   private static final String ATTACHED =
       "'keep_on_drop':true,'parents':[{'schema':'s','name':'root'}],";
+  private static final String WAS_LIVE = "'relation':7,'was_live':{'relation':7,'root':5},";
 
   private final Script script = new Script();
   private Table detached;
@@ -26,7 +26,7 @@ class KeptPartitionTest {
   void detach() {
     script.shared = true;
     Table attached = script.table("s.t");
-    attached.members = ROWS + ATTACHED;
+    attached.members = ROWS + ATTACHED + WAS_LIVE;
     attached.insert(1);
     script.open(wanted());
     catchUp();
@@ -70,15 +70,32 @@ class KeptPartitionTest {
   }
 
   @Test
-  @KnownIssue("a late consumer has a moved table's older kept rows if it has ended with an error")
   void aLateConsumerKnowsThatTheNextCopyWasOnceWhole() {
     detached.state = "live";
+    detached.members += "'relation':7,'was_live':{'relation':7},";
     catchUp();
     detached.members += "'error':'its history was lost',";
     detached.forget();
     script.epoch++;
     catchUp();
     assertEveryConsumerHas(2L);
+  }
+
+  @Test
+  void andSoDoesOneThatStartsInItsRepair() {
+    detached.state = "live";
+    detached.members += "'relation':7,'was_live':{'relation':7},";
+    catchUp();
+    detached.state = "repairing";
+    catchUp();
+    assertEveryConsumerHas(2L);
+  }
+
+  @Test
+  void aNamesakesFirstCopyDoesNotPassForWhole() {
+    detached.members += "'relation':8,'was_live':{'relation':7},";
+    catchUp();
+    assertEveryConsumerHas(1L);
   }
 
   @Test
@@ -100,6 +117,22 @@ class KeptPartitionTest {
     detached.members = "'format':'json',";
     moveAndEndEmpty(ATTACHED);
     assertEveryConsumerHas();
+  }
+
+  @Test
+  void norIfItsRootHasBeenRenamedMeanwhile() {
+    detached.truncate(0);
+    detached.members = "'format':'json',";
+    moveAndEndEmpty(ATTACHED.replace("root", "renamed") + WAS_LIVE);
+    assertEveryConsumerHas();
+  }
+
+  @Test
+  void theyDoIfItWasAttachedToAnotherRoot() {
+    detached.truncate(0);
+    detached.members = "'format':'json',";
+    moveAndEndEmpty(ATTACHED.replace("root", "another") + WAS_LIVE.replace('5', '6'));
+    assertEveryConsumerHas(1L);
   }
 
   @ParameterizedTest

@@ -38,6 +38,7 @@ public record Debt(
         index,
         new LaneOutput.Saved(
             null, Rows.NONE, count, 0, emitted, capture, false, null, 0, records.fromSeq(), false),
-        verdict);
+        verdict,
+        last == null ? null : last.wasLive());
   }
 }

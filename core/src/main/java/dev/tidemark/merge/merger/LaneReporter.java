@@ -63,7 +63,8 @@ final class LaneReporter {
         intake(lane),
         lane.hasRetiredWithKeptRows() ? new Debut(lane.shard.epoch, lane.debutPos()) : null,
         awaitsItsJump(lane) ? emitted.seq() : null,
-        lane.output.ownSeq());
+        lane.output.ownSeq(),
+        lane.wasLive());
   }
 
   private static boolean awaitsItsJump(LaneState lane) {

@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.progress.WasLive;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.source.Description;
@@ -69,6 +71,7 @@ final class LaneState {
   private boolean overwritten;
   private boolean lostRows;
   private Verdict verdict;
+  private @Nullable WasLive wasLive;
   private List<TableName> passedParents;
 
   LaneState(ShardContext shard, SavedLane saved) {
@@ -99,6 +102,11 @@ final class LaneState {
       copy = new LaneCopy(this, cut == null ? table().capture() : cut.capture(), saved.copy());
     }
     retraction = saved.retraction() == null ? null : newRetraction(saved.retraction());
+    wasLive = saved.wasLive();
+    if (wasLive == null) {
+      // Earlier releases did not save it.
+      noteIfLive();
+    }
   }
 
   SavedLane save() {
@@ -123,7 +131,8 @@ final class LaneState {
         lostRows,
         slot.rank(),
         debutPos,
-        stoppedPos);
+        stoppedPos,
+        wasLive);
   }
 
   Work work() {
@@ -167,6 +176,7 @@ final class LaneState {
       generation = shard.pos();
       stoppedPos = work.active() ? 0 : firstStop(stoppedPos);
       dropCopies();
+      noteIfLive();
     }
   }
 
@@ -201,6 +211,20 @@ final class LaneState {
     work = work.after(Work.Step.COMPLETE);
     lostRows = false;
     dropCopies();
+    noteIfLive();
+  }
+
+  @Nullable WasLive wasLive() {
+    return wasLive;
+  }
+
+  private void noteIfLive() {
+    if (isLive() && (placement.version() > 0 || placement.isTiedLeaf())) {
+      Shape shape = output.capture().shape();
+      wasLive =
+          new WasLive(
+              shape.relation(), requireNonNullElse(shape.attachment(), Attachment.NONE).root());
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.WasLive;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param rank as in its {@link Placement.Slot}
  * @param debutPos as {@link LaneState#debutPos}
  * @param stoppedPos where it first failed or retired since its last copy began; or zero
+ * @param wasLive as in {@link LaneProgress}
  */
 record SavedLane(
     Placement placement,
@@ -47,13 +49,19 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostRows,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rank,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long debutPos,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stoppedPos) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stoppedPos,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WasLive wasLive) {
 
   static SavedLane blank(Placement placement, int index) {
-    return blank(placement, index, LaneOutput.Saved.NEW, Verdict.OPEN);
+    return blank(placement, index, LaneOutput.Saved.NEW, Verdict.OPEN, null);
   }
 
-  static SavedLane blank(Placement placement, int index, LaneOutput.Saved output, Verdict verdict) {
+  static SavedLane blank(
+      Placement placement,
+      int index,
+      LaneOutput.Saved output,
+      Verdict verdict,
+      @Nullable WasLive wasLive) {
     Work work = new Work.Pending(false);
     Events events = new Events.Unseen();
 
@@ -77,6 +85,7 @@ record SavedLane(
         false,
         placement.slot(index).rank(),
         0,
-        0);
+        0,
+        wasLive);
   }
 }

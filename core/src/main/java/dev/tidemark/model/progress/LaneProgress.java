@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  * @param deliveredSeq null unless its seq is about to jump. Later records may have been given up.
  * @param debut null unless it has retired with rows that are kept
  * @param ownSeq the kept rows of earlier tables lie below this; zero if none are known
+ * @param wasLive null unless it has been live, and its table has moved or may leave its root's
+ *     topic
  */
 public record LaneProgress(
     Placement placement,
@@ -85,7 +87,8 @@ public record LaneProgress(
     @Nullable Intake intake,
     @Nullable Debut debut,
     @Nullable Long deliveredSeq,
-    long ownSeq) {
+    long ownSeq,
+    @Nullable WasLive wasLive) {
 
   /** The seq up to which consumers are to expect records. */
   public long shownSeq() {
@@ -128,7 +131,8 @@ public record LaneProgress(
         intake,
         debut,
         lastSeq,
-        ownSeq);
+        ownSeq,
+        wasLive);
   }
 
   /** Whether it has no events until the coordinator starts it, for which it needs no operator. */
@@ -184,7 +188,8 @@ public record LaneProgress(
         null,
         null,
         null,
-        0);
+        0,
+        null);
   }
 
   /** For a lane that has ended. */
@@ -233,7 +238,8 @@ public record LaneProgress(
         null,
         debut,
         null,
-        ownSeq);
+        ownSeq,
+        wasLive);
   }
 
   /**
@@ -279,7 +285,8 @@ public record LaneProgress(
         intake,
         debut,
         before == null ? null : before.deliveredSeq,
-        ownSeq);
+        ownSeq,
+        wasLive);
   }
 
   public boolean asksFor(Ask ask) {

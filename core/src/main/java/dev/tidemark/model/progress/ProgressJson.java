@@ -218,7 +218,8 @@ public final class ProgressJson {
       LaneProgress.@Nullable Intake intake,
       @Nullable Debut debut,
       @Nullable Long usedSeq,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
+      @Nullable WasLive wasLive) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -286,7 +287,8 @@ public final class ProgressJson {
           lane.intake(),
           lane.debut(),
           lane.deliveredSeq() == null ? null : lane.seq(),
-          lane.ownSeq());
+          lane.ownSeq(),
+          lane.wasLive());
     }
 
     LaneProgress toModel() {
@@ -355,7 +357,8 @@ public final class ProgressJson {
           intake,
           debut,
           usedSeq == null ? null : seq,
-          ownSeq);
+          ownSeq,
+          wasLive);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
@@ -10,6 +11,8 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
@@ -216,6 +219,20 @@ class ReturnsTest {
     shard.goLiveWithARow(json.apply(leaf("another", 0, 7)));
 
     assertThat(shard.records).contains("truncate 2");
+  }
+
+  @Test
+  void itsReportsSayThatItWasLiveThroughGapsAndNewEpochs() {
+    shard.gapTo(shard.pos + 50);
+    shard.reopen();
+    LaneProgress last = shard.lane();
+    Debt debt = new Debt(LEAF, last, new Abandoned(1, 1L, false, 2));
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 1000));
+    byte[] json = ProgressJson.encode(ShardProgress.ending(0, 1, 200, 0, shard.lane()));
+
+    assertThat(last.state()).isEqualTo(TableState.PENDING);
+    assertThat(new String(json, UTF_8)).contains("\"was_live\":{\"relation\":7,\"root\":5}");
+    assertThat(ProgressJson.decode(json).lanes().getFirst().wasLive()).isEqualTo(last.wasLive());
   }
 
   @Test
