@@ -142,7 +142,7 @@ final class GatesFromExclusions implements Step {
     }
   }
 
-  /** No release before has recorded whether a denied column was ever emitted. */
+  /** No release before has recorded whether a withheld column was ever emitted. */
   private static GateHistory history(OldData old, long relation, Gate gate) {
     long pos =
         old.shards().stream()
@@ -150,7 +150,7 @@ final class GatesFromExclusions implements Step {
             .max()
             .orElse(0);
     return GateHistory.blank(relation, gate.name())
-        .next(0, List.of(new GateHistory.Step(0, gate)), gate.denied().isEmpty() ? 0 : pos);
+        .next(0, List.of(new GateHistory.Step(0, gate)), gate.withholds() ? pos : 0);
   }
 
   private static void describe(OldData old, @Nullable Gate gate) {

@@ -12,6 +12,7 @@ import dev.tidemark.source.gate.TableColumns;
 import dev.tidemark.source.gate.TableColumns.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The gates of a pipeline of 0.4.0, whose config excludes {@code pan} of {@code cards}. */
@@ -51,6 +52,24 @@ class GatesFromExclusionsTest {
     assertThat(gates(List.of(CARDS)))
         .singleElement()
         .matches(gate -> gate.denied().equals(List.of("pan")) && gate.shut());
+  }
+
+  @Test
+  void aPurgeIsOwedForAColumnThatALaterReleaseWithheldUntilItsDrop() {
+    String stored =
+        """
+        {"binding": {}, "withholdings": [
+          {"relation": 7, "name": {"schema": "public", "table": "aside"}, "order": ["id"],
+           "columns": [{"number": 2, "name": "pan", "listedAs": "pan", "untilPos": 90,
+                        "dropped": true}]}]}
+        """;
+    ObjectNode catalog = (ObjectNode) JsonMapper.shared().readTree(stored);
+    shard.merger().putObject("transaction").put("pos", 100);
+
+    new GatesFromExclusions((_, _) -> List.of())
+        .apply(new OldData(CONFIG, catalog, List.of(shard), List.of(), (_, _, _) -> {}));
+
+    assertThat(catalog.at("/gates/0/purgeBelow").asLong()).isEqualTo(100);
   }
 
   /** For one relation that has had these names. */

@@ -2,7 +2,6 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.kafka.Pipeline;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,6 @@ import org.junit.jupiter.api.Test;
 
 class UndoneDropOfSecretsIT {
   @Test
-  @KnownIssue("a dropped table's gate is cleared, so only the config could keep its column out")
   void aRestoredTableWaitsThoughItsSectionWentWithItsDrop() {
     try (Secrets secrets = new Secrets(1)) {
       secrets.createCards("cards");

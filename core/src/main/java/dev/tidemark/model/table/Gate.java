@@ -1,6 +1,7 @@
 package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -44,6 +45,15 @@ public record Gate(
 
     public Cell withUngranted(boolean lost) {
       return new Cell(id, name, state, unlogged, lost);
+    }
+
+    /** As a gate keeps it once its table lacks it, with the id zero if that was another table. */
+    public Cell dropped(int keptId) {
+      return new Cell(keptId, name, State.DROPPED, true, false);
+    }
+
+    public boolean recalled() {
+      return state == State.DROPPED && id == 0;
     }
 
     /** Whether images leave it out. */
@@ -118,6 +128,10 @@ public record Gate(
     return cells.stream().anyMatch(cell -> cell.state != State.ALLOWED);
   }
 
+  public boolean withholds() {
+    return cells.stream().anyMatch(Cell::withheld);
+  }
+
   /** A captured column that Tidemark may not read. */
   public Optional<Cell> missingGrant() {
     return cells.stream().filter(cell -> cell.ungranted && cell.captured()).findFirst();
@@ -143,7 +157,34 @@ public record Gate(
     return withCells(cell -> cell.captured() ? cell.with(State.DOUBTED) : cell);
   }
 
+  /** With only the columns that it does not let through. */
+  public Gate guarded() {
+    return with(cells.stream().filter(cell -> cell.state != State.ALLOWED).toList());
+  }
+
+  /** As if all its columns had been dropped. */
+  public Gate emptied() {
+    List<Cell> gone = guarded().cells.stream().map(cell -> cell.dropped(cell.id)).toList();
+    return new Gate(name, List.of(), gone, newcomer, 0);
+  }
+
+  /** With a dropped column for each name that only the other gate withholds. */
+  public Gate recalling(Gate other) {
+    List<Cell> all = new ArrayList<>(cells);
+    for (Cell cell : other.cells) {
+      if (cell.withheld()
+          && all.stream().noneMatch(own -> own.withheld() && own.name.equals(cell.name))) {
+        all.add(cell.dropped(0));
+      }
+    }
+    return with(List.copyOf(all));
+  }
+
   public Gate withCells(UnaryOperator<Cell> change) {
-    return new Gate(name, parents, cells.stream().map(change).toList(), newcomer, shutUntil);
+    return with(cells.stream().map(change).toList());
+  }
+
+  private Gate with(List<Cell> others) {
+    return new Gate(name, parents, others, newcomer, shutUntil);
   }
 }

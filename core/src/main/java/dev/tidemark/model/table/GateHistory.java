@@ -1,5 +1,7 @@
 package dev.tidemark.model.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the only one in which this write may stand; zero for any
  * @param sighted until its first gate, its columns as the pipeline's first start found them
  * @param formerRelation the one that it had in an earlier epoch; zero if that was another database
+ * @param ended what a dropped table withheld, with a position above its drop. It counts for nothing
+ *     until the source loses that position.
  */
 public record GateHistory(
     long relation,
@@ -27,27 +31,38 @@ public record GateHistory(
     long purgeBelow,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Gate sighted,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long formerRelation) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long formerRelation,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Step ended) {
 
   /**
    * What the transaction at {@code pos} has left.
    *
    * @param gate null before the table's first
    * @param open whether its rows passed whole until then
+   * @param born whether the log shows the table's birth, and its first gate rests on nothing else
    */
-  public record Step(long pos, @Nullable Gate gate, boolean open) {
+  public record Step(
+      long pos,
+      @Nullable Gate gate,
+      boolean open,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean born) {
     public Step(long pos, Gate gate) {
-      this(pos, gate, false);
+      this(pos, gate, false, false);
+    }
+
+    /** What precedes a table's first gate. */
+    public static Step origin(boolean open, boolean born) {
+      return new Step(0, null, open, born);
     }
   }
 
   public static GateHistory blank(long relation, TableName name) {
-    return new GateHistory(relation, 0, name, 0, List.of(), 0, 0, null, 0);
+    return new GateHistory(relation, 0, name, 0, List.of(), 0, 0, null, 0, null);
   }
 
   /** A relation's first record, which lets nothing through. */
   public static GateHistory ofSight(long relation, Gate sighted) {
-    return new GateHistory(relation, 1, sighted.name(), 0, List.of(), 0, 0, sighted, 0);
+    return new GateHistory(relation, 1, sighted.name(), 0, List.of(), 0, 0, sighted, 0, null);
   }
 
   public @Nullable Gate latest() {
@@ -70,8 +85,8 @@ public record GateHistory(
   }
 
   /** With another step, and without those that the slot has left behind at {@code confirmedPos}. */
-  public List<Step> stepsWith(Step next, long confirmedPos, boolean wasOpen) {
-    List<Step> earlier = steps.isEmpty() ? List.of(new Step(0, null, wasOpen)) : steps;
+  public List<Step> stepsWith(Step next, long confirmedPos, Step origin) {
+    List<Step> earlier = steps.isEmpty() ? List.of(origin) : steps;
     long passed = earlier.stream().filter(step -> step.pos <= confirmedPos).count();
     return Stream.concat(earlier.stream().skip(Math.max(0, passed - 1)), Stream.of(next)).toList();
   }
@@ -88,16 +103,42 @@ public record GateHistory(
         otherPurgeBelow,
         epoch,
         null,
-        formerRelation);
+        formerRelation,
+        others.isEmpty() ? ended : null);
+  }
+
+  /** The same, for a table that is gone. With no {@code last}, nothing of it is remembered. */
+  public GateHistory endedAt(@Nullable Step last) {
+    return new GateHistory(
+        relation,
+        version + 1,
+        name,
+        boot,
+        List.of(),
+        purgeBelow,
+        epoch,
+        null,
+        formerRelation,
+        last);
   }
 
   public GateHistory in(int otherEpoch) {
     return new GateHistory(
-        relation, version, name, boot, steps, purgeBelow, otherEpoch, sighted, formerRelation);
+        relation,
+        version,
+        name,
+        boot,
+        steps,
+        purgeBelow,
+        otherEpoch,
+        sighted,
+        formerRelation,
+        ended);
   }
 
   public GateHistory withoutFormerRelation() {
-    return new GateHistory(relation, version, name, boot, steps, purgeBelow, epoch, sighted, 0);
+    return new GateHistory(
+        relation, version, name, boot, steps, purgeBelow, epoch, sighted, 0, ended);
   }
 
   /**
@@ -105,6 +146,9 @@ public record GateHistory(
    */
   public GateHistory withoutRelation() {
     Gate last = steps.isEmpty() ? sighted : latest();
+    if (ended != null) {
+      last = requireNonNull(ended.gate).emptied();
+    }
     return new GateHistory(
         0,
         version,
@@ -114,6 +158,7 @@ public record GateHistory(
         purgeBelow == 0 ? 0 : Long.MAX_VALUE,
         0,
         null,
-        sighted == null ? relation : 0);
+        sighted == null ? relation : 0,
+        null);
   }
 }

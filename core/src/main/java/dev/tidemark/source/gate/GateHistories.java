@@ -1,6 +1,8 @@
 package dev.tidemark.source.gate;
 
+import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.GateHistory.Step;
 import dev.tidemark.model.table.TableName;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,8 +66,8 @@ public final class GateHistories implements GateStore {
   }
 
   /**
-   * A new epoch finds gates by name. Of several records with one name, the latest with a gate
-   * stays.
+   * A new epoch finds gates by name. Of several records with one name, the latest that has columns
+   * stays, and recalls what the others withheld.
    */
   public synchronized void forgetRelations() {
     for (GateHistory record : byRelation.values()) {
@@ -81,8 +83,17 @@ public final class GateHistories implements GateStore {
   }
 
   private static GateHistory later(GateHistory one, GateHistory other) {
-    GateHistory kept = other.latest() == null ? one : other;
-    return kept.next(0, kept.steps(), Math.max(one.purgeBelow(), other.purgeBelow()));
+    long purgeBelow = Math.max(one.purgeBelow(), other.purgeBelow());
+    Gate older = one.latest();
+    Gate newer = other.latest();
+    if (older == null || newer == null) {
+      GateHistory kept = newer == null ? one : other;
+      return kept.next(0, kept.steps(), purgeBelow);
+    }
+    boolean olderStays = newer.present().isEmpty() && !older.present().isEmpty();
+    Gate gate = olderStays ? older.recalling(newer) : newer.recalling(older);
+    GateHistory merged = other.next(0, List.of(new Step(0, gate)), purgeBelow);
+    return olderStays ? merged.withoutFormerRelation() : merged;
   }
 
   private @Nullable GateHistory stored(GateHistory record) {
@@ -90,6 +101,9 @@ public final class GateHistories implements GateStore {
   }
 
   private static boolean isEmpty(GateHistory record) {
-    return record.steps().isEmpty() && record.purgeBelow() == 0 && record.sighted() == null;
+    return record.steps().isEmpty()
+        && record.purgeBelow() == 0
+        && record.sighted() == null
+        && record.ended() == null;
   }
 }

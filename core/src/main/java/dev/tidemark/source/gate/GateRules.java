@@ -64,7 +64,7 @@ public record GateRules(ColumnLists lists, GateView view) {
     denyGenerated(table, cells);
     for (Cell gone : old.cells()) {
       if (gone.withheld() && !has(table, gone.id())) {
-        cells.add(new Cell(gone.id(), gone.name(), State.DROPPED, true, false));
+        cells.add(gone.dropped(gone.id()));
       }
     }
     return new Gate(table.name(), table.parents(), List.copyOf(cells), old.newcomer(), 0);
@@ -155,12 +155,20 @@ public record GateRules(ColumnLists lists, GateView view) {
   private Gate first(TableColumns table, Occasion occasion) {
     Optional<GateHistory> earlier = view.former(table.name());
     Gate former = earlier.map(GateHistory::latest).orElse(null);
-    if (former != null) {
-      return earlier.orElseThrow().formerRelation() == table.relation()
-              && isUnchanged(former, table)
-          ? new Gate(table.name(), table.parents(), former.cells(), former.newcomer(), 0)
-          : adopt(former, table);
+    if (former == null) {
+      return withoutPast(table, occasion);
     }
+    if (former.present().isEmpty() && occasion == Occasion.Logged.ARRIVAL) {
+      // A dropped table has left that gate, and this one is new.
+      return withoutPast(table, occasion).recalling(former);
+    }
+    return earlier.orElseThrow().formerRelation() == table.relation() && isUnchanged(former, table)
+        ? new Gate(table.name(), table.parents(), former.cells(), former.newcomer(), 0)
+        : adopt(former, table).recalling(former);
+  }
+
+  /** For a table of which no earlier epoch has a gate. */
+  private Gate withoutPast(TableColumns table, Occasion occasion) {
     boolean vetted =
         occasion instanceof Edit edit
             ? edit.vetted()
@@ -189,6 +197,8 @@ public record GateRules(ColumnLists lists, GateView view) {
       Optional<State> state = view.deniedBySiblings(table, column.name()).map(Cell::state);
       if (state.isEmpty() && unseen) {
         state = Optional.of(hasSection ? State.DOUBTED : State.SUSPECT);
+      } else if (state.isEmpty() && occasion instanceof Edit && view.mayBeRestored(column.name())) {
+        state = Optional.of(State.DOUBTED);
       } else if (state.isEmpty() && hasSection && isOnlyDoubtedElsewhere(table, column)) {
         state = Optional.of(State.ALLOWED);
       }
@@ -241,6 +251,10 @@ public record GateRules(ColumnLists lists, GateView view) {
         // A restricted table may have taken this one's name.
         state = State.SUSPECT;
       }
+      if (place < 0 && view.mayBeRestored(column.name())) {
+        // A section may have been written for a namesake, which never had that column.
+        state = State.DOUBTED;
+      }
       cells.add(new Cell(column.id(), column.name(), doubted && !denied ? State.DOUBTED : state));
     }
     return new Gate(table.name(), table.parents(), cells, former.newcomer(), 0);
@@ -257,7 +271,8 @@ public record GateRules(ColumnLists lists, GateView view) {
   private static boolean explains(Gate old, String name) {
     return old.cells().stream()
         .anyMatch(cell ->
-            cell.state() == State.UNLISTED || (cell.name().equals(name) && cell.withheld()));
+            cell.state() == State.UNLISTED
+                || (cell.name().equals(name) && cell.withheld() && !cell.recalled()));
   }
 
   /** One such as {@code lower(mail)} gives its input away. No input is itself generated. */

@@ -31,6 +31,7 @@ final class GateTransaction {
   private final long journaledPos;
   private final Map<Long, Optional<Gate>> before = new TreeMap<>();
   private final Set<Long> open = new HashSet<>();
+  private final Set<Long> born = new HashSet<>();
   private final Set<Long> selectedBefore = new HashSet<>();
   private final Set<Long> leftOutBefore = new HashSet<>();
   private final Set<Long> regranted = new HashSet<>();
@@ -68,6 +69,9 @@ final class GateTransaction {
             && !open.contains(relation)
             && (selectedBefore.contains(relation)
                 || (leftOutBefore.contains(relation) && rules.concerns(table)));
+    if (old == null && !bornUnseen && occasion == Occasion.Logged.ARRIVAL && !view.hasPast(table)) {
+      born.add(relation);
+    }
     Gate own =
         rules.next(table, bornUnseen ? Occasion.Edit.of(relation, List.of(), List.of()) : occasion);
     Gate next = asDecided(relation, keepingLosses(relation, own, occasion));
@@ -185,10 +189,11 @@ final class GateTransaction {
       boolean owed =
           history.steps().isEmpty()
               && stored.former(gate.name()).filter(one -> one.purgeBelow() != 0).isPresent();
+      Step origin = Step.origin(open.contains(relation), born.contains(relation));
       records.add(
           history.next(
               boot,
-              history.stepsWith(new Step(pos, gate), confirmedPos, open.contains(relation)),
+              history.stepsWith(new Step(pos, gate), confirmedPos, origin),
               owed || deniesMore.contains(relation) ? pos : history.purgeBelow()));
     });
     return records;

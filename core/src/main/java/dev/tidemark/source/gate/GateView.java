@@ -34,7 +34,9 @@ public final class GateView {
   private final Map<String, Integer> unlisted = new HashMap<>();
   private final Set<Long> shut = new HashSet<>();
   private final Set<Long> stopped = new HashSet<>();
-  private final boolean withheldEarlier;
+
+  /** The names of withheld columns that an earlier epoch saw go. A restore may have undone that. */
+  private final Set<String> dropped = new HashSet<>();
 
   /** After all transactions up to {@code pos}. */
   GateView(List<GateHistory> stored, long pos, ColumnLists lists, Predicate<TableName> included) {
@@ -54,12 +56,12 @@ public final class GateView {
       } else {
         former.put(history.name(), history);
         count(gate, 1);
+        Stream.ofNullable(gate)
+            .flatMap(one -> one.cells().stream())
+            .filter(cell -> cell.state() == State.DROPPED)
+            .forEach(cell -> dropped.add(cell.name()));
       }
     }
-    withheldEarlier =
-        former.values().stream()
-            .flatMap(history -> Stream.ofNullable(history.at(pos)))
-            .anyMatch(gate -> gate.cells().stream().anyMatch(Cell::withheld));
   }
 
   GateView of(List<GateHistory> stored, long pos) {
@@ -100,6 +102,12 @@ public final class GateView {
     return Optional.ofNullable(former.get(name));
   }
 
+  /** Whether its first gate takes over a record, which is then gone. */
+  boolean hasPast(TableColumns table) {
+    return former(table.name()).map(GateHistory::latest).isPresent()
+        || history(table.relation(), table.name()).sighted() != null;
+  }
+
   /** The restricted tables of an earlier epoch that nobody has looked for in this one. */
   public List<GateHistory> unclaimed() {
     return former.values().stream()
@@ -110,9 +118,18 @@ public final class GateView {
         .toList();
   }
 
-  /** A column that an earlier epoch saw dropped counts, as a restore may have brought it back. */
   boolean deniesAny() {
-    return !denied.isEmpty() || withheldEarlier;
+    return !denied.isEmpty() || !dropped.isEmpty();
+  }
+
+  boolean mayBeRestored(String name) {
+    return dropped.contains(name);
+  }
+
+  /** Whether it withheld a column, and its gate has gone with its drop. */
+  boolean hasEnded(long relation) {
+    GateHistory history = histories.get(relation);
+    return history != null && history.ended() != null;
   }
 
   boolean denies(String name) {

@@ -195,7 +195,7 @@ public final class LogGates {
     Gate gate = rules().view().gate(relation);
     if (gate == null) {
       // An exclusion holds from its edit, and only for a table that was captured before it.
-      return !rules().excludesAny() || (isRouted(relation, name) && wasOpen(relation, name))
+      return !needsGate(relation) || (isRouted(relation, name) && wasOpen(relation, name))
           ? Passage.WHOLE
           : Passage.refused(Objections.unseen(name));
     }
@@ -229,7 +229,7 @@ public final class LogGates {
     revision++;
     if (next == null
         && occasion == Occasion.Logged.ARRIVAL
-        && rules().excludesAny()
+        && needsGate(table.relation())
         && !followed.getAsBoolean()) {
       // The log is read again, and its gate has gone with its drop. A route would let its rows
       // pass.
@@ -325,6 +325,10 @@ public final class LogGates {
       refusal = gate.missingGrant().map(one -> Objections.ungranted(gate.name(), one)).orElse(null);
     }
     return new Passage(Set.copyOf(gate.denied()), refusal, reshapes);
+  }
+
+  private boolean needsGate(long relation) {
+    return rules().excludesAny() || rules().view().hasEnded(relation);
   }
 
   private static boolean flips(Gate old, Gate next) {

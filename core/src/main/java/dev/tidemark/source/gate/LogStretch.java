@@ -1,5 +1,7 @@
 package dev.tidemark.source.gate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.GateHistory.Step;
@@ -23,17 +25,32 @@ public record LogStretch(long startPos, long sharedPos, long headPos) {
   List<Step> stepsOf(GateHistory history, long boot) {
     Gate latest = history.latest();
     boolean unproved = history.boot() != boot && history.lastPos() > sharedPos;
+    Step ended = history.ended();
+    if (ended != null && ended.pos() > sharedPos) {
+      return onlyShut(ended);
+    }
     if (latest == null) {
       return history.steps();
     }
     if ((followsGap() && latest.guards()) || (unproved && (headPos > sharedPos || followsGap()))) {
-      return List.of(new Step(0, latest.shutUntil(startPos)));
+      return onlyShut(history.steps().getLast());
+    }
+    if (!unproved) {
+      return history.steps();
     }
     // No merger has seen the others. If this log has their causes, they are made again.
     List<Step> proved = history.steps().stream().filter(step -> step.pos() <= sharedPos).toList();
-    if (unproved && proved.isEmpty()) {
-      return List.of(new Step(0, latest.shutUntil(startPos)));
+    if (proved.isEmpty()) {
+      return onlyShut(history.steps().getLast());
     }
-    return unproved ? proved : history.steps();
+    Step last = proved.getLast();
+    // A first gate may rest on records that are gone by now, and no log has those.
+    return last.gate() != null || last.open() || last.born()
+        ? proved
+        : onlyShut(history.steps().get(proved.size()));
+  }
+
+  private List<Step> onlyShut(Step step) {
+    return List.of(new Step(0, requireNonNull(step.gate()).shutUntil(startPos)));
   }
 }

@@ -141,7 +141,6 @@ class NewTablesTest {
   }
 
   @Test
-  @KnownIssue("a new epoch replaces what is remembered by the dropped table's empty gate")
   void andANewEpochToo() {
     dropThePartitionAfterARename();
     log.stored.forgetRelations();

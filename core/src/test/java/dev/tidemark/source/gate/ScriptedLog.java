@@ -12,16 +12,16 @@ import java.util.Optional;
 import java.util.Set;
 
 /** A relay's gates and their catalog. A table is written as {@code "cards 1:id 2:pan"}. */
-final class ScriptedLog implements GateStore {
+public final class ScriptedLog implements GateStore {
   final GateHistories stored = new GateHistories();
-  final Map<Long, Set<TableName>> routes = new HashMap<>();
+  public final Map<Long, Set<TableName>> routes = new HashMap<>();
   LogGates gates;
-  long pos = 100;
+  public long pos = 100;
   int epoch = 1;
   private Map<String, Set<String>> sections = Map.of();
   private long boot = 1;
 
-  static TableColumns table(long relation, String text) {
+  public static TableColumns table(long relation, String text) {
     List<String> words = List.of(text.split(" "));
     List<TableColumns.Member> columns = new ArrayList<>();
     for (String word : words.subList(1, words.size())) {
@@ -37,24 +37,31 @@ final class ScriptedLog implements GateStore {
   }
 
   /** Starts a relay with another config, at the present position. */
-  void configure(Map<String, Set<String>> lists) {
+  public void configure(Map<String, Set<String>> lists) {
     sections = lists;
     open(new LogStretch(pos, pos, pos));
   }
 
-  void open(LogStretch stretch) {
+  public void open(LogStretch stretch) {
     int opened = epoch;
     gates = all().inLog(boot);
     gates.open(gates(), stretch, opened, () -> opened == epoch);
     pos = stretch.startPos();
   }
 
-  void restartSource(LogStretch stretch) {
+  public void restartSource(LogStretch stretch) {
     boot++;
     open(stretch);
   }
 
-  Gates all() {
+  public void beginEpoch() {
+    stored.forgetRelations();
+    routes.clear();
+    epoch++;
+    open(new LogStretch(pos, pos, pos));
+  }
+
+  public Gates all() {
     Set<String> names = new HashSet<>();
     sections.values().forEach(names::addAll);
     Map<String, Set<String>> lists = sections;
@@ -65,21 +72,21 @@ final class ScriptedLog implements GateStore {
   }
 
   /** As the coordinator does for one of the pipeline's first tables. */
-  void start(TableColumns table) {
+  public void start(TableColumns table) {
     define(table, Occasion.Edit.plain(table.relation()));
     routes.put(table.relation(), Set.of(table.name()));
   }
 
-  Passage alter(TableColumns table) {
+  public Passage alter(TableColumns table) {
     return define(table, Occasion.Logged.ALTERATION);
   }
 
-  Passage create(TableColumns table) {
+  public Passage create(TableColumns table) {
     return define(table, Occasion.Logged.ARRIVAL);
   }
 
   /** As at a rename from a selected name, or at a grant. */
-  Passage arriveAgain(TableColumns table) {
+  public Passage arriveAgain(TableColumns table) {
     gates.begin(pos + 1);
     gates.wasSelected(table.relation());
     return create(table);
@@ -92,7 +99,7 @@ final class ScriptedLog implements GateStore {
     return create(table);
   }
 
-  Passage edit(TableColumns table, Integer... allowed) {
+  public Passage edit(TableColumns table, Integer... allowed) {
     return define(table, Occasion.Edit.of(table.relation(), List.of(), List.of(allowed)));
   }
 
@@ -104,7 +111,7 @@ final class ScriptedLog implements GateStore {
   }
 
   /** The columns of a row that reach the journal, or else why none does. */
-  String write(TableColumns table) {
+  public String write(TableColumns table) {
     gates.begin(++pos);
     Passage passage = gates.rows(table.relation(), table.name(), table.names());
     return passage.refusal() != null

@@ -7,10 +7,10 @@ import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.GateHistory.Step;
 import dev.tidemark.source.gate.GateRules;
 import dev.tidemark.source.gate.GateStore;
-import dev.tidemark.source.gate.Occasion;
-import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +18,14 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
-/** Clears away the gates of dropped tables, which no edit can reach. */
+/**
+ * Ends the gates of dropped tables, which no edit can reach. What they withheld is remembered, as a
+ * restore can bring a table back when the config has long forgotten it.
+ */
 final class EndedGates {
+  /** An earlier table is forgotten, unless it is the last that withheld some name. */
+  private static final int REMEMBERED_TABLES = 1000;
+
   private final GateStore store;
   private final LongSupplier heartbeat;
   private final LongSupplier relayedPos;
@@ -48,17 +54,18 @@ final class EndedGates {
     for (GateHistory gone : rules.view().histories()) {
       Gate last = gone.latest();
       if (last != null && !existing.contains(gone.relation())) {
-        stepsLeft(rules, gone, last, routed)
-            .ifPresent(steps -> {
+        end(rules, gone, last, routed)
+            .ifPresent(record -> {
               if (last.cells().stream().anyMatch(cell -> cell.state() == Gate.State.UNLISTED)) {
                 revised.add(remembered(rules, last));
               }
-              revised.add(gone.next(gone.boot(), steps, gone.purgeBelow()));
+              revised.add(record);
             });
       } else if (gone.sighted() != null && !existing.contains(gone.relation())) {
         revised.add(gone.next(0, List.of(), 0));
       }
     }
+    revised.addAll(forgotten(rules));
     passedPos = relayedPos.getAsLong();
     if (!revised.isEmpty()) {
       var _ = store.reviseGates(revised);
@@ -79,7 +86,7 @@ final class EndedGates {
   }
 
   /** Empty if the record stays as it is. */
-  private Optional<List<Step>> stepsLeft(
+  private Optional<GateHistory> end(
       GateRules rules, GateHistory gone, Gate last, LongPredicate routed) {
     long relation = gone.relation();
     if (routed.test(relation) && !rules.view().holdsOthersBack(relation)) {
@@ -92,12 +99,29 @@ final class EndedGates {
     }
     if (!routed.test(relation)) {
       // No row of it passes even if the log is read again.
-      return Optional.of(List.of());
+      return Optional.of(gone.endedAt(last.withholds() ? new Step(pos, last.guarded()) : null));
     }
     // Its route lasts as long as another table has its name, so only its columns can go.
-    TableColumns none = new TableColumns(relation, last.name(), List.of());
-    Gate emptied = rules.next(none, Occasion.Logged.ALTERATION);
-    return Optional.of(gone.stepsWith(new Step(pos, emptied), 0, false));
+    List<Step> steps = gone.stepsWith(new Step(pos, last.emptied()), 0, Step.origin(false, false));
+    return Optional.of(gone.next(gone.boot(), steps, gone.purgeBelow()));
+  }
+
+  private static List<GateHistory> forgotten(GateRules rules) {
+    List<GateHistory> ended =
+        rules.view().histories().stream()
+            .filter(history -> history.ended() != null)
+            .sorted(Comparator.comparingLong(history -> -requireNonNull(history.ended()).pos()))
+            .toList();
+    Set<String> names = new HashSet<>();
+    List<GateHistory> forgotten = new ArrayList<>();
+    for (int age = 0; age < ended.size(); age++) {
+      Gate last = requireNonNull(requireNonNull(ended.get(age).ended()).gate());
+      if (!names.addAll(last.cells().stream().map(Gate.Cell::name).toList())
+          && age >= REMEMBERED_TABLES) {
+        forgotten.add(ended.get(age).endedAt(null));
+      }
+    }
+    return forgotten;
   }
 
   private long mark() {

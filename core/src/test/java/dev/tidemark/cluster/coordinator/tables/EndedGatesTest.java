@@ -1,0 +1,157 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static dev.tidemark.source.gate.ScriptedLog.table;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.source.gate.LogStretch;
+import dev.tidemark.source.gate.ScriptedLog;
+import dev.tidemark.source.gate.TableColumns;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a dropped table withheld stays out if a restore brings the table back. */
+class EndedGatesTest {
+  private static final TableColumns CARDS = table(7, "cards 1:id 2:pan");
+  private static final TableColumns NARROW = table(8, "cards 1:id");
+
+  private final ScriptedLog log = new ScriptedLog();
+  private final EndedGates ended = new EndedGates(log, () -> ++log.pos, () -> log.pos);
+  private long backupPos;
+
+  @BeforeEach
+  void captureCards() {
+    log.configure(Map.of("cards", Set.of("pan")));
+    log.start(CARDS);
+    backupPos = log.pos;
+  }
+
+  @Test
+  void untilThenItHoldsNoTableBack() {
+    dropAllBut(Set.of());
+    log.configure(Map.of());
+    log.restartSource(new LogStretch(log.pos + 50, log.pos, log.pos));
+
+    assertThat(log.all().latest().excludesAny()).isFalse();
+    log.create(table(8, "cards 1:id 2:pan"));
+    assertThat(log.write(table(8, "cards 1:id 2:pan"))).isEqualTo("id pan");
+  }
+
+  @Test
+  void itWaitsInANewEpochThoughItsSectionHasGone() {
+    dropAllBut(Set.of());
+    log.configure(Map.of());
+    log.beginEpoch();
+
+    assertThat(log.write(CARDS)).startsWith("refused");
+    assertThat(log.edit(CARDS).refusal()).contains("called id or pan");
+  }
+
+  @Test
+  void aRecoveryToAPointInTimeBringsItsGateBack() {
+    dropAllBut(Set.of());
+    log.configure(Map.of());
+    log.restartSource(new LogStretch(backupPos, backupPos, log.pos));
+
+    assertThat(log.write(CARDS)).startsWith("refused");
+    log.start(CARDS);
+    assertThat(log.write(CARDS)).isEqualTo("id");
+  }
+
+  @Test
+  void itsRowsStayOutIfItsLogIsReadAgain() {
+    dropAllBut(Set.of());
+    log.configure(Map.of());
+    log.open(new LogStretch(backupPos - 1, log.pos, log.pos));
+
+    assertThat(log.create(CARDS).refusal()).isNotNull();
+    assertThat(log.write(CARDS)).startsWith("refused");
+  }
+
+  @Test
+  void aNamesakesOpenGateDoesNotLetItsColumnIn() {
+    log.configure(Map.of("cards", Set.of()));
+    log.start(NARROW);
+    log.beginEpoch();
+
+    assertThat(log.edit(CARDS).refusal()).contains("pan");
+  }
+
+  @Test
+  void norDoesItIfTheTableWasRenamedAsideBeforeItsDrop() {
+    log.alter(table(7, "aside 1:id 2:pan"));
+    log.configure(Map.of("cards", Set.of()));
+    log.start(NARROW);
+    dropAllBut(Set.of(8L));
+    log.beginEpoch();
+
+    assertThat(log.edit(CARDS).refusal()).contains("called pan");
+  }
+
+  @Test
+  void norAfterAnEpochInWhichItDidNotComeBack() {
+    log.configure(Map.of());
+    log.start(NARROW);
+    dropAllBut(Set.of(8L));
+    log.beginEpoch();
+    log.edit(table(20, "cards 1:id"), 1);
+    log.beginEpoch();
+
+    assertThat(log.write(CARDS)).startsWith("refused");
+    assertThat(log.edit(CARDS).refusal()).contains("pan");
+  }
+
+  @Test
+  void aNamesakeThatIsAsItWasDoesNotWait() {
+    log.configure(Map.of());
+    log.start(NARROW);
+    dropAllBut(Set.of(8L));
+    log.beginEpoch();
+    log.edit(NARROW);
+
+    assertThat(log.write(NARROW)).isEqualTo("id");
+  }
+
+  @Test
+  void norDoesOneThatIsBornInTheNewEpoch() {
+    dropAllBut(Set.of());
+    log.beginEpoch();
+    TableColumns namesake = table(8, "cards 1:id 2:pan");
+    log.create(namesake);
+
+    assertThat(log.write(namesake)).isEqualTo("id");
+  }
+
+  @Test
+  void unlessItLacksWhatItsSectionLists() {
+    dropAllBut(Set.of());
+    log.beginEpoch();
+
+    assertThat(log.create(table(8, "cards 1:id 2:number")).refusal()).contains("no column pan");
+  }
+
+  @Test
+  void onlyTheLatestOfManyWithOneColumnAreRemembered() {
+    log.configure(Map.of("cards", Set.of("pan"), "days", Set.of("mail")));
+    dropAllBut(Set.of());
+    for (long relation = 10; relation < 1300; relation++) {
+      log.start(table(relation, "day_" + relation + "<days 1:id 2:mail"));
+      if (relation % 100 == 99) {
+        dropAllBut(Set.of());
+      }
+    }
+
+    List<Long> remembered = log.gates().stream().map(GateHistory::relation).toList();
+    assertThat(remembered).contains(7L, 1299L).doesNotContain(10L).hasSize(1001);
+  }
+
+  private void dropAllBut(Set<Long> existing) {
+    log.routes.keySet().retainAll(existing);
+    for (int step = 0; step < 3; step++) {
+      ended.step(log.all().latest(), existing, log.routes::containsKey);
+    }
+  }
+}
