@@ -9,6 +9,7 @@ import dev.tidemark.output.OutputRow;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -34,6 +35,9 @@ final class Edges {
 
   /** The names under which a table has been detached. */
   final Set<TableName> detached = new HashSet<>();
+
+  /** By name and position, how many halves an earlier table had before another took the name. */
+  final Map<List<Object>, Integer> halvesBeforeAnArrival = new HashMap<>();
 
   void changed(Database.Half half, boolean attached) {
     changes.merge(half, attached, (one, other) -> one.equals(other) ? one : null);

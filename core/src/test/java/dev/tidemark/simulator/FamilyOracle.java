@@ -344,21 +344,29 @@ final class FamilyOracle implements Judge {
           .tailMap(fromPos, false)
           .forEach((pos, write) ->
               require(
-                  events.getOrDefault(new Event(table, pos), List.of()).size()
-                          == write.halves().size()
-                      || Stream.concat(
-                              gaps.getOrDefault(table, Set.of()).stream(),
-                              shardGaps.keySet().stream()
-                                  .filter(shard ->
-                                      (hasLost || database.expiredMicros >= 0)
-                                          && lacksALane(shard, table, pos))
-                                  .flatMap(shard -> shardGaps.get(shard).stream()))
-                          .anyMatch(gap -> gap.from() < pos && pos <= gap.to()),
+                  isAccountedFor(table, pos, write.halves().size()),
                   "the change to %s at %d has no event, and is in none of %s",
                   table,
                   pos,
                   gaps.get(table)));
     }
+  }
+
+  private boolean isAccountedFor(TableName table, long pos, int halves) {
+    int lacking = halves - events.getOrDefault(new Event(table, pos), List.of()).size();
+    // A lane that this very transaction makes has none of the changes from before that.
+    boolean precedeTheLane =
+        lacking == edges.halvesBeforeAnArrival.getOrDefault(List.of(table, pos), 0);
+    return lacking == 0
+        || Stream.concat(
+                gaps.getOrDefault(table, Set.of()).stream(),
+                shardGaps.keySet().stream()
+                    .filter(_ -> hasLost || database.expiredMicros >= 0)
+                    .filter(shard ->
+                        lacksALane(shard, table, pos)
+                            || (precedeTheLane && lacksALane(shard, table, pos - 1)))
+                    .flatMap(shard -> shardGaps.get(shard).stream()))
+            .anyMatch(gap -> gap.from() < pos && pos <= gap.to());
   }
 
   /** A shard's own gap stands only for the lanes that it did not have yet. */

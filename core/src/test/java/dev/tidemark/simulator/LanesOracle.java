@@ -44,6 +44,8 @@ final class LanesOracle {
 
     /** An operator's last word; null if there has been none. */
     Boolean keepsRows;
+
+    long answeredAt;
   }
 
   /** {@code name} is null for a truncate. Other DDL wipes only the relation's other names. */
@@ -52,6 +54,7 @@ final class LanesOracle {
   private final World world;
   private final Map<Placement.Id, Table> tables = new HashMap<>();
   private final Set<Wipe> wipes = new HashSet<>();
+  private final Map<Integer, Long> reportedPos = new HashMap<>();
   private int epoch;
 
   LanesOracle(World world) {
@@ -78,6 +81,7 @@ final class LanesOracle {
       } else if (entry instanceof Entry.Marked(long _, Mark.Resnapshot answer)
           && answer.keepsRows() != null) {
         table(answer.placement()).keepsRows = answer.keepsRows();
+        table(answer.placement()).answeredAt = pos;
       }
     }
   }
@@ -124,14 +128,14 @@ final class LanesOracle {
         table.emptied.remove(lane.lane());
       }
     }
-    lanes.forEach(lane -> check(lane.placement()));
+    reportedPos.put(report.shard(), report.pos());
+    tables.values().forEach(this::check);
   }
 
-  private void check(Placement placement) {
-    Table table = table(placement);
+  private void check(Table table) {
     List<LaneProgress> retired =
         table.lanes.values().stream().filter(lane -> lane.state() == TableState.RETIRED).toList();
-    if (table.emptied.isEmpty() || retired.size() < placement.lanes()) {
+    if (table.emptied.isEmpty() || retired.isEmpty() || !hasEnded(table, retired)) {
       return;
     }
     world.count("lanes emptied at their end");
@@ -145,6 +149,14 @@ final class LanesOracle {
           lane);
     }
     table.emptied.clear();
+  }
+
+  /** A lane that has retired with its rows can delete them only once it meets the answer. */
+  private boolean hasEnded(Table table, List<LaneProgress> retired) {
+    Placement placement = retired.getFirst().placement();
+    return retired.size() == placement.lanes()
+        && placement.shards().stream()
+            .allMatch(shard -> reportedPos.getOrDefault(shard, 0L) >= table.answeredAt);
   }
 
   /** No lane may have lost such a row, and this one must say that it may lack some. */
@@ -174,6 +186,7 @@ final class LanesOracle {
       epoch = seen;
       tables.clear();
       wipes.clear();
+      reportedPos.clear();
     }
     return seen == epoch;
   }

@@ -302,7 +302,8 @@ final class PartitionTrees {
     // As the trigger does, in case a node has released it under its last name.
     table.published = true;
     Arrival arrival = new Arrival(table.shape(), table.parents, past, null);
-    halves.putIfAbsent(table.name, new ArrayList<>());
+    int earlier = halves.computeIfAbsent(name, _ -> new ArrayList<>()).size();
+    atCommit.add(pos -> edges.halvesBeforeAnArrival.put(List.of(name, pos), earlier));
     entries.add(log -> log.arrived(arrival));
   }
 
