@@ -103,7 +103,7 @@ public final class Growth {
 
   private void begin(Session session, Catalog.Binding binding, Shards shards) {
     ShardProgress other = pipeline.progress().shard(0).orElse(ShardProgress.none(0));
-    if (other.epoch() != binding.epoch() || other.commitMicros() == 0) {
+    if (other.epoch() != binding.epoch() || other.isBlank()) {
       return;
     }
     Beginning chosen = beginning;

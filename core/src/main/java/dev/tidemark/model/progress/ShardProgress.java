@@ -1,5 +1,6 @@
 package dev.tidemark.model.progress;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,12 @@ public record ShardProgress(
   public ShardProgress blank(int nextEpoch, long nextPos, List<LaneProgress> ended) {
     return new ShardProgress(
         shard, nextEpoch, nextPos, 0, 0, true, ended, paused, pausedTables, null, null, 0);
+  }
+
+  /** Whether the shard has merged no commit since it began, or began again after a loss. */
+  @JsonIgnore
+  public boolean isBlank() {
+    return commitMicros == 0;
   }
 
   /** The last report of a lane that ends here. */

@@ -4,6 +4,7 @@ import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -186,6 +187,10 @@ final class Moves {
     Placement old = record.earlier().getLast();
     return hasJoined(lanes)
         && old.shards().stream().allMatch(shard -> progress.pos(shard) >= PendingTable.basis(lanes))
+        // A shard that starts blank shows its debts only once a merger has run it.
+        && old.shards().stream()
+            .flatMap(shard -> progress.shard(shard).stream())
+            .noneMatch(ShardProgress::isBlank)
         && progress.lanes(old).isEmpty();
   }
 

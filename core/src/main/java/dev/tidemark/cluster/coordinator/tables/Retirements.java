@@ -75,9 +75,10 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     if (isDisownedInPart(lanes)) {
       return Leaving.DELETE;
     }
-    if (recorded != Leaving.DELETE
-        || !PendingTable.written(lanes)
-        || !keeps(config, record, lanes)) {
+    // A debt may have rows that no report counts.
+    boolean mayHaveRows =
+        PendingTable.written(lanes) || lanes.stream().anyMatch(LaneProgress::inherited);
+    if (recorded != Leaving.DELETE || !mayHaveRows || !keeps(config, record, lanes)) {
       return recorded;
     }
     boolean isOnRecord =

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.Fixtures;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.LatestProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
 import java.util.List;
@@ -36,5 +41,32 @@ class MovesTest {
 
     assertThat(((Mark.Created) chosen.mark()).namesake().earlySeqs().getFirst())
         .isGreaterThan(BASE);
+  }
+
+  /** The report that new-epoch writes lacks a debt whose lane had emitted nothing. */
+  @Test
+  void aMoveDoesNotEndBeforeABlankShardHasReportedItsDebts() {
+    Placement old = Samples.placement("p", "t", 0);
+    TableRecord record =
+        TableRecord.of(old, false)
+            .movedTo(old.withTopic("p.own"), TableRecord.Leaving.KEEP, 20_000_000_000L)
+            .withRelation(7);
+    FakeWorld world = new FakeWorld();
+    world.write(List.of(record.withVersion(1)));
+    Capture next = Samples.capture(record.placement(), Format.DEBEZIUM);
+    List<LaneProgress> joined = List.of(FakeWorld.lane(next, 0, TableState.PENDING, 0));
+    LatestProgress progress = new LatestProgress();
+    Placements placements = new Placements(world, 1);
+    Sightings sightings = new Sightings(world, progress);
+    Departures departures = new Departures(placements, progress, sightings);
+    Moves moves = new Moves(placements, progress, sightings, departures, null, 1);
+
+    progress.add(ShardProgress.none(0).blank(2, 0, joined));
+    moves.finish(new Cooldowns(progress));
+    assertThat(placements.isLeaving(old.table())).isTrue();
+
+    progress.add(Fixtures.report(0, 2, 100, 7, 0, true, joined));
+    moves.finish(new Cooldowns(progress));
+    assertThat(placements.isLeaving(old.table())).isFalse();
   }
 }

@@ -154,6 +154,24 @@ class RetirementsTest {
         .isEqualTo(fate);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, DELETE", "true, ABANDON"})
+  void aDebtOfUncountedRowsAlsoGoesOnlyForAMoveOnRecord(
+      boolean arrived, TableRecord.Leaving fate, @TempDir Path spills) {
+    TableRecord moving =
+        TableRecord.of(DAY.placement(), false)
+            .movedTo(DAY.placement().withTopic("p.root"), TableRecord.Leaving.DELETE, 1000);
+    Debt debt = new Debt(DAY.keepingOnDrop(), null, new Abandoned(1, null, false, 0));
+    LaneProgress blank =
+        new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000)).lane();
+    Config config = config("tables.'days.*'.on_drop = 'keep'");
+
+    assertThat(
+            new Retirements(config, Map.of(), new Token(1, List.of()))
+                .ofMove(arrived ? moving.arrived() : moving, DAY.placement(), List.of(blank)))
+        .isEqualTo(fate);
+  }
+
   @Test
   void aTruncateThatAGapHidesFromOneLaneTakesItsRowsToo(@TempDir Path spills) {
     Capture kept = Samples.capture(DAY.placement(), Format.DEBEZIUM).keepingOnDrop();
