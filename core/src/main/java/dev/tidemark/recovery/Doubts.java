@@ -40,15 +40,26 @@ record Doubts(
    * rows.
    */
   static Set<Placement.Id> disputedAmong(List<ShardProgress> reports, boolean hasItsSource) {
-    return reports.stream()
-        .flatMap(report -> report.lanes().stream())
-        .filter(lane -> lane.placement().lanes() > 1)
-        .filter(lane ->
+    Map<Placement.Id, List<LaneProgress>> tables =
+        reports.stream()
+            .flatMap(report -> report.lanes().stream())
+            .filter(lane -> lane.placement().lanes() > 1)
+            .collect(Collectors.groupingBy(lane -> lane.placement().id()));
+    tables.values().removeIf(lanes -> !isDisputed(lanes, hasItsSource));
+    return tables.keySet();
+  }
+
+  private static boolean isDisputed(List<LaneProgress> lanes, boolean hasItsSource) {
+    // Once all have retired, a lane that was only empty at the drop says nothing against the rest.
+    boolean hasEnded =
+        hasItsSource
+            && lanes.size() == lanes.getFirst().placement().lanes()
+            && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED);
+    return lanes.stream()
+        .anyMatch(lane ->
             lane.state() == TableState.RETIRED
-                ? wasEmptied(lane)
-                : (!hasItsSource || isUnsettled(lane)))
-        .map(lane -> lane.placement().id())
-        .collect(Collectors.toSet());
+                ? (wasEmptied(lane) && !(hasEnded && lane.debut() != null))
+                : (!hasItsSource || isUnsettled(lane)));
   }
 
   /**

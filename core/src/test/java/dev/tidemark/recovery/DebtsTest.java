@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
@@ -21,6 +23,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Relayed;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -263,6 +266,28 @@ class DebtsTest {
         new Debts(config("public.*", "keep"), Map.of(), Set.of(), Map.of(), false, doubts);
 
     assertThat(debts.of(own)).hasSize(count).allMatch(debt -> debt.verdict() == Verdict.VANISHED);
+  }
+
+  /** An answer might not reach all its lanes, as one that an earlier loss has ended has no debt. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void aRetiredTableIsDisputedOnlyIfALaneWasEmptiedAtItsEnd(
+      boolean empties, int count, @TempDir Path spills) {
+    Capture wide = Samples.capture(Samples.placement("p", "t", 0, 1), Format.JSON).keepingOnDrop();
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(wide);
+    shard.commit(new Entry.Truncate(1, 7));
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    Token list = new Token(1000, List.of());
+    shard.mark(new Mark.Retire(wide.placement(), shard.lane().generation(), true, empties, list));
+    LaneProgress other =
+        LaneProgress.ofDoubt(wide.placement(), 1).cutOff(100, TableState.RETIRED, "", false);
+    List<ShardProgress> reports =
+        List.of(
+            ShardProgress.ending(0, 1, 200, 0, shard.lane()),
+            ShardProgress.ending(1, 1, 200, 0, other));
+
+    assertThat(Doubts.disputedAmong(reports, true)).hasSize(count);
   }
 
   private static Config config(String section, String onDrop) {
