@@ -47,6 +47,10 @@ final class LaneRetirer {
     } else {
       settle(lane, retire, handsOver);
     }
+    if (retire.moves() && lane.work() instanceof Work.Retired) {
+      // The next placement has higher seqs, and may emit in this transaction too.
+      lane.output.emitter.release(LaneMerger.ending(lane));
+    }
   }
 
   /** Whether it has never had rows, and the log shows that its table has not left it. */
