@@ -12,7 +12,8 @@
 We expected the second to be a lost note, as the tester had at first. That hole was there too, by reading: a return that still awaited its copy made `new-epoch` drop the note. It now keeps it.
 
 The simulator later found a third way (family seed 31387). After two new epochs only an operator can say whose the rows are, and a lane with a debt of its own dropped such a note unasked.
-That is open. `Returns.welcome` could ask if the lane has reported no record itself (`PassingMovesTest.aKeptOneAsksIfItReturnsAcrossTwoNewEpochs`).
+So did seed 59601 of 2e519acf. Such a note now stays in the shard, and the lane stops to ask about it alone. The answer either drops the note or makes it a debt at the next start, and the lane's own debt is replaced as ever.
+We did not make it a debt at once, as `--keep-rows` would then have forgiven the lane's own rows too (`PassingMovesTest.aKeptOneAsksIfItReturnsAcrossTwoNewEpochs`, `theAnswerLeavesItsOwnDebtAsItIs`).
 
 An owed note must not be taken back by a start under another name, or a later `--delete-rows` would delete keyless rows twice.
 

@@ -10,6 +10,9 @@ final class Answers {
   /** {@code askedAt} is as in the mark. */
   static void heed(LaneState lane, boolean keepsRows, long askedAt) {
     if (lane.work().awaitsOperator()) {
+      if (lane.shard.returns.heed(lane, keepsRows)) {
+        return;
+      }
       lane.output.note(keepsRows ? Rows.Fact.DROP : Rows.Fact.DISOWNED);
       if (lane.verdict().question().isPresent()) {
         settle(lane, keepsRows);
@@ -44,6 +47,10 @@ final class Answers {
 
   private static void settle(LaneState lane, boolean keepsRows) {
     if (keepsRows && lane.verdict() == Verdict.VANISHED) {
+      // A table that has left its lanes may yet come back to them.
+      if (!(lane.events() instanceof Events.Vacant)) {
+        lane.shard.returns.dismiss(lane);
+      }
       lane.output.forgive(lane.hasTable());
     } else if (!keepsRows && lane.verdict() == Verdict.REPLACED) {
       lane.output.oweEarlierRows();

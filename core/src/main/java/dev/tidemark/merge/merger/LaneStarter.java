@@ -124,9 +124,10 @@ final class LaneStarter {
       output.note(Rows.Fact.CONFIRMED);
     }
     boolean mustEmpty = mustEmpty(lane, next, hadRows);
-    if (output.obstacle().isPresent()) {
+    Optional<String> hindrance = output.obstacle().or(() -> lane.shard.returns.question(lane));
+    if (hindrance.isPresent()) {
       output.describe(next);
-      lane.stop(output.obstacle().get());
+      lane.stop(hindrance.get());
     } else if (mustEmpty && waitsForItsCopy(lane, next)) {
       // With no columns to cut it by, the table is read whole before any of it is offered.
       lane.setTable(next.with(next.shape(), List.of()));

@@ -42,6 +42,12 @@ public record LeftRows(
         && partition == placement.partition(lane);
   }
 
+  /** An operator has said that they are of this relation. */
+  LeftRows confirmed() {
+    return new LeftRows(
+        topic, partition, relation, records, Verdict.OPEN, droppedMicros, owed, columns);
+  }
+
   LeftRows droppedAt(long micros) {
     return new LeftRows(topic, partition, relation, records, verdict, micros, owed, columns);
   }

@@ -123,19 +123,55 @@ final class Returns {
     LaneOutput output = lane.output;
     List<LeftRows> own = new ArrayList<>(left);
     own.removeIf(rows -> !rows.areOf(next.shape().relation(), lane.placement, lane.index));
-    left.removeAll(own);
-    own.removeIf(LeftRows::owed);
-    if (output.isStarted() || output.isInherited()) {
-      // An answer would be taken for one about the rows that it has itself.
-      own.removeIf(rows -> rows.verdict() != Verdict.OPEN);
-    }
     boolean truncates =
         output.isStarted() ? output.hasTruncate() : next.settings().format().hasTruncate();
+    if (!truncates && (output.isStarted() || output.isInherited())) {
+      // As a debt, they would share their answer with the rows that it has itself.
+      own.removeAll(doubted(lane));
+    }
+    left.removeAll(own);
+    own.removeIf(LeftRows::owed);
     if (!own.isEmpty() && !truncates) {
       output.inherit(
           asLeft(next, own.getFirst().columns()), own.stream().map(LeftRows::records).toList());
       lane.setVerdict(own.getFirst().verdict());
     }
+  }
+
+  /** What to ask about the rows that {@link #welcome} has left open. */
+  Optional<String> question(LaneState lane) {
+    return doubted(lane).stream().findFirst().flatMap(rows -> rows.verdict().question());
+  }
+
+  /** Returns whether the lane has stopped for that {@link #question}, which this then answers. */
+  boolean heed(LaneState lane, boolean keepsRows) {
+    if (lane.verdict() == Verdict.VANISHED
+        || !question(lane).equals(Optional.ofNullable(LaneReporter.error(lane)))) {
+      return false;
+    }
+    List<LeftRows> asked = doubted(lane);
+    left.removeAll(asked);
+    if (!keepsRows) {
+      asked.forEach(rows -> left.add(rows.confirmed()));
+    }
+    return true;
+  }
+
+  /** An operator has said that the lane's debt is not of the table that has its name now. */
+  void dismiss(LaneState lane) {
+    left.removeIf(rows ->
+        rows.owed()
+            && rows.verdict() != Verdict.OPEN
+            && rows.areOf(rows.relation(), lane.placement, lane.index)
+            && rows.records().table().equals(lane.placement.table()));
+  }
+
+  private List<LeftRows> doubted(LaneState lane) {
+    return left.stream()
+        .filter(rows -> !rows.owed() && rows.verdict() != Verdict.OPEN)
+        .filter(rows -> rows.areOf(rows.relation(), lane.placement, lane.index))
+        .filter(rows -> lane.isOf(rows.relation()))
+        .toList();
   }
 
   private static Capture asLeft(Capture table, @Nullable List<Column> columns) {

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -36,6 +37,32 @@ class KeptNamesakeTest {
     shard.mark(shard.startOf(namesake));
     assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
     assertThat(shard.lane().freshSeq()).isEqualTo(1001);
+  }
+
+  /**
+   * After a restore, new-epoch also notes the rows as perhaps those of the name's present table.
+   */
+  @Test
+  void oneThatWasMadeInTheHaltAsksOnlyOnce(@TempDir Path spills) {
+    Capture old = Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM).keepingOnDrop();
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(old);
+    Debt debt = new Debt(old, 0, shard.lane(), new Abandoned(1, 1L, false, 1), Verdict.VANISHED);
+    Capture namesake = shard.replace(old);
+    Stretch records = new Stretch(old.name(), 1, 1, 0);
+    LeftRows note =
+        new LeftRows(old.placement(), 0, namesake.shape().relation(), records, Verdict.VANISHED);
+    shard =
+        new ScriptedMerger(
+            spills,
+            MergerState.blank(0, false, List.of(debt), 1000).with(List.of(note.owed(true))));
+    shard.mark(shard.startOf(namesake));
+    assertThat(shard.lane().error()).endsWith("--keep-rows");
+
+    shard.mark(new Mark.Resnapshot(old.placement(), true));
+    shard.mark(shard.startOf(namesake));
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+    assertThat(shard.records).isEmpty();
   }
 
   @ParameterizedTest
