@@ -23,4 +23,4 @@ To notice the wait in time, the reader reads a megabyte at a time, and a thread 
 **Test.** `GivingWayIT.theScanThatFollowsLetsLaterBuildsPassAndKeepsItsRows` passes, and `soItDoesWithARebuildOfItsOwnTable` is expected to fail.
 
 An independent tester (a model) found that a renewal for another table's build also let such a rebuild pass, while that waited for someone else. The read then failed with "missing chunk", and the scan started over.
-No snapshot is renewed now while that rebuild waits for anybody. That has no test.
+No snapshot is renewed now while that rebuild waits for anybody. Without that, `GivingWayIT.anotherBuildLetsNoSuchRebuildPass` fails, as the scan outlives the other build.

@@ -10,4 +10,5 @@
 
 **Cost.** The shard merges nothing during such a drain.
 
-**Test.** `LargeRowsIT.parkedRecordsAreDeliveredThoughLargeRowsKeepComing`. It passes without the fix too, as did two variants, and why is not known. The run above, with the launcher's own options, failed before the fix and drained within seconds after it.
+**Tests.** `ParkingIT.aLargeRecordArrivesThoughItsMergerIsAlwaysAtWorkOnALargeRow` holds the lock through each commit, and fails without the turn.
+`LargeRowsIT.parkedRecordsAreDeliveredThoughLargeRowsKeepComing` passes without the fix too, as did two variants, and why is not known. The run above, with the launcher's own options, failed before the fix and drained within seconds after it.

@@ -5,6 +5,7 @@ import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
@@ -77,6 +78,27 @@ class ParkingIT extends OnOneBroker {
   }
 
   @Test
+  void aLargeRecordArrivesThoughItsMergerIsAlwaysAtWorkOnALargeRow() throws Exception {
+    String text = noise(1_000_000) + "x".repeat(60 << 20);
+    assertThat(LargeRowLock.isLarge(text.length() - (4 << 20))).isTrue();
+    try (ShardLog log = owner()) {
+      log.output().change(large, insert(1, 1, image("1", text)), RecordFlags.LAST);
+      commit(pipeline, log, ++pos);
+      assertThat(log.parkedTables()).isNotEmpty();
+      limit(4_000_000);
+
+      Observe.await(() ->
+          LargeRowLock.step(() -> {
+            LargeRowLock.acquire();
+            commit(pipeline, log, ++pos);
+            return log.parkedTables().isEmpty();
+          }));
+    }
+
+    Observe.await(() -> seqs(large).equals(List.of(1L)));
+  }
+
+  @Test
   void onlyWhatCameBeforeADiscardIsGivenUp() {
     try (ShardLog log = owner()) {
       write(log, large, 1, 10);
@@ -138,10 +160,13 @@ class ParkingIT extends OnOneBroker {
   }
 
   private void write(ShardLog log, Lane lane, long seq, int bytes) {
+    log.output().change(lane, insert(seq, seq, image("1", noise(bytes))), RecordFlags.LAST);
+  }
+
+  private String noise(int bytes) {
     byte[] noise = new byte[bytes];
     random.nextBytes(noise);
-    String text = Base64.getEncoder().encodeToString(noise);
-    log.output().change(lane, insert(seq, seq, image("1", text)), RecordFlags.LAST);
+    return Base64.getEncoder().encodeToString(noise);
   }
 
   private void limit(int bytes) throws Exception {

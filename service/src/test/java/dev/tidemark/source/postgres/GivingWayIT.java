@@ -189,6 +189,23 @@ class GivingWayIT {
     assertThatCode(() -> scan.readPiece(1, 0, 1, _ -> {})).doesNotThrowAnyException();
   }
 
+  /** The rebuild waits for somebody else first, and would then not wait for a renewed snapshot. */
+  @Test
+  void anotherBuildLetsNoSuchRebuildPass() {
+    loseAScan();
+    Client older = database.client().execute("BEGIN", "DECLARE c CURSOR FOR SELECT 1");
+    Snapshot scan = connect("node").snapshot(shape);
+    scan.share();
+    CompletableFuture<Client> rebuild = queue(1, "REINDEX TABLE CONCURRENTLY t");
+    older.execute("CLOSE c");
+
+    database.execute("SET lock_timeout = '10s'", BUILD);
+
+    assertThatThrownBy(scan::extent).isInstanceOf(SourceException.class);
+    older.execute("COMMIT");
+    rebuild.join();
+  }
+
   private void loseAScan() {
     try (Snapshot scan = connect("node").snapshot(shape)) {
       scan.share();
