@@ -17,13 +17,16 @@ So it waited for good, and held its snapshot. It takes no overload, and no relea
 **Fix.** A scan carries the position of its low mark. If the merger has been past that for a second and does not have the window, the scan starts over.
 That covers a window that an earlier planner gave up, and a low mark that the source lost.
 
+For the same reason a scan held its snapshot for as long as its merger lagged. It now ends after 30 s of that, and the next begins once the merger has reached its low mark, with twice the patience.
+
 | turned down | why |
 |---|---|
-| Start over after a time with no window | A merger that lags would lose each scan, until a doubling patience had outgrown the lag. |
+| Only start over after a time with no window | That patience would double all through an outage, and the stall would last about as long again. |
 | Remember releases for longer | A new planner remembers none. |
 
 **Wrong guesses.** The renewal of snapshots, the prefetcher's allowance and the view of progress had no part in it. Five runs of the trial by itself passed.
 
-**Cost.** None. The pieces of such a scan are read again, as they were before 0948567d.
+**Cost.** The pieces of such a scan are read again, as they were before 0948567d. A lag that stays above 30 s delays a scan by that lag for each doubling.
 
 **Tests.** `CopyingTest.aScanStartsOverIfItsWindowIsGivenUpUnderIt` and `soItDoesIfItsPlannerHasNeverSeenThatWindow`. Both made no progress without the fix.
+`aScanHoldsNoSnapshotThroughItsMergersBacklog` and `yetItOutlastsALagThatNeverEnds` are for the lag.

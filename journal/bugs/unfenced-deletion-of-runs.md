@@ -18,6 +18,6 @@ On a lone broker `_runs` is now flushed like the other topics. A power loss was 
 **The other deletions** were read too. The journal, staging, chunks, windows, checkpoints, progress and parked records are trimmed to explicit offsets, after a commit.
 `ProducerFencer` empties a shard's checkpoints with no fence, which is meant to halt it. `TopicAdopter` replaces a topic by its id, and only one with no record and none of Tidemark's settings.
 
-**Cost.** A scan holds its snapshot for one more commit before it reads, and for as long as its merger lags. A scan whose window was closed [waited for good](repairs-stood-still-after-a-broker-crash.md), until that was mended. Scans on a lone broker wait for the disk. Neither was timed.
+**Cost.** A scan holds its snapshot for one more commit before it reads, and starts over if the merger lags by more than its patience, which doubles. That [did not work at first](repairs-stood-still-after-a-broker-crash.md). Scans on a lone broker wait for the disk. Neither was timed.
 
 **Tests.** `CopyingTest.anOwnerThatWakesAfterItsSuccessorsScanDeletesNoRun`, `aParkedTableKeepsItsRunsWhileAnotherIsScanned` and `aScanStoresNothingUntilItsWindowIsCommitted`.

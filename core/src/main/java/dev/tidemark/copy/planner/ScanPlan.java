@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class ScanPlan {
   private static final long RESEND_MILLIS = 1_000;
 
+  /** How long the first scan holds its snapshot for a merger that has yet to reach it. */
+  private static final long LAG_MILLIS = 30_000;
+
   private record Sent(Work.Scan work, long millis) {}
 
   private final IssuedTasks issuedTasks;
@@ -51,6 +54,14 @@ final class ScanPlan {
 
   /** Since when the merger has been past the scan's low mark without having its window. */
   private OptionalLong closedMillis = OptionalLong.empty();
+
+  private long learnedMillis;
+
+  /** Doubles each time that it runs out, so that a scan begins however long the lag stays. */
+  private long patienceMillis = LAG_MILLIS;
+
+  /** The low mark of a scan that was ended for the lag, until the merger is there; or zero. */
+  private long awaitedPos;
 
   ScanPlan(
       IssuedTasks issuedTasks, TaskDispatcher dispatcher, RunSweeper sweeper, long chunkBytes) {
@@ -66,6 +77,7 @@ final class ScanPlan {
   boolean learn(ScanState state) {
     if (scan == null) {
       scan = state;
+      learnedMillis = dispatcher.nowMillis();
     }
     if (!scan.opened().equals(state.opened())) {
       return false;
@@ -76,12 +88,20 @@ final class ScanPlan {
 
   /**
    * Starts the scan over if the merger, which is at {@code pos}, has lost its window. That is given
-   * up when the readers fall silent, and they may be heard again, as after an outage of Kafka.
+   * up when the readers fall silent, and they may be heard again, as after an outage of Kafka. It
+   * also ends a scan that the merger is far behind, as its snapshot holds back the source's vacuum.
    */
   void review(long pos, Set<Long> windows) {
     long now = dispatcher.nowMillis();
-    if (scan == null || pos < scan.opened().lowPos() || windows.contains(scan.opened().read())) {
+    awaitedPos = pos < awaitedPos ? awaitedPos : 0;
+    if (scan == null || windows.contains(scan.opened().read())) {
       closedMillis = OptionalLong.empty();
+    } else if (pos < scan.opened().lowPos()) {
+      if (now - learnedMillis > patienceMillis) {
+        awaitedPos = scan.opened().lowPos();
+        patienceMillis *= 2;
+        reset();
+      }
     } else if (closedMillis.isEmpty()) {
       closedMillis = OptionalLong.of(now);
     } else if (now - closedMillis.getAsLong() > IssuedTask.SETTLE_MILLIS) {
@@ -105,7 +125,9 @@ final class ScanPlan {
       if (sweeper.spares(scan.opened().read())) {
         direct(table, repair, scan.layout(), scan.opened(), holders, readers);
       }
-    } else if (tasks().stream().allMatch(IssuedTask::raced) && !issuedTasks.backingOff()) {
+    } else if (awaitedPos == 0
+        && tasks().stream().allMatch(IssuedTask::raced)
+        && !issuedTasks.backingOff()) {
       ScanLayout layout =
           ScanLayout.of(table.estimatedBytes() / chunkBytes, readers, repair != null);
       issue(table, new Work.Scan(layout, repair, null, List.of(), List.of(), List.of(), true));

@@ -17,6 +17,7 @@ import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -319,6 +320,38 @@ class CopyingTest {
     Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
     crew.runUntil(() -> !crew.copy.windows().isEmpty());
     assertItStartsOverWithoutItsWindow(crew);
+  }
+
+  @Test
+  void aScanHoldsNoSnapshotThroughItsMergersBacklog() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    crew.mergedUpTo = crew.copy.pos;
+    crew.eachTick = crew.copy.windows()::clear;
+    crew.runFor(40_000);
+    assertThat(crew.table.openSnapshots).isZero();
+    crew.runFor(200_000);
+    assertThat(crew.table.snapshots).isEqualTo(1);
+
+    crew.mergedUpTo = Long.MAX_VALUE;
+    crew.eachTick = () -> {};
+    finish(crew);
+  }
+
+  @Test
+  void yetItOutlastsALagThatNeverEnds() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    Map<Long, Long> lowPositions = new HashMap<>();
+    crew.eachTick =
+        () -> {
+          // Each tick is one position and 10 ms.
+          crew.mergedUpTo = crew.copy.pos - 4_500;
+          Map<Long, Range> windows = crew.copy.windows();
+          windows.keySet().forEach(read -> lowPositions.putIfAbsent(read, crew.copy.pos - 1));
+          lowPositions.forEach((read, pos) ->
+              windows.compute(read, (_, _) -> pos <= crew.mergedUpTo ? Range.ALL : null));
+        };
+    crew.runUntil(() -> crew.table.rowsRead > 0);
+    assertThat(crew.table.snapshots).isEqualTo(2);
   }
 
   private static void assertItStartsOverWithoutItsWindow(Crew crew) {

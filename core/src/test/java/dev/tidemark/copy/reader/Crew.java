@@ -56,6 +56,9 @@ final class Crew implements RunStore {
   long nowMillis;
   boolean commits = true;
 
+  /** The planner is told that its merger has come no further. */
+  long mergedUpTo = Long.MAX_VALUE;
+
   /** If set, the planner is not shown this copy, as its records are parked. */
   FakeCopy parked;
 
@@ -104,7 +107,7 @@ final class Crew implements RunStore {
               .toList();
       planner.plan(
           copies.stream().filter(one -> !one.equals(parked)).toList(),
-          copy.pos,
+          Math.min(copy.pos, mergedUpTo),
           copy.pos(0),
           nowMillis);
       Set<Long> reads = new HashSet<>();
