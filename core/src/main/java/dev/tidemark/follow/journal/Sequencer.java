@@ -1,5 +1,6 @@
 package dev.tidemark.follow.journal;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a shard's batches, with their repeats and holes, into each entry once and in log order. */
@@ -59,6 +60,15 @@ public final class Sequencer {
   }
 
   public void accept(Batch batch, Listener listener) {
+    var _ = accept(batch, listener, () -> false);
+  }
+
+  /**
+   * Returns false if it has stopped short. The same batch must then come next.
+   *
+   * @param stopsShort is asked between transactions, before one that the batch leaves open
+   */
+  public boolean accept(Batch batch, Listener listener, BooleanSupplier stopsShort) {
     Batch.Lineage lineage = batch.lineage();
     boolean restarted = boot != UNKNOWN_BOOT && lineage.boot() != boot;
     // A relay that found the journal empty has compared nothing, and the next will trust its
@@ -67,7 +77,7 @@ public final class Sequencer {
     if (lineage.epoch() < epoch
         || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0 && !blind)) {
       passOver(lineage, restarted);
-      return;
+      return true;
     }
     boolean begins = lineage.epoch() > epoch || cursor.pos() == 0;
     boolean unseenFork = !begins && mayHaveMissedAFork(lineage, restarted);
@@ -79,7 +89,7 @@ public final class Sequencer {
     } else if (batch.from().compareTo(cursor) > 0) {
       if (!skipTo(batch, vouchedPos, listener)) {
         passOver(lineage, restarted);
-        return;
+        return true;
       }
     } else if (unseenFork || (restarted && !agreesWith(batch))) {
       listener.gap(unseenFork ? 0 : others.limit(lineage.comparedPos()), cursor.pos());
@@ -88,10 +98,18 @@ public final class Sequencer {
     }
     others = new OtherRuns(restarted ? boot : others.formerBoot(), null);
     boot = lineage.boot();
+    return deliver(batch, listener, stopsShort);
+  }
 
+  private boolean deliver(Batch batch, Listener listener, BooleanSupplier stopsShort) {
+    long openPos = batch.to().betweenTransactions() ? 0 : batch.to().pos();
     long pos = 0;
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Begin begin) {
+        if (begin.pos() == openPos && openPos > cursor.pos() && stopsShort.getAsBoolean()) {
+          cursor = Cursor.after(Math.max(pos, cursor.pos()));
+          return false;
+        }
         pos = begin.pos();
         last = pos > cursor.pos() ? LastTransaction.of(begin) : last;
       }
@@ -102,6 +120,7 @@ public final class Sequencer {
     if (batch.to().compareTo(cursor) > 0) {
       cursor = batch.to();
     }
+    return true;
   }
 
   /** A shard that starts blank is ahead of old batches of any run until it has an entry. */

@@ -265,7 +265,9 @@ final class LaneMerger {
         high.stagedFor(shard.index).get(lane.slot.rank() - high.placement().firstRank());
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : shard.staging.fetch(staged);
-    shard.hasUnsavedChunk |= !staged.equals(Staged.NOTHING);
+    if (!staged.equals(Staged.NOTHING) || copy.windows.archive.hasParts()) {
+      shard.unsavedChunkPos = shard.pos();
+    }
     if (rows.isEmpty() || !copy.windows.fetch(high)) {
       Damage.loseOutput(lane, "Kafka has lost a part of its copy", shard.pos() - 1);
       return Optional.empty();

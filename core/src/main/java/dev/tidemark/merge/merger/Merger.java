@@ -178,7 +178,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   public MergerState save() {
     shard.mustSave = false;
-    shard.hasUnsavedChunk = false;
+    shard.unsavedChunkPos = 0;
     List<SavedLane> saved = lanes.all().stream().map(LaneState::save).toList();
     return new MergerState(
         shard.epoch,
@@ -233,9 +233,16 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return shard.mustSave;
   }
 
-  /** Whether a replay from the saved state would need staging, which Kafka may lose. */
+  /**
+   * Whether a replay from the saved state would need a chunk or its window, which Kafka may lose.
+   */
   public boolean hasUnsavedChunk() {
-    return shard.hasUnsavedChunk;
+    return shard.unsavedChunkPos != 0;
+  }
+
+  /** Whether the present transaction has brought such a chunk. */
+  public boolean isMergingAChunk() {
+    return shard.unsavedChunkPos == shard.pos();
   }
 
   public long emitted() {

@@ -43,8 +43,8 @@ final class ShardContext {
   /** Whether the next commit between transactions must save the state. */
   boolean mustSave;
 
-  /** Whether a staged chunk has been asked for since the state was saved. */
-  boolean hasUnsavedChunk;
+  /** Of the last chunk since the state was saved that a replay would have to fetch; or zero. */
+  long unsavedChunkPos;
 
   /** Counts the seqs handed out, so that a replay can be checked against the first run. */
   long emitted;

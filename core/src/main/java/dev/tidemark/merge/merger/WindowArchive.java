@@ -51,6 +51,10 @@ final class WindowArchive implements AutoCloseable {
     return throughPos;
   }
 
+  boolean hasParts() {
+    return !parts.isEmpty();
+  }
+
   /** The first and the last offset that each part has in the store. */
   LongStream offsets() {
     return parts.stream().flatMapToLong(part -> LongStream.of(part.from(), part.index().offset()));

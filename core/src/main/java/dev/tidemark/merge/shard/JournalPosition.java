@@ -9,7 +9,7 @@ import dev.tidemark.follow.journal.OtherRuns;
 import dev.tidemark.follow.journal.Sequencer;
 import org.jspecify.annotations.Nullable;
 
-/** A place between batches in a shard's journal: the next offset, and the cursor there. */
+/** A place in a shard's journal: the first offset that is not wholly merged, and the cursor. */
 record JournalPosition(
     long offset,
     int epoch,

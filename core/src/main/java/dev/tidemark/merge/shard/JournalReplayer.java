@@ -93,13 +93,14 @@ final class JournalReplayer implements AutoCloseable {
     return phase == Phase.EMIT && sequencer.cursor().betweenTransactions();
   }
 
-  boolean isInsideTransaction() {
-    return phase == Phase.EMIT && !isAtRest();
+  /** Whether it is inside a transaction, and not one with a chunk, which is always short. */
+  boolean mayCommitPart() {
+    return phase == Phase.EMIT && !isAtRest() && !merger.isMergingAChunk();
   }
 
-  /** Whether a transaction comes next that may be long, and a new table is yet to be saved. */
+  /** Whether a transaction comes next that may be long, and the state must be saved first. */
   boolean awaitsSave() {
-    return merger.mustSave()
+    return (merger.mustSave() || merger.hasUnsavedChunk())
         && isAtRest()
         && !waiting.isEmpty()
         && !waiting.getFirst().batch().to().betweenTransactions();
@@ -162,7 +163,13 @@ final class JournalReplayer implements AutoCloseable {
     while (!waiting.isEmpty() && !slow && !awaitsSave()) {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
-      sequencer.accept(next.batch(), phase == Phase.REFILL ? this::refill : merge);
+      Sequencer.Listener listener = phase == Phase.REFILL ? this::refill : merge;
+      if (!sequencer.accept(next.batch(), listener, this::stopsShort)) {
+        requireSameCourse(phase == Phase.EMIT || here().isSameAs(checkpoint));
+        waiting.addFirst(next);
+        advancePhase();
+        return;
+      }
       if (next.batch().lineage().epoch() == sequencer.epoch()
           && next.batch().to().equals(sequencer.cursor())) {
         headOffset = next.offset();
@@ -186,6 +193,18 @@ final class JournalReplayer implements AutoCloseable {
     try (parts) {
       merger.close();
     }
+  }
+
+  /**
+   * No commit may have a chunk that its state lacks, as Kafka may lose what a replay would need. So
+   * a checkpoint can lie within a batch, just before the transaction that it leaves open.
+   */
+  private boolean stopsShort() {
+    return switch (phase) {
+      case REFILL -> offset == checkpoint.offset();
+      case REPLAY -> false;
+      case EMIT -> merger.hasUnsavedChunk();
+    };
   }
 
   private void fetch(int waitMillis) {
@@ -237,7 +256,7 @@ final class JournalReplayer implements AutoCloseable {
   }
 
   private void advancePhase() {
-    if (phase == Phase.REFILL && offset >= checkpoint.offset()) {
+    if (phase == Phase.REFILL && (offset > checkpoint.offset() || here().isSameAs(checkpoint))) {
       requireSameCourse(here().isSameAs(checkpoint));
       phase = Phase.REPLAY;
       merger.setOutput(log.output().muted(), true);

@@ -173,7 +173,7 @@ public final class ShardRunner implements AutoCloseable {
     if (replayer.isAtRest()) {
       commitIsOwed = true;
       commit(replayer.here(), nowMillis);
-    } else if (replayer.isInsideTransaction() && hasState) {
+    } else if (replayer.mayCommitPart() && hasState) {
       commitPart(nowMillis);
     } else {
       return;
@@ -246,7 +246,7 @@ public final class ShardRunner implements AutoCloseable {
 
   /** A transaction may take longer to emit than Kafka lets one stay open. */
   private void commitPartIfDue(long nowMillis) {
-    if (!replayer.isInsideTransaction() || merger.emitted() == committedEmitted) {
+    if (!replayer.mayCommitPart() || merger.emitted() == committedEmitted) {
       uncommittedMillis = nowMillis;
     } else if (nowMillis - uncommittedMillis >= log.patienceMillis() && hasState) {
       commitPart(nowMillis);

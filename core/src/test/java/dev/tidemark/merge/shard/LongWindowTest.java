@@ -94,6 +94,25 @@ class LongWindowTest {
     assertThat(shard.committed).isEmpty();
   }
 
+  @Test
+  void itIsNotNeededAgainForACommittedChunk() {
+    insert(0, ROWS);
+    // The state has just been saved, so the next save is not due yet.
+    shard.mark(new Mark.Heartbeat(new Token(shard.cursor.pos() + 1, List.of()), generation));
+    shard.step();
+    shard.step();
+    offer(0);
+    shard.hurry();
+    List<ScriptedShard.Sent> committed = List.copyOf(shard.committed);
+    shard.windowStore.blocks.clear();
+
+    shard.takeOver();
+    shard.settle();
+
+    assertThat(shard.committed).isNotEmpty().isEqualTo(committed);
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+  }
+
   /** Adds a heartbeat now and then, so that the changes are no longer doubtful. */
   private void insert(int from, int to) {
     for (int row = from; row < to; row++) {
@@ -108,14 +127,18 @@ class LongWindowTest {
 
   /** The scan saw no row, so each comes from the window. */
   private void fold(int from, int to) {
-    long width = (1L << RowHasher.BITS) / STRETCHES;
     for (int stretch = from; stretch < to; stretch++) {
-      Chunk chunk = new Chunk(Range.ALL, stretch * width, (stretch + 1) * width);
-      shard.mark(
-          new Mark.High(
-              PLACEMENT, generation, 1, token, chunk, List.of(Staged.NOTHING), false, false));
+      offer(stretch);
       shard.settle();
     }
+  }
+
+  private void offer(int stretch) {
+    long width = (1L << RowHasher.BITS) / STRETCHES;
+    Chunk chunk = new Chunk(Range.ALL, stretch * width, (stretch + 1) * width);
+    shard.mark(
+        new Mark.High(
+            PLACEMENT, generation, 1, token, chunk, List.of(Staged.NOTHING), false, false));
   }
 
   private void assertEveryRowOnce() {

@@ -154,6 +154,26 @@ class LostChunkTest {
     assertThat(shard.gaps).isEmpty();
   }
 
+  @Test
+  void oneWhoseTransactionEndsInALaterBatchStopsOnlyItsTable() {
+    shard.patienceMillis = 5000;
+    beginRead();
+    shard.insert("unseen");
+    List<Staged> rows = List.of(stage("a"));
+    shard.markWithoutCommit(
+        new Mark.High(
+            PLACEMENT, table.generation, 1, table.token, Chunk.of(Range.ALL), rows, false, true));
+    shard.settle();
+    shard.loseStaging();
+    shard.takeOver();
+    shard.commitTransaction();
+    shard.settle();
+
+    assertThat(table.values()).isEmpty();
+    copyAfresh("a");
+    assertWhole("a");
+  }
+
   /** The late mark has the new topic's first chunk trimmed, which is then lost as well. */
   @Test
   void losingAllOfStagingCostsOneFreshCopy() {

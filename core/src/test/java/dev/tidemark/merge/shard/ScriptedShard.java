@@ -131,7 +131,12 @@ final class ScriptedShard extends MutedOutput implements ShardLog {
     append(new Cursor(cursor.pos() + (number == 1 ? 1 : 0), number), row(number, value));
   }
 
-  /** As above, where the whole transaction has these entries. */
+  /** Opens a transaction with this mark. */
+  void markWithoutCommit(Mark mark) {
+    append(new Cursor(cursor.pos() + 1, 1), batch -> batch.mark(1, Slice.of(mark.encode())));
+  }
+
+  /** One batch has a whole transaction with these entries, and opens another with this row. */
   void commitAndOpenAnother(Consumer<BatchBuilder> entries, String value) {
     BatchBuilder batch = new BatchBuilder();
     long pos = cursor.pos();

@@ -4,12 +4,13 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.progress.TableState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A commit inside a transaction has taken a chunk's rows along, and could save no state. */
+/** A chunk shares its batch with the start of a transaction, in which no state can be saved. */
 class UnsavedChunkTest {
   private ScriptedShard shard;
 
@@ -43,11 +44,22 @@ class UnsavedChunkTest {
   }
 
   @Test
-  @KnownIssue("no replay leads to that commit without the chunk, so the whole shard halts")
   void itsLossStopsNoShard() {
     shard.loseStaging();
 
     assertThatCode(this::takeOver).doesNotThrowAnyException();
+  }
+
+  @Test
+  void norItsTable() {
+    shard.loseStaging();
+    takeOver();
+    shard.insertWithoutCommit("b");
+    shard.commitTransaction();
+    shard.settle();
+
+    assertThat(shard.committed).extracting(Sent::what).containsExactly("copied", "a", "b");
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
   }
 
   private void takeOver() {
