@@ -121,7 +121,7 @@ final class Operator {
         if (keepsRows) {
           broker.oracle.kept.keepOnRequest(lane);
         } else {
-          broker.oracle.kept.deleteOnRequest(lanes);
+          broker.oracle.deleteOnRequest(lanes);
         }
         return new Mark.Resnapshot(table, keepsRows, lane.generation());
       }

@@ -44,6 +44,13 @@ final class Oracle implements Judge {
   static final class Mirror {
     final List<Sent> records = new ArrayList<>();
     final Map<Slice, Long> counts = new TreeMap<>();
+
+    /** The rows of earlier tables, which the lane has ceased to count. */
+    final Map<Slice, Long> left = new TreeMap<>();
+
+    /** An operator has said that those go, and the lane has not been live since. */
+    boolean mayLoseLeft;
+
     long seq;
     long pos;
     boolean closed = true;
@@ -89,7 +96,7 @@ final class Oracle implements Judge {
     }
 
     /** The row that a delete by Kafka key takes away; any other image as it is. */
-    private Slice held(Slice image) {
+    private static Slice held(Map<Slice, Long> counts, Slice image) {
       if (image == null || counts.containsKey(image) || !image.text().contains("{\"")) {
         return image;
       }
@@ -107,9 +114,29 @@ final class Oracle implements Judge {
       closed = sent.ending() != RecordFlags.MORE;
       if (row.op() == Op.TRUNCATE) {
         counts.clear();
+        left.clear();
       }
-      add(this, held(row.before()), -row.count());
-      add(this, row.after(), row.count());
+      boolean takesLeft =
+          mayLoseLeft
+              && row.origin() == Change.Origin.REPAIR
+              && row.op() == Op.DELETE
+              && !counts.containsKey(held(counts, row.before()));
+      Map<Slice, Long> from = takesLeft ? left : counts;
+      add(from, held(from, row.before()), -row.count());
+      add(counts, row.after(), row.count());
+    }
+
+    void leave() {
+      counts.forEach((image, count) -> add(left, image, count));
+      counts.clear();
+    }
+
+    private void add(Map<Slice, Long> rows, Slice image, long count) {
+      if (image != null) {
+        long sum = rows.getOrDefault(image, 0L) + count;
+        require(sum >= 0, "a count is negative after seq %d", seq);
+        rows.compute(image, (_, _) -> sum == 0 ? null : sum);
+      }
     }
   }
 
@@ -176,6 +203,17 @@ final class Oracle implements Judge {
 
   Mirror mirror(LaneId id) {
     return mirrors.computeIfAbsent(id, _ -> new Mirror());
+  }
+
+  /** After a lost history, that answer also takes the rows of earlier tables of the name. */
+  void deleteOnRequest(List<LaneProgress> lanes) {
+    kept.deleteOnRequest(lanes);
+    for (LaneProgress lane : lanes) {
+      Mirror mirror = counted.get(new LaneId(lane.placement().table(), lane.lane()));
+      if (mirror != null && KeptRowsOracle.asksAfterALoss(lane)) {
+        mirror.mayLoseLeft = true;
+      }
+    }
   }
 
   /** P3: a consumer that reads aborted records too sees the same content under the same id. */
@@ -288,7 +326,7 @@ final class Oracle implements Judge {
     if (!lane.disowned()
         && lane.settings() != null
         && (lane.keepsOnDrop() || emptied.contains(id.table()))) {
-      mirror.counts.clear();
+      mirror.leave();
     }
   }
 
@@ -380,9 +418,10 @@ final class Oracle implements Judge {
         world.count("rows left to a namesake");
         LaneProgress leaver = earlier == null || earlier.settings() == null ? lane : earlier;
         kept.left(leaver, mirror, report.pos(), mirror.liveHistory, history);
-        mirror.counts.clear();
+        mirror.leave();
       }
       count(id, lane.seq());
+      mirror.mayLoseLeft &= lane.state() != TableState.LIVE;
       kept.checkRetired(mirror, mirror.liveHistory, history);
       long earlySeq = earlySeqs.getOrDefault(id, 0L);
 
@@ -578,14 +617,6 @@ final class Oracle implements Judge {
     surplus.values().removeIf(count -> count == 0);
     throw new AssertionError(
         "%s at %d (whole: %b) is off by %s".formatted(id, pos, whole, text(surplus)));
-  }
-
-  private static void add(Mirror mirror, Slice image, long count) {
-    if (image != null) {
-      long sum = mirror.counts.getOrDefault(image, 0L) + count;
-      require(sum >= 0, "a count is negative after seq %d", mirror.seq);
-      mirror.counts.compute(image, (_, _) -> sum == 0 ? null : sum);
-    }
   }
 
   private static Digest digest(Mirror mirror) {
