@@ -49,6 +49,28 @@ record Debts(
         && (config.namesOnDrop(table) || lanes.stream().noneMatch(LaneProgress::keepsOnDrop));
   }
 
+  /**
+   * A move stays on record for a moment after its old lanes have been forgotten, and those owe
+   * nothing.
+   *
+   * @param endings the last reports of all lanes that have ended, the latest last
+   */
+  List<Debt> of(ShardProgress report, List<ShardProgress> endings) {
+    Map<Placement.Slot, TableState> ended = new TreeMap<>();
+    endings.forEach(last -> last.lanes().forEach(lane -> ended.put(lane.slot(), lane.state())));
+    return of(report).stream().filter(debt -> !hasMovedOut(debt, ended)).toList();
+  }
+
+  private boolean hasMovedOut(Debt debt, Map<Placement.Slot, TableState> ended) {
+    Placement table = debt.capture().placement();
+    TableRecord record = records.get(table.table());
+    return debt.last() == null
+        && ended.get(table.slot(debt.index())) == TableState.RETIRED
+        && record != null
+        && table.version() < record.placement().version()
+        && record.questionOf(table).isEmpty();
+  }
+
   List<Debt> of(ShardProgress report) {
     Map<Placement.Slot, Optional<Debt>> debts = new TreeMap<>();
     report

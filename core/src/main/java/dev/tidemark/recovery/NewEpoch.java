@@ -137,7 +137,9 @@ public final class NewEpoch {
     Debts debts =
         new Debts(
             survey.config(), catalog.tables(), included.keySet(), shapes, shown.wentBack(), doubts);
-    List<Debt> owed = reports.stream().flatMap(report -> debts.of(report).stream()).toList();
+    List<ShardProgress> forgotten = catalog.endings();
+    List<Debt> owed =
+        reports.stream().flatMap(report -> debts.of(report, forgotten).stream()).toList();
     Set<TableName> present = new HashSet<>(debts.present());
     owed.forEach(debt -> present.add(debt.capture().name()));
     // A rebuilt catalog takes any table with a last report for buried.
@@ -158,7 +160,6 @@ public final class NewEpoch {
     Leftovers leftovers =
         new Leftovers(
             doubts, last.map(Binding::epoch).orElse(fenced.getFirst().epoch()), catalog.tables());
-    List<ShardProgress> forgotten = catalog.endings();
     for (ShardProgress report : reports) {
       List<Lane> ended = endings.lastReports(report);
       List<ShardProgress> past =
@@ -175,7 +176,7 @@ public final class NewEpoch {
             based,
             () -> whole ? 0 : session.heartbeat(),
             ended,
-            debts.of(report),
+            debts.of(report, forgotten),
             leftovers.among(past, owed));
       }
     }
