@@ -176,3 +176,14 @@ These 23 seeds failed after the fixes that followed 07f37349.
 | 39063 | Open, and not traced. After a new epoch, the replacement of a kept `debezium` table's rows deletes one that the oracle does not count. |
 
 At 141e7441, 11471, 39063, 41807, 59601, 92272 and 95521 still fail. 92272 also fails without the fix for a dropped secret. The sweep was not repeated with the stricter oracles.
+
+## With the stricter oracles
+
+These are seeds of 2e519acf, but for 876, which failed once the halts were fixed.
+
+| seeds | cause | fix |
+|---|---|---|
+| 60269 and the six like it | **A commit had a chunk that its state lacked.** We scripted three ways there, and traced none of the seven to one of them. | [No commit has](bugs/lost-chunk-halted-a-shard.md). |
+| 39063 | The oracle's. An operator had the rows of earlier tables deleted, and its counting mirror had forgotten those. | It remembers them, and only that answer may take them. |
+| 876 | **A new epoch took the kept rows of a lane that a move had just ended.** | [That owes nothing](bugs/new-epoch-took-a-forgotten-lanes-rows.md). |
+| 64303, 95191, 97399 | A restart of the source at the first start made restricted tables wait. | [Sights outlast that](bugs/restricted-tables-wait-needlessly.md). |

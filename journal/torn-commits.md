@@ -110,6 +110,18 @@ Take a partition whose last commit ends at offset 4. Its owner records an intent
 In the other a new leader has first lost two offsets, and all seven arrive. With the abort marker both end at 10, after one election. Once all has expired, a successor finds the same start, end, leader epoch and checkpoints in both.
 Nothing that the owner records beforehand can differ, as a write cannot be made to depend on the leader's epoch. So `RefilledHoleTest.orOneThatNoneHas` stays marked. This is an argument, and no fix was tried.
 
+## Why an expired part is sent again
+
+Take a transaction with a manifest, and seven records in one table's partition. In one history that partition gets a commit marker, and the fence then sends an abort marker to all.
+In the other its owner dies before it asks to commit, and Kafka sends that partition the abort marker twice. Both end at offset 9, and everywhere else the bytes are the same.
+Once the partition has expired, a successor cannot tell them apart. In the second no consumer has had the records, so it must send them again, and in the first they then repeat, with the same `seq` and bytes.
+A stop would fail a table for a plain death and an expiry. So `aTornCommitIsFinishedThoughItsCommittedPartHasExpired` stays marked.
+
+## Two fixes that were judged on paper
+
+- To leave out the schemas that a late marker has committed, `RecordsAhead` needs a saved offset in that partition, and the same bytes from the merger. But a takeover that finds a hole writes schemas of its own, so a harmless repeat could become a halt.
+- An intent for a partition's first write would spare the shard there. It would also let it go on from checkpoints that have really lost that commit, which `aFirstWriteThatTheCheckpointsMayHaveLostStopsEachOwner` forbids.
+
 ## Checks
 
 `TornCommitIT` has every subset of five partitions on a real broker, and the late markers, denials and expiry. The simulator's `TEAR_COMMITS` also meets denials, refusals and losses where the checkpoints have the commit.

@@ -1,6 +1,6 @@
 # Restricted tables wait needlessly in a later epoch
 
-**Found by** the simulator's narrower `ArrivalOracle`, in seeds 20521, 64303, 89059, 95191 and 97399 of 2e519acf. **It is open.**
+**Found by** the simulator's narrower `ArrivalOracle`, in seeds 20521, 64303, 89059, 95191 and 97399 of 2e519acf. **It is open in part.**
 
 **Seen.** A new table waited for `allow`, so its first changes had no events. Each had an announced gap, and no row was wrong.
 
@@ -12,10 +12,10 @@
 | 89059 | A table was made under a name for which an earlier epoch had left a gate. `GateRules.first` adopts that gate, also where the log shows the table's birth. |
 | 20521 | A lost journal had shut the gates, and a table was made before they were open again. That is the listed limit of a table that appears in a gap. |
 
-**Fix.** None. Before the first entry, a crash and a restore of the source leave the same bytes, and to trust a sight there leaked a secret in three seeds.
-A birth could overrule a former gate, but a restore from a dump shows births too, and has the old values. We tried neither, as a mistake would be a leak.
+**Fix,** of the first. Sights outlast an epoch that a relay begins in place of a first start's, on the same database and with no halt or base. They are then worth as much as those from before any binding.
+The leaks came from trusting a sight after `new-epoch`, which still voids them. A birth could overrule a former gate, but a restore from a dump shows births too, and has the old values. We did not try that, as a mistake would be a leak.
 
-The oracle excused such a wait after any loss in 0.6.0, and then only after an expiry or a failed trigger. It now also does in a later epoch and after a lost journal, for a table whose gate waits, until that table is live.
+The oracle excused such a wait after any loss in 0.6.0, and then only after an expiry or a failed trigger. It now also does after `new-epoch` and after a lost journal, for a table whose gate waits, until that table is live.
 In seed 70099 an expired log had shut the gates, and two tables swapped names before the coordinator had opened them. Their gaps were announced, and the oracle allows that too.
 
-**Test.** `NeedlessWaitsTest` has the first two, marked.
+**Test.** `NeedlessWaitsTest` has the first two. `aFirstTableOutlastsARestartOfTheSource` and `andItsSecretStaysOutUnderAnotherName` failed without the fix, and the second cause is marked.

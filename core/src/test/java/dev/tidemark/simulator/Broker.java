@@ -161,10 +161,9 @@ final class Broker {
       oracle.excuses.bound(writer, binding, next);
       if (binding != null && binding.epoch() != next.epoch()) {
         tables.forgetRelations();
-        gates.forgetRelations();
       }
-      if (binding != null && !binding.identity().equals(next.identity())) {
-        gates.forgetSource();
+      if (binding != null) {
+        next.takeOver(gates, binding);
       }
       binding = next;
     }

@@ -198,7 +198,7 @@ final class Excuses {
     boolean logUnseen =
         database.triggerFailed
             || database.expiredMicros >= 0
-            || record.epoch() > 1
+            || bases.stream().anyMatch(base -> base > 0)
             || losses.stream().anyMatch(loss -> loss.what == Lost.JOURNAL);
     if (logUnseen || renamedUngated) {
       heldBack.begin(record.name());

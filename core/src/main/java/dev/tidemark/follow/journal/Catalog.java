@@ -16,6 +16,7 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.MarkKey;
 import dev.tidemark.source.Primary;
+import dev.tidemark.source.gate.GateHistories;
 import dev.tidemark.source.gate.GateStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -272,6 +273,24 @@ public interface Catalog extends GateStore {
       return revision == 0
           ? epoch > other.epoch
           : epoch >= other.epoch && revision == other.revision + 1;
+    }
+
+    /**
+     * Leaves the gates as this binding finds them after the {@code last}. A first start that meets
+     * a restart of the source only begins again, in another epoch.
+     */
+    public void takeOver(GateHistories gates, Binding last) {
+      if (!identity.equals(last.identity)) {
+        gates.forgetSource();
+      } else if (epoch != last.epoch && isOfFirstStart() && last.isOfFirstStart()) {
+        gates.forgetAllButSights();
+      } else if (epoch != last.epoch) {
+        gates.forgetRelations();
+      }
+    }
+
+    private boolean isOfFirstStart() {
+      return history.isNew() && history.seqBase() == 0 && history.halt() == null;
     }
 
     public Primary primary() {

@@ -50,6 +50,15 @@ public final class GateHistories implements GateStore {
     return Map.of();
   }
 
+  /** As {@link #forgetRelations}, where a sight is worth as much as one from before any epoch. */
+  public synchronized void forgetAllButSights() {
+    List<GateHistory> sights =
+        byRelation.values().stream().filter(one -> one.sighted() != null).toList();
+    sights.forEach(one -> byRelation.remove(one.relation()));
+    forgetRelations();
+    sights.forEach(this::restore);
+  }
+
   public synchronized boolean has(GateHistory record) {
     GateHistory stored = stored(record);
     return stored == null ? isEmpty(record) : stored.equals(record);

@@ -4,6 +4,9 @@ import static dev.tidemark.source.gate.ScriptedLog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.follow.journal.Catalog.Binding;
+import dev.tidemark.follow.journal.Halt;
+import dev.tidemark.follow.journal.History;
 import dev.tidemark.model.table.GateHistory;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +27,38 @@ class NeedlessWaitsTest {
 
   /** The relay begins another epoch if the source restarts before the first entry. */
   @Test
-  @KnownIssue("a restart of the source at the first start looks like a restore")
   void aFirstTableOutlastsARestartOfTheSource() {
+    sightAndRebind(History.FIRST);
+    log.start(CARDS);
+
+    assertThat(log.write(CARDS)).isEqualTo("id");
+  }
+
+  @Test
+  void andItsSecretStaysOutUnderAnotherName() {
+    sightAndRebind(History.FIRST);
+    TableColumns disguised = table(7, "cards 1:id 2:note 3:pan");
+    log.start(disguised);
+
+    assertThat(log.write(disguised)).isEqualTo("id");
+  }
+
+  @Test
+  void butNoSightOutlastsAnOperatorsEpoch() {
+    sightAndRebind(History.FIRST.with(Halt.ofAll("begun")));
+    log.start(CARDS);
+
+    assertThat(log.write(CARDS)).startsWith("refused");
+  }
+
+  private void sightAndRebind(History after) {
     log.reviseGates(
         List.of(GateHistory.ofSight(7, log.all().latest().next(CARDS, Occasion.Edit.plain(7)))));
-    log.stored.forgetRelations();
+    binding(2, after).takeOver(log.stored, binding(1, History.FIRST));
+  }
 
-    assertThat(log.edit(CARDS).refusal()).isNull();
+  private static Binding binding(int epoch, History history) {
+    return new Binding("address", "identity", epoch, epoch - 1, 1, "", epoch, 0, history);
   }
 
   @Test

@@ -110,8 +110,8 @@ final class CatalogState {
       if (binding != null && binding.epoch() != offered.epoch()) {
         forgetRelations();
       }
-      if (binding != null && !binding.identity().equals(offered.identity())) {
-        gates.forgetSource();
+      if (binding != null) {
+        offered.takeOver(gates, binding);
       }
       binding = offered;
     }
@@ -196,7 +196,6 @@ final class CatalogState {
         .filter(own -> own.size() > 1)
         .map(List::copyOf)
         .forEach(formerNames::add);
-    gates.forgetRelations();
   }
 
   /**
