@@ -261,10 +261,11 @@ final class LaneOutput {
 
   /** The rows of its debt stand as this table's, until a stored copy replaces them. */
   void adopt(Capture table) {
-    // Rows with no key can be deleted only in the columns that they were left with.
+    // Rows with no key can be deleted only in the columns that they were left with, and those with
+    // one only by records that count as keyed.
     Capture left = requireNonNull(inherited);
     setCapture(
-        left.shape().key().isEmpty()
+        (left.shape().key().isEmpty() || table.hasFormerKey())
                 && !hasOnlyItsDebt()
                 && left.shape().relation() == table.shape().relation()
                 && !counted().earlier().isEmpty()

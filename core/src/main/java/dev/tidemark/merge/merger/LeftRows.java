@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.SinkKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param owed whether they are still a lane's debt, and so not their table's to take back
  * @param columns those of rows with no key, which their deletes must have. Null if they are as in
  *     the last note of this topic, or were not recorded.
+ * @param formerKey the Kafka key that such rows have kept, and that their deletes must have too
  */
 public record LeftRows(
     String topic,
@@ -25,15 +27,16 @@ public record LeftRows(
     Verdict verdict,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedMicros,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owed,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Column> columns) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Column> columns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey formerKey) {
   /** Those that this lane has left. */
   public LeftRows(Placement table, int lane, long relation, Stretch records, Verdict verdict) {
-    this(table.topic(), table.partition(lane), relation, records, verdict, 0, false, null);
+    this(table.topic(), table.partition(lane), relation, records, verdict, 0, false, null, null);
   }
 
   public LeftRows owed(boolean still) {
     return new LeftRows(
-        topic, partition, relation, records, verdict, droppedMicros, still, columns);
+        topic, partition, relation, records, verdict, droppedMicros, still, columns, formerKey);
   }
 
   boolean areOf(long table, Placement placement, int lane) {
@@ -45,14 +48,21 @@ public record LeftRows(
   /** An operator has said that they are of this relation. */
   LeftRows confirmed() {
     return new LeftRows(
-        topic, partition, relation, records, Verdict.OPEN, droppedMicros, owed, columns);
+        topic, partition, relation, records, Verdict.OPEN, droppedMicros, owed, columns, formerKey);
   }
 
   LeftRows droppedAt(long micros) {
-    return new LeftRows(topic, partition, relation, records, verdict, micros, owed, columns);
+    return new LeftRows(
+        topic, partition, relation, records, verdict, micros, owed, columns, formerKey);
   }
 
   LeftRows with(@Nullable List<Column> others) {
-    return new LeftRows(topic, partition, relation, records, verdict, droppedMicros, owed, others);
+    return new LeftRows(
+        topic, partition, relation, records, verdict, droppedMicros, owed, others, formerKey);
+  }
+
+  LeftRows keyedBy(@Nullable SinkKey former) {
+    return new LeftRows(
+        topic, partition, relation, records, verdict, droppedMicros, owed, columns, former);
   }
 }

@@ -56,7 +56,7 @@ final class SourceChanges {
         output.note(Rows.Fact.CONFIRMED);
         lane.move(Work.Step.COMPLETE);
       } else if ((lane.isLive() || (copy != null && !copy.replacing()))
-          && !output.capture().hasFormerKey()) {
+          && (!output.capture().hasFormerKey() || output.rows() == Rows.NONE)) {
         lane.copyAfterTruncate();
       } else {
         lane.freeze();

@@ -9,6 +9,10 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
@@ -51,6 +55,43 @@ class FormerKeyTest {
     assertDeletesAndThenACopy(shard);
   }
 
+  /** A start would wait anew for open transactions, which can outlast the next truncate. */
+  @Test
+  void aTruncateOfAnEmptyLaneNeedsNoStart() {
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(shard.startOf(TABLE));
+    shard.commit(new Entry.Truncate(1, TABLE.shape().relation()));
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+  }
+
+  @Test
+  void aKeptLeafThatReturnsWithAKeyDeletesItsRowsByTheFormerOne() {
+    Capture deleting = deletesAfterAReturn(withoutKey(leaf(0)), leaf(2));
+    assertThat(deleting.sinkKey()).isEqualTo(leaf(0).sinkKey());
+    assertThat(deleting.hasFormerKey()).isTrue();
+  }
+
+  /** Deletes with the header of a former key would be read back as those of keyless rows. */
+  @Test
+  void oneThatReturnsWithoutItsKeyDeletesThemAsKeyedOnes() {
+    Capture deleting = deletesAfterAReturn(leaf(0), withoutKey(leaf(2)));
+    assertThat(deleting.sinkKey()).isEqualTo(leaf(0).sinkKey());
+    assertThat(deleting.hasFormerKey()).isFalse();
+  }
+
+  @Test
+  @KnownIssue("a table that moves to another topic forgets its former key")
+  void aLeafKeepsItWhileItsRootHasAnotherName() {
+    Capture leaf = leaf(0);
+    Placement home = leaf.placement();
+    TableRecord record =
+        TableRecord.of(home, false)
+            .admitting(leaf)
+            .movedTo(home.withTopic("p.public.renamed"), TableRecord.Leaving.DELETE, 1_000)
+            .movedTo(home, TableRecord.Leaving.DELETE, 2_000);
+    assertThat(record.sinkKey()).isEqualTo(leaf.sinkKey().orElseThrow());
+  }
+
   @Test
   void anEmptyLaneIsNotCopiedWhileAnotherDeletesItsRows() {
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
@@ -76,6 +117,33 @@ class FormerKeyTest {
     out.records.forEach(record -> sink.put(record.key(), record.value().text()));
 
     assertThat(sink).hasSize(2);
+  }
+
+  private Capture deletesAfterAReturn(Capture left, Capture back) {
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(left);
+    shard.mark(Mark.Retire.ofMove(left.placement(), true, false));
+    shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(left.placement(), List.of()))));
+    shard.reopen();
+
+    shard.mark(new Mark.Revive(Tombstone.of(back.placement(), List.of()).raised(0, 2002, 0, true)));
+    shard.mark(shard.startOf(back));
+    shard.scan();
+    shard.reopen();
+
+    assertThat(shard.lane().retracting()).isTrue();
+    return shard.merger.copies().getFirst().capture();
+  }
+
+  private static Capture leaf(int version) {
+    return ReturnsTest.leaf("leaf", version, 7);
+  }
+
+  private static Capture withoutKey(Capture keyed) {
+    Shape shape = new Shape(keyed.name(), 7, 1, keyed.shape().columns(), List.of(), List.of());
+    return keyed
+        .with(shape.withAttachment(keyed.shape().attachment()), List.of())
+        .withFormerKey(keyed.sinkKey().orElseThrow());
   }
 
   private ScriptedMerger live() {
