@@ -113,7 +113,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.emit(kind text, payload bytea) RETURNS pg_lsn
 LANGUAGE plpgsql AS $$
 DECLARE
-  body bytea := '\x01'::bytea || convert_to(kind, 'UTF8') || payload;
+  body bytea := decode('01', 'hex') || convert_to(kind, 'UTF8') || payload;
   -- A mark proves itself, and a false alarm costs no more than any forgery that is found out.
   -- The triggers of an earlier release may call this in the middle of the script.
   receipted CONSTANT boolean := kind NOT IN ('M', 'G') AND to_regproc('@name@.add_receipt') IS NOT NULL;
