@@ -13,6 +13,11 @@
 - A namesake writes in the lane that still counts the kept rows. A later deletion of those goes by each key's last record, and would have missed its digest. That is why the pair has an origin of its own, which that reading skips.
 - A table that has left rows of its own writes none, as its copy replaces those. The first draft did, which the simulator took for a doubled row (seed 6).
 
+**Regressions of our first version,** which was never released. A pending lane has passed none of the coordinator's checks, and a sweep of 8,000 family seeds found what follows from that.
+
+- A new table first gets the lanes of its name, even under another root. Its pairs then removed live rows from the wrong topic (seed 1347). We first blamed a catch-all, and the seed still failed. A pending lane now needs a sign that the topic is its root's.
+- Pairs overtook the deletes of the table's or the name's former lanes (seeds 2102 and 4160, and five more). A pending lane is now silent beside those, and beside an active catch-all.
+
 On real processes, a JDBC sink is now exact after a split (in one lane and in three), a rebuild, a namesake after a drop or a rename, and a move of the rows into an empty `DEFAULT` partition.
 
 **Cost.** Two more records for each such delete. Each delete of an uncopied row in a kept family searches the shard's lanes and notes.
@@ -23,7 +28,7 @@ On real processes, a JDBC sink is now exact after a split (in one lane and in th
 |---|---|
 | A table that exists already is attached, and the delete comes before its move, about a second later. Seen on real processes. | Until then its former lanes take the change. They lie in other shards, and cannot write to the root's topic. The coordinator would have to read their deletes back from `early`, and hand them on in marks. |
 | The heir has emitted rows, and is pending or in a repair, as a `DEFAULT` partition with rows is after a detach. | It may have a record of that key. If the same row came back, the repair would find no difference, and the sink would lack it. |
-| Before its start, the heir has other columns than its lane's schema, or another dealing than its siblings. | The pair would not fit the schema, or could lie in the wrong Kafka partition and remove a later row. |
+| Before its start, the heir has other columns than its lane's schema, another dealing than its siblings, or one of those neighbours. | The pair would not fit the schema, or could remove a later row. |
 
 **Turned down.** Repairing the heir against the kept rows in its range. An empty partition in a dropped one's range would delete the history that `"keep"` protects.
 

@@ -25,6 +25,11 @@ class FamilyShortcutsTest {
   }
 
   @Test
+  void aTableThatIsBackIsTakenForANamesake() throws Exception {
+    assertCaught("merge/merger/Returns", "!own.isEmpty()", "false");
+  }
+
+  @Test
   void aTruncateLeavesRowsThatADropThenKeeps() throws Exception {
     assertCaught("merge/merger/SourceChanges", "lane.output.note(Rows.Fact.DISOWNED);", "");
   }

@@ -39,7 +39,6 @@ class ShortcutsTest {
         "given.seqBase() + 2_000_000); } else"),
     START_BEFORE_THE_FAMILYS_DELETES(
         "cluster/coordinator/tables/FamilyBarrier", "owed.departed()", "false"),
-    TAKE_A_RETURN_FOR_A_NAMESAKE("merge/merger/Returns", "!own.isEmpty()", "false"),
     ROUTE_BY_THE_NEW_ROW("follow/relay/Router", "shard != from &&", ""),
     KEEP_ROUTES_AFTER_DDL("follow/relay/Router", "deals.doubt(relation, pos);", ""),
     EMPTY_ONLY_THE_FIRST_LANE(

@@ -1,14 +1,18 @@
 package dev.tidemark.merge.merger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Lane;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,7 @@ final class HeirDeletes {
         || !change.before().belongsTo(lane, lane.table().hasher())
         || !hasYetToCopy(lane, row, change.before())
         || !mayMeetKeptRows(lanes, lane)
+        || (lane.copy() == null && !needsNoStart(lanes, lane))
         || !canWrite(lanes, lane)) {
       return;
     }
@@ -104,6 +109,38 @@ final class HeirDeletes {
         && lanes
             .siblingsOf(lane)
             .noneMatch(other -> other.output.isOf(relation) && other.output.rows() != Rows.NONE);
+  }
+
+  /**
+   * Only a start shows that a table belongs in the topic, as a new one first gets the lanes of its
+   * name whatever its root is. Another root's keys would hit rows that are live.
+   */
+  private static boolean needsNoStart(Lanes lanes, LaneState lane) {
+    Attachment own = requireNonNull(lane.table().capture().shape().attachment());
+    boolean belongs = own.parents().equals(lane.placement.parents());
+    for (LaneState other : Stream.concat(Stream.of(lane), lanes.siblingsOf(lane)).toList()) {
+      if (other.output.isStarted()) {
+        Attachment its = other.output.capture().shape().attachment();
+        if (its != null && its.root() == own.root()) {
+          belongs = true;
+        } else if (!(other.work() instanceof Work.Retired)) {
+          return false;
+        }
+      }
+    }
+    return belongs && lanes.siblingsOf(lane).noneMatch(other -> races(other, lane));
+  }
+
+  /**
+   * One lane's records can overtake another's, and only a start waits for that. So a pending lane
+   * is silent beside a catch-all that could get its keys at once, and beside earlier lanes of its
+   * table or its name, which may be deleting their rows.
+   */
+  private static boolean races(LaneState other, LaneState pending) {
+    boolean isSettled = other.work() instanceof Work.Retired && other.placement.lanes() == 1;
+    return (other.work().active() && other.table().capture().inheritsKeys())
+        || other.output.isOf(pending.table().capture().shape().relation())
+        || (other.placement.table().equals(pending.placement.table()) && !isSettled);
   }
 
   /**

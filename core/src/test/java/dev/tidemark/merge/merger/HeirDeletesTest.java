@@ -90,6 +90,36 @@ class HeirDeletesTest {
   }
 
   @Test
+  void aNamesakeUnderAnotherRootTakesNoKey() {
+    Capture any = ReturnsTest.leaf("leaf", 0, 8);
+    Shape elsewhere = any.shape().withAttachment(new Attachment(6, "2", false, true));
+    shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
+    create(any.with(elsewhere, List.of()));
+    assertThat(change(any, ROW, null)).containsExactly("early 1");
+  }
+
+  @Test
+  void aPendingLeafIsSilentWhileACatchAllCouldGetItsKeys() {
+    attach(LEAF, Attachment.NONE);
+    Capture any = ReturnsTest.leaf("rest", 0, 9);
+    Shape rest = any.shape().withAttachment(new Attachment(5, "2", true, true));
+    shard.goLiveWithARow(any.with(rest, List.of()));
+    create(HEIR);
+    assertThat(change(HEIR, ROW, null)).containsExactly("early 1");
+  }
+
+  @Test
+  void andWhileTheFormerLaneOfItsNameDeletesItsRows() {
+    Capture other = ReturnsTest.leaf("other", 0, 6);
+    shard.goLiveWithARow(other);
+    attach(other, Attachment.NONE);
+    shard.mark(Mark.Retire.ofMove(LEAF.placement(), true, true));
+    Capture namesake = ReturnsTest.leaf("leaf", 1, 8);
+    create(namesake);
+    assertThat(change(namesake, ROW, null)).containsExactly("early 1");
+  }
+
+  @Test
   void aTableThatIsBackLeavesItsOwnRowsToItsCopy() {
     retire(LEAF);
     Capture back = ReturnsTest.leaf("another", 0, 7);

@@ -151,7 +151,9 @@ class ReturnsTest {
     shard = new ScriptedMerger(spills, shard.reopen().with(List.of(left)));
     Capture back = leaf("leaf", 2, 7);
     Tombstone base = Tombstone.of(back.placement(), List.of()).raised(0, 2000, 2000, true);
-    shard.mark(new Mark.Created(back, false, false, false, base));
+    Attachment named = back.shape().attachment().under(back.placement().parents());
+    Capture arriving = back.with(back.shape().withAttachment(named), List.of());
+    shard.mark(new Mark.Created(arriving, false, false, false, base));
     shard.commit(new Entry.Row(1, 7, back.shape().layout(), Samples.image("1"), null));
 
     assertThat(shard.records).contains("change 2002");
