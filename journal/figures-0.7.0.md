@@ -22,6 +22,20 @@
 - **Shared cores and checkpoints do not explain the writers' stalls.** Every run had one of 5 s or so at least, though the source had its own cores. No period before the copy had any, and each held two checkpoints.
 - **Every run stalled after the copy,** and only two during it.
 
+## What the fixes cost
+
+The same command with `--control-seconds 15`, and with `copy.always_replicate = true` in the later commit. All six runs were exact.
+
+| | 0.6.0 | d433ca61 | 0.6.0 | d433ca61 | 0.6.0 | d433ca61 |
+|---|---|---|---|---|---|---|
+| Seed | 1210893468 | 354341145 | 416821942 | 2033306149 | 1789433562 | 767135671 |
+| Seconds | 120 | 111 | 77 | 80 | 64 | 84 |
+| CPU of nodes, brokers and source, s per million rows | 20 / 34 / 20 | 18 / 31 / 19 | 15 / 24 / 14 | 15 / 24 / 15 | 13 / 21 / 12 | 15 / 25 / 15 |
+| Bytes a row | 729 | 787 | 667 | 744 | 646 | 747 |
+| The cores' waits for the host, s | 87 | 41 | 33 | 19 | 3 | 12 |
+
+The median is 9% slower, which lies within the spread of 0.6.0. Only the bytes differ beyond that, by 12%.
+
 ## Why the writers stalled
 
 **They shared a disk with the brokers.** We ran the same command on 07f37349, in this order, and sampled the source's transaction counter and the system's dirty pages five times a second.

@@ -1,6 +1,6 @@
 # Outside checks of 0.7.0
 
-Independent testers (models) read the code and ran it on real processes. Each fixed find has its file in [bugs/](bugs), and the others are in the [known issues](../docs/known-issues.md).
+Independent testers (models) read the code and ran it on real processes. Each fixed find has its file in [bugs/](bugs), and the others are in the [known issues](../README.md#known-issues).
 
 | part | commit | minutes | finds | what held |
 |---|---|---|---|---|
@@ -25,8 +25,11 @@ Independent testers (models) read the code and ran it on real processes. Each fi
 | The fixes for lost keys and the triggers | e5089768 | 30 | 2, both holes in those fixes | 30 changes of key; 54 migrations across a crash |
 | The fixes for dropped slots, heaps and scans | 61acae2b | 27 | 2, both caused by those fixes | Six losses of the slot; tables that are included again |
 | The fixes for kept rows, the client and `purge` | 4bf4d5be | 27 | 5: three holes in those fixes, and two caused by them | 192 comparisons of kept partitions through migrations and an upgrade |
+| The core, with a record checked against the promises | 2e519acf | 60 | None | 200 quick restarts of brokers, with 611,000 records; eight recorded runs, with 1.5 million records and 172 faults |
+| Clients and connectors | 2e519acf | 60 | 4, all for tables that have lost their key | PostgreSQL 18's regression suite; 110 random steps beside the client |
+| The operator's tools | 2e519acf | 58 | 2 | Six upgrades from 0.5.0 and 0.6.0, in three formats; a failover with two pipelines |
 
-The machine was overloaded for much of that time, so none of them judged lag. No fix's cost in speed has been measured.
+The machine was overloaded for much of that time, so none of them judged lag.
 
 ## Leads
 
@@ -41,3 +44,6 @@ The machine was overloaded for much of that time, so none of them judged lag. No
 - A scan on three nodes beside index builds met "too many connections for role" ten times.
 - The delivery of 700 MB of parked rows timed out once on a busy machine, after the fix for that delivery and not before it.
 - `tail --follow` once exited 1 when a dropped partition's topic was deleted.
+- During 200 quick restarts of brokers, `status --json` once showed a shard's live tables as `pending` at position 0, and once as `failed`. Both passed within seconds, and 61 more looks did not repeat them.
+- PostgreSQL 18 refuses to add a virtual column and set its expression in one statement on a captured table.
+- By reading: after a killed `purge --yes`, the next run does not say that deleted blobs need `resnapshot`.
