@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The faults that may cost more than time. Without one of these, the oracle allows no gap, no
@@ -95,10 +96,17 @@ final class Excuses {
   private final Map<TableName, Set<Long>> freshBases = new HashMap<>();
 
   private final Set<Long> gatedRelations = new HashSet<>();
+
+  /** Those that are shut or wait, and so may hold new tables back. */
+  private final Set<Owner> holdingGates = new HashSet<>();
+
   private boolean hasRefusedWrites;
 
   /** Whether a table waits because the first that its gate knows of it is a rename. */
   private boolean renamedUngated;
+
+  /** Whose a gate is: a relation's, or a name's of an earlier epoch. */
+  private record Owner(long relation, TableName formerName) {}
 
   private record Live(long generation, long micros) {}
 
@@ -181,9 +189,19 @@ final class Excuses {
   void gated(GateHistory record) {
     Gate gate = record.latest();
     boolean isFirst = gate != null && gatedRelations.add(record.relation());
-    boolean wasShut =
-        record.steps().stream().anyMatch(step -> step.gate() != null && step.gate().shut());
-    if (wasShut && database.expiredMicros >= 0) {
+    Owner owner = new Owner(record.relation(), record.relation() == 0 ? record.name() : null);
+    holdingGates.remove(owner);
+    boolean followsAnother = !holdingGates.isEmpty();
+    if (gate != null && (gate.shut() || gate.cells().stream().anyMatch(Gate.Cell::waits))) {
+      holdingGates.add(owner);
+    }
+    List<Gate> shut =
+        record.steps().stream()
+            .flatMap(step -> Stream.ofNullable(step.gate()))
+            .filter(Gate::shut)
+            .toList();
+    if (shut.stream().anyMatch(one -> !one.name().equals(record.name()))
+        && database.expiredMicros >= 0) {
       // It stays shut for a moment after the gap, under whatever name its table takes.
       heldBack.begin(record.name());
     }
@@ -198,7 +216,7 @@ final class Excuses {
     boolean logUnseen =
         database.triggerFailed
             || database.expiredMicros >= 0
-            || bases.stream().anyMatch(base -> base > 0)
+            || (bases.stream().anyMatch(base -> base > 0) && (followsAnother || !shut.isEmpty()))
             || losses.stream().anyMatch(loss -> loss.what == Lost.JOURNAL);
     if (logUnseen || renamedUngated) {
       heldBack.begin(record.name());

@@ -159,6 +159,7 @@ final class Stops {
     // Only a head shows that a standby from before the epoch descends from the journal's source.
     boolean unlinked =
         writer.foundNoHead
+            && database.timeline.forks().containsKey(binding.timeline())
             && Catalog.isOfEarlierEpoch(database.catalogReach, binding.epoch())
             && halt.reason().startsWith("the source was restored");
     Long forkPos = database.timeline.forks().get(binding.timeline());
