@@ -22,6 +22,7 @@ Most proofs give two histories that leave Tidemark the same bytes, of which one 
 
 ## No fix is possible
 
+An independent reviewer (a model) read the arguments for all 22 limits. It accepted 12, and found the others unbuilt in whole or in part, so those are now among the README's bugs.
 More arguments are in the pages on [consumers](consumers-limits.md), [faults that ask](healed-faults-that-ask.md), [torn commits](torn-commits.md) and [intents](intents.md#what-is-left).
 
 | case | why |
@@ -51,8 +52,11 @@ The README names their marked tests.
 | A waiting request goes with a crash and the slot | The command has exited 1 | Keep requests in the catalog. |
 | A reader of the secret repeats a waiting request | No | The same. |
 | No command takes the rows of a table that has left the reports | No | A mark that brings its lane back. `LeftRowsIT` tests the way around. |
-| An heir's early delete leaves a kept row | Yes | [A draft](bugs/heirs-early-delete-leaves-a-kept-row.md) doubled a row in the simulator. |
-| A late consumer takes a kept table's older rows | Yes | [Say in the last report](bugs/late-consumer-takes-older-kept-rows.md) that it was once live. |
+| An heir's delete leaves a kept row, before its move or its repair | Yes | [The other cases are fixed.](bugs/heirs-early-delete-leaves-a-kept-row.md) |
+| Kafka loses records and their intent | Yes | [A write to the source](intents.md#what-is-left) before each transaction of output. Output would then stop when the source does. |
+| The rows of `CREATE TABLE AS` have no events | No | A second publication of all tables, for inserts only, which takes a superuser. |
+| A table appears, or takes a kept one's name, in a gap | No | The triggers run in a gap too, and could record that in a table. |
+| A change that cannot be sent costs other tables | No | Decode its transaction again without that table. |
 
 ## Contradictions in the manual of 0.6.0
 

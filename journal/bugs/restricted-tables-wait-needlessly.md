@@ -15,7 +15,7 @@
 **Fix,** of the first. Sights outlast an epoch that a relay begins in place of a first start's, on the same database and with no halt or base. They are then worth as much as those from before any binding.
 The leaks came from trusting a sight after `new-epoch`, which still voids them. A birth could overrule a former gate, but a restore from a dump shows births too, and has the old values. We did not try that, as a mistake would be a leak.
 
-The oracle excused such a wait after any loss in 0.6.0, and then only after an expiry or a failed trigger. It now also does after `new-epoch` and after a lost journal, for a table whose gate waits, until that table is live.
+The oracle excused such a wait after any loss in 0.6.0, and then only after an expiry or a failed trigger. It now also does after a lost journal, and after `new-epoch` while its own or another gate is shut or another waits. A first form excused every wait in a later epoch. A review rejected that, as it hid the second cause, for which a seed can fail.
 In seed 70099 an expired log had shut the gates, and two tables swapped names before the coordinator had opened them. Their gaps were announced, and the oracle allows that too.
 
 **Test.** `NeedlessWaitsTest` has the first two. `aFirstTableOutlastsARestartOfTheSource` and `andItsSecretStaysOutUnderAnotherName` failed without the fix, and the second cause is marked.
