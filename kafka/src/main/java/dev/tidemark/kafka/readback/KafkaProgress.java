@@ -12,9 +12,7 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -112,15 +110,14 @@ public final class KafkaProgress implements AutoCloseable {
               .mapToObj(shard -> topics.names().partition(Topic.PROGRESS, shard))
               .toList();
       consumer.assign(partitions);
-      Map<TopicPartition, Long> ends = new HashMap<>(consumer.endOffsets(partitions));
-      consumer.seekToBeginning(partitions);
+      CatchUp catchUp = new CatchUp(consumer);
+      catchUp.rewind(partitions);
       LatestProgress latest = new LatestProgress();
       long leadersCheckedNanos = System.nanoTime();
       // Once the pipeline has grown, the next call starts over with all partitions.
       while ((System.nanoTime() - usedNanos < UNUSED_NANOS && partitions.size() == topics.shards())
           || !caughtUp.isDone()) {
-        ends.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
-        if (ends.isEmpty()) {
+        if (catchUp.isDone()) {
           caughtUp.complete(latest);
         }
         if (System.nanoTime() - leadersCheckedNanos > CHECK_NANOS) {
@@ -146,7 +143,7 @@ public final class KafkaProgress implements AutoCloseable {
           }
         } catch (OffsetOutOfRangeException e) {
           e.partitions().forEach(partition -> latest.skipped(partition.partition()));
-          consumer.seekToBeginning(e.partitions());
+          catchUp.rewind(e.partitions());
         }
       }
     }
