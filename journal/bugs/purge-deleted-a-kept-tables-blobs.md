@@ -12,4 +12,4 @@
 
 **Test.** `PurgeAfterMigrationsIT.aKeptTablesBlobOutlastsThePurgeOfALaterOne`.
 
-**It first missed a detached partition,** whose name lives on in another topic. Another tester lost such a blob. Any retired lane with records now keeps its name's blobs, unless that name is being purged. That script passes, and the project has no test of it.
+**It first missed a detached partition,** whose name lives on in another topic. Another tester lost such a blob. Any retired lane with records now keeps its name's blobs, unless that name is being purged. `PurgeOfRemainsIT.aDetachedPartitionsBlobOutlastsThePurgeOfAnotherTable` shows it.

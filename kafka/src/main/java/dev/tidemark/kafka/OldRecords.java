@@ -7,13 +7,17 @@ import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Finds where a table's earlier records end, by their headers. */
@@ -63,6 +67,39 @@ final class OldRecords {
     return cut.get();
   }
 
+  /** By table, the position of its last record in the shard's early that has one of its columns. */
+  Map<String, Long> lastEarlyWith(int shard, Map<String, Set<String>> columns) {
+    Map<String, Long> last = new HashMap<>();
+    reads.all(
+        topics.names().partition(Topic.EARLY, shard),
+        record -> {
+          String table = Headers.text(record, Headers.TABLE);
+          Set<String> wanted = columns.get(table);
+          if (wanted != null && hasAny(record.value(), wanted)) {
+            last.merge(table, number(record, Headers.POS), Math::max);
+          }
+        });
+    return last;
+  }
+
+  /**
+   * A table that has a record below {@code cut} which must stay. Only those go that precede the
+   * first seq given for their table.
+   */
+  Optional<String> firstInTheWay(TopicPartition partition, long cut, Map<String, Long> firstSeqs) {
+    return reads
+        .first(
+            partition,
+            0,
+            record -> {
+              Long firstSeq = firstSeqs.get(Headers.text(record, Headers.TABLE));
+              return record.offset() >= cut
+                  || (!isStray(record) && (firstSeq == null || !isOld(record, firstSeq)));
+            })
+        .filter(record -> record.offset() < cut)
+        .map(record -> Headers.text(record, Headers.TABLE));
+  }
+
   /** A stray record, or another table's, says nothing of those around it. */
   private Optional<ConsumerRecord<byte[], byte[]>> firstOwn(
       Placement table, TopicPartition partition, long offset) {
@@ -71,7 +108,17 @@ final class OldRecords {
         offset,
         record ->
             Headers.text(record, Headers.TABLE).equals(table.table().toString())
-                && number(record, Headers.SEQ) != Long.MAX_VALUE);
+                && !isStray(record));
+  }
+
+  private static boolean isStray(ConsumerRecord<byte[], byte[]> record) {
+    return number(record, Headers.SEQ) == Long.MAX_VALUE;
+  }
+
+  private static boolean hasAny(byte @Nullable [] value, Set<String> columns) {
+    return rows(value).stream()
+        .flatMap(row -> Stream.of(row.path("before"), row.path("after")))
+        .anyMatch(image -> columns.stream().anyMatch(image::has));
   }
 
   /** A truncate just before the present copy stays, for the consumers that have old rows. */
@@ -81,10 +128,14 @@ final class OldRecords {
   }
 
   private static boolean isTruncate(byte @Nullable [] value) {
-    List<String> rows = new ArrayList<>();
-    TableTail.print(value, rows::add);
-    return rows.size() == 1
-        && JsonMapper.shared().readTree(rows.getFirst()).path("op").asString().equals("truncate");
+    List<JsonNode> rows = rows(value);
+    return rows.size() == 1 && rows.getFirst().path("op").asString().equals("truncate");
+  }
+
+  private static List<JsonNode> rows(byte @Nullable [] value) {
+    List<JsonNode> rows = new ArrayList<>();
+    TableTail.print(value, row -> rows.add(JsonMapper.shared().readTree(row)));
+    return rows;
   }
 
   /** The highest there is if the record has none. */

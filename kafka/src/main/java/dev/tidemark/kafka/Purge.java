@@ -40,6 +40,9 @@ public final class Purge {
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
 
+  /** For each partition of a shared topic, the seq below which each table's records may go. */
+  private final Map<TopicPartition, Map<String, Long>> sharers = new HashMap<>();
+
   private final OldRecords old;
   private final Blobs blobs;
   private boolean leavesStaged;
@@ -57,13 +60,39 @@ public final class Purge {
   /** Adds the lane's records below this seq to what will be deleted. False if it has none. */
   public boolean includeBefore(Placement table, int lane, long firstSeq) {
     long cut = old.cut(table, lane, firstSeq);
+    TopicPartition partition = new TopicPartition(table.topic(), table.partition(lane));
     if (cut > 0) {
       for (Problem problem : tables.check(List.of(table.topic()))) {
         throw new IllegalStateException(problem.sentence());
       }
-      cuts.put(new TopicPartition(table.topic(), table.partition(lane)), cut);
+      cuts.merge(partition, cut, Math::max);
+      if (table.shared()) {
+        sharers
+            .computeIfAbsent(partition, _ -> new HashMap<>())
+            .put(table.table().toString(), firstSeq);
+      }
     }
     return cut > 0;
+  }
+
+  /** Throws if the cut of a shared topic would take a record that has not been added. */
+  public void requireNoneInTheWay() {
+    cuts.forEach((partition, cut) -> {
+      Map<String, Long> firstSeqs = sharers.get(partition);
+      if (firstSeqs != null) {
+        old.firstInTheWay(partition, cut, firstSeqs)
+            .ifPresent(table -> {
+              throw new IllegalStateException(
+                  "%s is shared, and records of %s that must stay lie before some that must go; unless a purge of all tables can take those too, start a pipeline with a new name, and destroy this one"
+                      .formatted(describe(partition), table));
+            });
+      }
+    });
+  }
+
+  /** By table, the position of its last record in early that has one of these columns. */
+  public Map<String, Long> lastEarlyWith(int shard, Map<String, Set<String>> columns) {
+    return old.lastEarlyWith(shard, columns);
   }
 
   /** Adds each of these tables' records in early, up to a position. Earlier epochs go whole. */

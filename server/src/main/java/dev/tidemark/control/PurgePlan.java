@@ -9,13 +9,11 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.Purge;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
-import dev.tidemark.output.SchemaJson;
 import dev.tidemark.source.gate.ColumnLists;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,11 +46,22 @@ public final class PurgePlan {
   private final Set<String> endedTopics = new TreeSet<>();
   private final Set<String> usedTopics = new HashSet<>();
   private final Set<String> livingNames = new HashSet<>();
+  private final EmittedColumns emitted;
+  private final long seqBase;
 
-  /** Ended tables that have records. No read could store the blobs of those again. */
-  private final Set<String> irreplaceable = new HashSet<>();
+  private final List<Placement> retirees = new ArrayList<>();
+  private final Map<Placement, Boolean> withRecords = new HashMap<>();
 
+  /** The names of living tables whose earlier records go, and of ended ones that are in doubt. */
+  private final Set<String> purgedNames = new HashSet<>();
+
+  private final Set<TableName> doubtedNames = new HashSet<>();
+
+  /** By shard and table, the position up to which early goes. */
   private final Map<Integer, Map<String, Long>> early = new TreeMap<>();
+
+  /** The same, for the listed columns of ended tables whose own topics no longer have them. */
+  private final Map<Integer, Map<String, Set<String>>> strays = new TreeMap<>();
 
   /** For the {@code chosen} tables under all their names. Topics that are {@code kept} stay. */
   public PurgePlan(
@@ -60,6 +69,8 @@ public final class PurgePlan {
     this.pipeline = pipeline;
     catalog = pipeline.catalog();
     purge = pipeline.purge();
+    emitted = new EmittedColumns(pipeline, purge);
+    seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
     ColumnLists lists = config.gates().lists();
     List<Route> routes = catalog.history();
     List<GateHistory> histories = catalog.gates();
@@ -68,6 +79,8 @@ public final class PurgePlan {
     Map<TableName, Long> below = new HashMap<>();
     Map<Long, Gate> gates = new HashMap<>();
     Set<String> unheeded = new HashSet<>(lists.all());
+    Map<TableName, Placement> living = living(config);
+    boolean anyOwed = false;
     for (GateHistory history : histories) {
       Gate gate = history.latest();
       if (gate != null && history.relation() != 0) {
@@ -79,34 +92,35 @@ public final class PurgePlan {
       catalog.formerNames().reversed().stream()
           .filter(ofOne -> !Collections.disjoint(ofOne, own))
           .forEach(own::addAll);
-      if (history.purgeBelow() != 0 && !Collections.disjoint(own, wanted)) {
+      long purgeBelow = purgeBelow(history, living.get(history.name()));
+      anyOwed |= purgeBelow != 0;
+      if (purgeBelow != 0 && !Collections.disjoint(own, wanted)) {
         owed.add(history);
-        own.forEach(name -> below.merge(name, history.purgeBelow(), Math::max));
+        own.forEach(name -> below.merge(name, purgeBelow, Math::max));
       }
     }
-    boolean anyOwed = histories.stream().anyMatch(history -> history.purgeBelow() != 0);
     Set<TableName> reused = reused(names);
-    Map<TableName, Placement> living = living(config);
     living.values().forEach(table -> usedTopics.add(table.topic()));
     living.keySet().forEach(name -> livingNames.add(name.toString()));
-    Map<TableName, List<Told>> told = lists.all().isEmpty() ? Map.of() : toldColumns();
+    boolean allDoubted = anyOwed || !unheeded.isEmpty();
     for (Placement table : new LinkedHashSet<>(routes.stream().map(Route::placement).toList())) {
       List<LaneProgress> lanes = pipeline.progress().lanes(table);
       boolean retired = lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED);
-      boolean gone = retired && !living.containsKey(table.table());
-      Set<String> listed = lists.of(table.table(), table.parents());
-      List<Told> shapes = told.getOrDefault(table.table(), List.of());
-      boolean doubted = anyOwed || !unheeded.isEmpty() || (gone && holdsAny(table, listed, shapes));
-      boolean isLeftAlone = gone || (retired && !below.containsKey(table.table()));
-      if (doubted && isLeftAlone && hasRecords(table, List.of())) {
-        irreplaceable.add(table.table().toString());
+      if (retired) {
+        retirees.add(table);
       }
-      if (doubted && !kept.contains(table.topic())) {
+      if (!kept.contains(table.topic())) {
         if (retired && !goesOnIn(table, living.get(table.table()))) {
-          ended(table, List.of());
-          includeEarly(table, Long.MAX_VALUE);
-        } else if (reused.contains(table.table()) && !below.containsKey(table.table())) {
-          ended(table, retired ? List.of() : lanes);
+          if (allDoubted) {
+            doubt(table, hasRecords(table));
+          } else if (!living.containsKey(table.table())) {
+            search(table, lists.of(table.table(), table.parents()));
+          }
+        } else if (allDoubted
+            && reused.contains(table.table())
+            && !below.containsKey(table.table())
+            && (retired ? hasRecords(table) : hasEarlierRecords(table, lanes))) {
+          name(table);
         }
       }
       if (!retired && (wanted.contains(table.table()) || below.containsKey(table.table()))) {
@@ -115,7 +129,6 @@ public final class PurgePlan {
     }
     gates.forEach((relation, gate) ->
         names.getOrDefault(relation, Set.of()).forEach(name -> renamedAside(gate, name, lists)));
-    long seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
     early.forEach((shard, tables) -> purge.includeEarly(shard, tables, seqBase));
   }
 
@@ -137,17 +150,16 @@ public final class PurgePlan {
     if (!obstacles.isEmpty()) {
       throw new IllegalStateException(obstacles.getFirst());
     }
+    purge.requireNoneInTheWay();
+    strays.forEach(this::includeStrays);
     if (early.keySet().stream().anyMatch(purge::hasParked)) {
       throw new IllegalStateException(
           "records are parked, as a topic refuses them; see tidemark status, and mend that first");
     }
     early.keySet().forEach(shard -> purge.includeStaged(shard, () -> isCopying(shard)));
-    if (!early.isEmpty()) {
-      purge.includeBlobs(
-          early.values().stream()
-              .flatMap(own -> own.keySet().stream())
-              .filter(not(irreplaceable::contains))
-              .collect(Collectors.toSet()));
+    Set<String> blobOwners = blobOwners();
+    if (!blobOwners.isEmpty()) {
+      purge.includeBlobs(blobOwners);
     }
     return purge;
   }
@@ -195,41 +207,6 @@ public final class PurgePlan {
     return living;
   }
 
-  /** The columns that a lane's records have from a place on. */
-  private record Told(SchemaJson.Place from, List<String> columns) {}
-
-  private Map<TableName, List<Told>> toldColumns() {
-    Map<TableName, List<Told>> told = new HashMap<>();
-    pipeline.readSchemas(value ->
-        SchemaJson.shape(value)
-            .ifPresent(shape -> {
-              List<String> names = shape.columns().stream().map(Column::name).toList();
-              told.computeIfAbsent(shape.name(), _ -> new ArrayList<>())
-                  .add(new Told(SchemaJson.place(value), names));
-            }));
-    return told;
-  }
-
-  /** Whether a record is left from when the table had one of these columns. */
-  private boolean holdsAny(Placement table, Set<String> columns, List<Told> shapes) {
-    for (int lane = 0; lane < table.lanes(); lane++) {
-      long cleanFrom = 0;
-      for (Told one : shapes) {
-        if (one.from.topic().equals(table.topic())
-            && one.from.partition() == table.partition(lane)) {
-          cleanFrom =
-              Collections.disjoint(one.columns, columns)
-                  ? Math.min(cleanFrom, one.from.seq())
-                  : Long.MAX_VALUE;
-        }
-      }
-      if (cleanFrom > 0 && purge.hasRecordsBefore(table, lane, cleanFrom)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** The names that several tables have had. */
   private static Set<TableName> reused(Map<Long, Set<TableName>> names) {
     Set<TableName> seen = new HashSet<>();
@@ -259,17 +236,91 @@ public final class PurgePlan {
     }
   }
 
-  /** Any record may be an ended table's, but for those of the {@code present} lanes' copy. */
-  private void ended(Placement table, List<LaneProgress> present) {
-    if (hasRecords(table, present)) {
-      endedTopics.add(table.topic());
-      if (!owed.isEmpty()) {
-        exposed.add(table.table());
+  /**
+   * Zero if no purge is owed. An upgrade by 0.6.0 recorded none for a withheld column that had been
+   * dropped, so the records must tell.
+   */
+  private long purgeBelow(GateHistory history, @Nullable Placement living) {
+    Gate gate = history.latest();
+    if (history.purgeBelow() != 0
+        || gate == null
+        || living == null
+        || pipeline.progress().lanes(living).stream()
+            .noneMatch(lane -> lane.relation() == history.relation())) {
+      return history.purgeBelow();
+    }
+    Set<String> dropped =
+        gate.cells().stream()
+            .filter(cell -> cell.state() == Gate.State.DROPPED && !cell.recalled())
+            .map(Gate.Cell::name)
+            .collect(Collectors.toCollection(HashSet::new));
+    gate.present().forEach(cell -> dropped.remove(cell.name()));
+    return emitted.holdsAny(living, dropped)
+        ? living.shards().stream().mapToLong(pipeline.progress()::pos).min().orElseThrow()
+        : 0;
+  }
+
+  /** For an ended table, of which anything may hold an excluded column. */
+  private void doubt(Placement table, boolean hasRecords) {
+    if (hasRecords) {
+      name(table);
+    }
+    includeEarly(table, Long.MAX_VALUE);
+    doubtedNames.add(table.table());
+  }
+
+  /** For an ended table that only its own list concerns. Early and blobs can outlast its topic. */
+  private void search(Placement table, Set<String> listed) {
+    if (emitted.holdsAny(table, listed)) {
+      withRecords.put(table, true);
+      doubt(table, true);
+    } else if (emitted.everHad(table.table(), listed)) {
+      doubtedNames.add(table.table());
+      for (int shard : table.shards()) {
+        strays.computeIfAbsent(shard, _ -> new HashMap<>()).put(table.table().toString(), listed);
       }
     }
   }
 
-  private boolean hasRecords(Placement table, List<LaneProgress> present) {
+  private void includeStrays(int shard, Map<String, Set<String>> columns) {
+    Map<String, Long> found = purge.lastEarlyWith(shard, columns);
+    if (!found.isEmpty()) {
+      Map<String, Long> tables = early.computeIfAbsent(shard, _ -> new HashMap<>());
+      found.forEach((table, pos) -> tables.merge(table, pos, Math::max));
+      purge.includeEarly(shard, tables, seqBase);
+    }
+  }
+
+  /**
+   * The names whose blobs go. No read can store those of a retired placement again, so one that has
+   * records keeps them, unless a living table of its name is being purged.
+   */
+  private Set<String> blobOwners() {
+    Set<TableName> ended = new HashSet<>(doubtedNames);
+    for (Placement table : retirees) {
+      if (ended.contains(table.table()) && hasRecords(table)) {
+        ended.remove(table.table());
+      }
+    }
+    Set<String> owners = new HashSet<>(purgedNames);
+    ended.forEach(name -> owners.add(name.toString()));
+    return owners;
+  }
+
+  /** Leaves its topic to the operator. */
+  private void name(Placement table) {
+    endedTopics.add(table.topic());
+    if (!owed.isEmpty()) {
+      exposed.add(table.table());
+    }
+  }
+
+  private boolean hasRecords(Placement retired) {
+    return withRecords.computeIfAbsent(retired, _ -> hasEarlierRecords(retired, List.of()));
+  }
+
+  /** Any record may be an ended table's, but for those of the {@code present} lanes' copy. */
+  private boolean hasEarlierRecords(Placement table, List<LaneProgress> present) {
     Map<Integer, Long> firstSeqs =
         present.stream().collect(Collectors.toMap(LaneProgress::lane, LaneProgress::firstSeq));
     return IntStream.range(0, table.lanes())
@@ -288,8 +339,8 @@ public final class PurgePlan {
     if (gate != null) {
       gate.denied().forEach(awaited::remove);
     }
-    boolean emitted = lanes.stream().anyMatch(lane -> lane.seq() > 0 || lane.earlySeq() > 0);
-    if (emitted && (!awaited.isEmpty() || (below != 0 && !isCopiedAfter(lanes, below)))) {
+    boolean hasEmitted = lanes.stream().anyMatch(lane -> lane.seq() > 0 || lane.earlySeq() > 0);
+    if (hasEmitted && (!awaited.isEmpty() || (below != 0 && !isCopiedAfter(lanes, below)))) {
       exposed.add(table.table());
       obstacles.add(
           "%s is not being copied without %s yet; restart the nodes with this config, and see tidemark status"
@@ -303,15 +354,11 @@ public final class PurgePlan {
               .formatted(table.table()));
     } else if (below != 0) {
       includeEarly(table, below);
+      purgedNames.add(table.table().toString());
       for (LaneProgress lane : lanes) {
         if (purge.includeBefore(table, lane.lane(), lane.firstSeq())) {
           exposed.add(table.table());
         }
-      }
-      if (table.shared() && exposed.contains(table.table())) {
-        obstacles.add(
-            "%s shares its partition of %s with other tables' rows; start a pipeline with a new name, and destroy this one"
-                .formatted(table.table(), table.topic()));
       }
     }
   }

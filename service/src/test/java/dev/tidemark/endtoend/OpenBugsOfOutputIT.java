@@ -105,7 +105,6 @@ class OpenBugsOfOutputIT {
   }
 
   @Test
-  @KnownIssue("purge refuses a table that shares its topic")
   void aPartitionCanBePurgedInItsRootsTopic() {
     server.execute(
         """

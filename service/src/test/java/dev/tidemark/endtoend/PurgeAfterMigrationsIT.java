@@ -325,7 +325,7 @@ class PurgeAfterMigrationsIT {
     }
   }
 
-  private static Blob addBlob(Secrets secrets, String table) {
+  static Blob addBlob(Secrets secrets, String table) {
     String text = "repeat('%c', 34000000)".formatted(table.charAt(0));
     secrets.sql("INSERT INTO %s VALUES ('visible', %s)".formatted(table, text));
     String hash = "SELECT encode(sha256(convert_to(%s, 'UTF8')), 'hex')".formatted(text);

@@ -42,10 +42,16 @@ final class LateExclusion {
     cluster.whileDead(() -> {});
     injector.inject(Fault.KILL_MERGER, cluster.awaitNodes());
     operator.awaitLive();
-    if (setup.topics().equals("shared")) {
-      operator.expect(1, setup.topicOf(Purge.TABLE), "purge", "--yes");
-    } else {
+    String topic = setup.topicOf(Purge.TABLE);
+    if (!setup.topics().equals("shared")) {
       purge();
+    } else if (operator.run("purge").errors().contains(" is shared")) {
+      operator.expect(1, topic, "purge", "--yes");
+    } else {
+      // With many shards, the table can have its partitions to itself.
+      operator.expect(0, topic, purge(endedTopics(), "--yes"));
+      assertThat(holdersOnceTrimmed()).as("topics with a purged note").isEmpty();
+      operator.expect(0, "Exact", "verify");
     }
     operator.expect(0, "Exact", "verify", Purge.TABLE.toString());
   }
