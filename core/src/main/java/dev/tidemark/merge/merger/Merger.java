@@ -31,6 +31,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final ShardContext shard;
   private final Lanes lanes;
   private final Siblings siblings;
+  private final Reclaims reclaims;
   private final ShardGap gap;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard = new ShardContext(index, staging, windowStore, spills, output, state);
     lanes = new Lanes(shard, state.lanes());
     siblings = new Siblings(lanes, this::apply);
+    reclaims = new Reclaims(state.reclaimed());
     gap = new ShardGap(state.gap());
     changes = state.changes();
   }
@@ -190,7 +192,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         gap.save(),
         saved,
         shard.numberedAbove,
-        shard.returns.save());
+        shard.returns.save(),
+        reclaims.save());
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -374,6 +377,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Mark.Start start when gap.save() != null ->
           markTable(start.confirmed(start.describedAfter(), true));
       case Mark.Created created -> created(created);
+      case Mark.Reclaim reclaim -> reclaim(reclaim);
       case Mark.ForTable one -> markTable(one);
     }
   }
@@ -393,6 +397,12 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
           .forEach(lane -> apply(lane, _ -> LaneLifecycle.superseded(lane, created)));
     }
     markTable(created);
+  }
+
+  private void reclaim(Mark.Reclaim mark) {
+    if (reclaims.admit(mark, shard, lanes)) {
+      apply(lanes.of(mark.capture().placement(), mark.lane()), lane -> Reclaims.empty(lane, mark));
+    }
   }
 
   private void markTable(Mark.ForTable mark) {

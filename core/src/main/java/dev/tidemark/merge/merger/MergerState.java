@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param numberedAbove records up to this position have no number, as they may have been sent
  *     without
  * @param left the oldest first
+ * @param reclaimed as {@link Reclaims} has them
  */
 public record MergerState(
     int epoch,
@@ -31,7 +32,9 @@ public record MergerState(
     List<SavedLane> lanes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long numberedAbove,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<LeftRows> left) {
+        List<LeftRows> left,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Placement.Slot> reclaimed) {
 
   public static final MergerState EMPTY = blank(0, false, List.of(), 0);
 
@@ -48,6 +51,7 @@ public record MergerState(
         gap,
         debts.stream().map(debt -> debt.lane(seqBase)).toList(),
         0,
+        List.of(),
         List.of());
   }
 
@@ -62,12 +66,23 @@ public record MergerState(
         gap,
         lanes,
         numberedAbove,
-        rows);
+        rows,
+        reclaimed);
   }
 
   public MergerState pausing(List<TableName> tables) {
     return new MergerState(
-        epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove, left);
+        epoch,
+        transaction,
+        changes,
+        emitted,
+        paused,
+        tables,
+        gap,
+        lanes,
+        numberedAbove,
+        left,
+        reclaimed);
   }
 
   /** Whether a mark has made or moved any of its lanes. */

@@ -102,6 +102,7 @@ public final class BlankShard {
             other.gap(),
             List.of(),
             0,
+            List.of(),
             List.of()),
         binding,
         null);

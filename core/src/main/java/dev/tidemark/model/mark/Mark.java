@@ -307,6 +307,12 @@ public sealed interface Mark {
   }
 
   /**
+   * The table whose kept rows this forgotten lane has left is live in that topic again, under
+   * another name. The lane ended with these seqs in this epoch, and is to add a truncate.
+   */
+  record Reclaim(Capture capture, int lane, int epoch, long seq, long earlySeq) implements Mark {}
+
+  /**
    * A table has taken the name of one that may have been forgotten, and goes on from its seqs.
    *
    * @param moving whether the lanes of its former placement still take its changes

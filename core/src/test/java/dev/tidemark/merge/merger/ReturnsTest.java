@@ -208,7 +208,6 @@ class ReturnsTest {
   }
 
   @Test
-  @KnownIssue("a kept json partition that comes back under another name leaves its old rows too")
   void oneInAFormatWithTruncatesEmptiesItsFormerName() {
     UnaryOperator<Capture> json =
         table ->
@@ -219,8 +218,18 @@ class ReturnsTest {
     detach();
     forget(List.of());
     shard.goLiveWithARow(json.apply(leaf("another", 0, 7)));
+    Mark reclaim = new Mark.Reclaim(json.apply(LEAF), 0, 0, 1, 0);
+    shard.mark(reclaim);
+    LaneProgress former = shard.merger.report(shard.pos, true).lanes().getLast();
+    shard.mark(new Mark.Forget(former.raise(Tombstone.of(LEAF.placement(), List.of()))));
+    shard.reopen();
+    shard.mark(reclaim);
 
-    assertThat(shard.records).contains("truncate 2");
+    assertThat(shard.records).containsOnlyOnce("truncate 2");
+    assertThat(former)
+        .returns(TableState.RETIRED, LaneProgress::state)
+        .returns(null, LaneProgress::gap);
+    assertThat(shard.merger.report(shard.pos, true).lanes()).hasSize(1);
   }
 
   @Test

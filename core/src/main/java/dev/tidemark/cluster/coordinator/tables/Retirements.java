@@ -125,8 +125,7 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
             lane -> lane.placement().isTiedLeaf() && lane.keepsOnDrop() && lane.digest().rows() > 0)
         .filter(lane -> requireNonNull(lane.settings()).format().hasTruncate())
         .findFirst()
-        // A retired lane gets no debt, so a shard that is lost with the mark would keep its rows.
-        .filter(former -> Set.copyOf(former.placement().shards()).size() == 1)
+        .filter(former -> emptiesAsOne(former.placement()))
         .filter(former -> areAll(lanes, TableState.RETIRED, former.relation()))
         .filter(former -> config.includes(former.placement().table()))
         .filter(former -> {
@@ -138,13 +137,18 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
                 former.placement(), PendingTable.basis(lanes), true, true, listedAfter));
   }
 
+  /** A retired lane gets no debt, so a shard that is lost with the mark would keep its rows. */
+  static boolean emptiesAsOne(Placement retired) {
+    return Set.copyOf(retired.shards()).size() == 1;
+  }
+
   private static boolean replace(List<LaneProgress> lanes, LaneProgress former) {
     return areAll(lanes, TableState.LIVE, former.relation())
         && lanes.getFirst().placement().topic().equals(former.placement().topic())
         && !lanes.getFirst().placement().parents().isEmpty();
   }
 
-  private static boolean areAll(List<LaneProgress> lanes, TableState state, long relation) {
+  static boolean areAll(List<LaneProgress> lanes, TableState state, long relation) {
     return !lanes.isEmpty()
         && lanes.size() == lanes.getFirst().placement().lanes()
         && lanes.stream().allMatch(lane -> lane.state() == state && lane.relation() == relation);

@@ -62,6 +62,7 @@ public final class TableReconciler implements AutoCloseable {
   private final Moves moves;
   private final DecisionWriter decisionWriter;
   private final DroppedTableCleaner droppedTableCleaner;
+  private final ReturnedLeaves returnedLeaves;
   private final AwaitedKeys awaitedKeys = new AwaitedKeys();
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Map<Long, Listing> existing = Map.of();
@@ -100,6 +101,7 @@ public final class TableReconciler implements AutoCloseable {
         new DecisionWriter(
             session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
+    returnedLeaves = new ReturnedLeaves(config, placements, progress, topics);
     gateKeeper =
         new GateKeeper(
             session,
@@ -164,6 +166,10 @@ public final class TableReconciler implements AutoCloseable {
     pending.removeIf(table -> sight.isBehind(table.lanes()));
     hear(inOrder(pending), binding, sight, betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
+    List<Mark> reclaims = returnedLeaves.marks(included.values(), nowMillis);
+    if (!reclaims.isEmpty()) {
+      session.mark(reclaims.stream().map(Mark::encode).toList());
+    }
     for (TableName gone : droppedTableCleaner.step(listed, nowMillis)) {
       markChooser.forget(gone);
       awaitedKeys.forget(gone);

@@ -5,7 +5,10 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.source.Session.Listing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +33,13 @@ public interface TableTopics {
 
   /** Visits the values in the schemas topic, each shard's in order. */
   default void readSchemas(Consumer<Slice> visitor) {}
+
+  /** The lanes as they were at each last report, each shard's in order. It may take long. */
+  default List<Lane> endedLanes() {
+    List<Lane> lanes = new ArrayList<>();
+    readSchemas(value -> SchemaJson.ended(value).ifPresent(lanes::add));
+    return lanes;
+  }
 
   /** Why the table's topic could not be made, or must not be written to, when it was last seen. */
   default Optional<String> refusal(Placement table) {
