@@ -30,3 +30,6 @@ For the same reason a scan held its snapshot for as long as its merger lagged. I
 
 **Tests.** `CopyingTest.aScanStartsOverIfItsWindowIsGivenUpUnderIt` and `soItDoesIfItsPlannerHasNeverSeenThatWindow`. Both made no progress without the fix.
 `aScanHoldsNoSnapshotThroughItsMergersBacklog` and `yetItOutlastsALagThatNeverEnds` are for the lag.
+
+**Not repeated on real processes.** Six kills of a lone broker under several scans did not bring it about on the build before the fix, nor did a tester's cut between a merger and its mail.
+So one more pass of `ShortTrialIT` after the fix proves little, and the evidence is the mail of the two failed runs.
