@@ -66,13 +66,25 @@ We ran the family simulation alone, under `"keep"`, for the seeds from 20,000 to
 | 41330 | A dropped table has retired with its rows. After a new epoch and then one shard's loss, that shard's lane gets a debt, and deletes its row unasked. The cause is not traced. |
 | 45529 | A catch-all asks after its move, and is then truncated and dropped. `--keep-rows` leaves the truncated rows, with an `error`. |
 
-A later sweep found these with partitions. They are open and have no scripted test, as there was no time.
+Those runs were of code that was never committed, so they cannot be replayed. 31387 has since had its fix. The bug of 95521 below would explain 41330, but we could not check that, nor trace 23684.
+
+A later sweep found these, which we traced at 2e519acf.
+
+| seed | cause |
+|---|---|
+| 11471 | [Two placements truncated out of order.](bugs/two-placements-truncated-out-of-order.md) |
+| 59601 | [A return across two new epochs](bugs/return-after-a-lost-history-doubled.md), as 31387. |
+| 95521 | [A move ended on a blank report](bugs/move-ended-on-a-blank-report.md), and kept rows were deleted unasked. |
+| 41807 | The oracle's. We had read it as a loss of kept rows, but the operator had said `--delete-rows`, and the third lane's shard had yet to meet that mark. `LanesOracle` now waits for it. |
+| 42101 | The oracle's. A table with no lane was changed and dropped in the transaction that gave its name a lane. The shard's gap stands for that change, and `FamilyOracle` now counts such changes. |
+
+At 7540cd13 we ran the family simulation alone for those of the seeds below 20,000 that have `"keep"` and three losses. Three of these 2,025 runs failed.
 
 | seed | what is known |
 |---|---|
-| 11471 | A partition is in mid-move from one lane to two in its topic, and is dropped while a new epoch is unfinished. One message then retires both placements, the former first. But in lane 0 the later placement truncates first, and the former follows with a lower `seq`, which a consumer would take for a resend. Both records empty the lane of a dropped table. We did not find whether a recent fix caused it. |
-| 59601 | A partition is detached and renamed in one transaction, and later attached again. After two new epochs a sink still has a row from under its former name, which no drop or detach explains. It resembles 31387. The cause is not traced. |
-| 95521 | A `debezium` family under `"keep"` has three new epochs, with an attach between the last two. A leaf then stops for `--delete-rows` or `--keep-rows`, which the oracle does not allow there. We did not find whether the stop or the oracle is wrong. |
+| 3903 | A kept leaf is dropped, a namesake comes, and `new-epoch` is cut short and run again when no captured table has its id any more. The namesake's move then deletes the old rows. That is [the open part](bugs/namesake-in-a-halt-took-kept-rows.md) of an earlier bug. |
+| 943 | A table is truncated in mid-swap and then dropped. One lane has the rows written since, and the other has none and an `error`. The oracle wants that `error` in the first. The trace shows no lost row, and we left the oracle as it is. |
+| 12005 | A leaf is renamed while its deletes are late, and its new name passes on a delete. The oracle says that a row counts twice. |
 
 ## What remains
 
@@ -82,3 +94,8 @@ A later sweep found these with partitions. They are open and have no scripted te
 - A table that is attached and detached between two lists never reaches its root's topic. If it is then dropped, its rows stay in its own.
   No read can recover the rows that it had at the detach, but it should ask, as a leaf that is detached before it is live does (`PassingMovesTest`). That is not built.
   Only the lane knows the parents that it has passed, and only the coordinator whether those mean another topic under `"keep"`, so the reports would have to carry them.
+  A stop in the lane alone would pass that test, but not the usual config, where only the root's section says `"keep"`. And the lane must remember its parents for a later drop, so it would need one more flag to ask only once. There was no time for that.
+- A kept table that is dropped after its move has begun loses its rows (`KeptRowsGuardTest.aDropJustAfterAMoveLeavesThem`). The old lanes are emptied before the new ones may start, so that no row counts twice and no late delete hits a new row.
+  To hold the rows until the drop can no longer matter, the new lanes must store their copy first, the old ones then go, and the copy must outlive a drop in between. That is a swap across two placements, which may lie in different shards and meet only through the coordinator.
+  Merely waiting to empty them does not help, as the copy begins only once they are gone. There was no time to build the swap.
+- `--delete-rows` misses a lane that the loss of its shard has ended with no debt, as it has no capture to delete with. That takes a second loss, of another shard, before all lanes have retired (`AnswersTest.aLaneThatHasStartedBlankWithNoDebtDeletesItsRowsToo`).

@@ -11,5 +11,6 @@
 **Cost.** A checkpoint has the columns once for each run of a topic's notes that share them.
 
 **Left.** It still stops if a new epoch came between, as the reports have no columns. It also does if it has lost a column and has excluded ones, as the deletes might repeat excluded values.
+The first needs the shape of each last report, which `Catalog.endings` does not give. The second needs the table's gates in the lane. There was no time for either (`LeftoversTest.theRowsOfOneWithNoKeyAreNotedWithTheirColumns`, `KeylessReturnTest.evenIfAnotherHasAlwaysBeenExcluded`).
 
 **Test.** `ReturnsTest.oneWithNoKeyDeletesThemInTheColumnsThatTheyHave`.

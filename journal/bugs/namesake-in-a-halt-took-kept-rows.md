@@ -14,7 +14,8 @@ We did not ask after every change of id. A dump changes them all, and one `--all
 
 **Cost.** Such a table waits for the answer.
 
-**Left.** If the source has restarted and no table has kept its id, it is still only listed. So is one whose topic may hold a still earlier table's rows.
+**Left.** If the source has restarted and no table has kept its id, it is still only listed. So it is if `new-epoch` was cut short, and for one whose topic may hold a still earlier table's rows.
+The first looks like a dump. The second has three possible histories and only two answers. There was no time for either (`DebtsTest.alsoIfTheSourceHasRestartedAndNoTableHasKeptItsId`, `orIfItsTopicHasTheRowsOfAStillEarlierTable`).
 
 **It asked twice** after a restore, as an independent tester (a model) found. `new-epoch` also notes the debt's rows as perhaps those of the name's present table. `--keep-rows` forgave the debt, and the next start asked about that note.
 The answer now drops the note too, unless the table has left those lanes and may yet come back (`KeptNamesakeTest.oneThatWasMadeInTheHaltAsksOnlyOnce`).

@@ -2,6 +2,7 @@ package dev.tidemark.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
@@ -27,6 +28,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Session.Relayed;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -211,6 +213,49 @@ class DebtsTest {
             config("public.*", "keep"), Map.of(), Set.of(KEPT.name()), Map.of(), false, doubts);
 
     assertThat(debts.of(reports.getLast())).extracting(Debt::verdict).containsExactly(verdict);
+  }
+
+  @Test
+  @KnownIssue("a kept table that is made again in a halt loses its rows if no table keeps its id")
+  void alsoIfTheSourceHasRestartedAndNoTableHasKeptItsId(@TempDir Path spills) {
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(KEPT);
+
+    assertCanKeepItsRows(spills, shard.lane(), shard.replace(KEPT), List.of());
+  }
+
+  @Test
+  @KnownIssue(
+      "a kept table that is made again in a halt loses its rows if it had a namesake before")
+  void orIfItsTopicHasTheRowsOfAStillEarlierTable(@TempDir Path spills) {
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(KEPT);
+    Capture second = shard.replace(KEPT);
+    LaneProgress stayer =
+        Samples.live(Samples.capture(Samples.placement("p", "other", 0), Format.JSON), 1);
+
+    assertCanKeepItsRows(spills, shard.lane(), shard.replace(second), List.of(stayer));
+  }
+
+  /** After a restart of the source, which has the namesake and the other lanes' tables. */
+  private static void assertCanKeepItsRows(
+      Path spills, LaneProgress last, Capture namesake, List<LaneProgress> others) {
+    Map<Long, TableName> names = new HashMap<>(Map.of(namesake.shape().relation(), KEPT.name()));
+    ShardProgress own = ShardProgress.ending(0, 1, 100, 0, last);
+    others.forEach(lane -> names.put(lane.relation(), lane.placement().table()));
+    Set<Placement.Id> orphaned =
+        Doubts.orphanedAmong(List.of(own, own.withLanes(others)), false, names);
+    Doubts doubts = new Doubts(false, names, Relayed.NOTHING, Set.of(), orphaned);
+    List<Debt> debts =
+        new Debts(
+                config("public.*", "keep"), Map.of(), Set.of(KEPT.name()), Map.of(), false, doubts)
+            .of(own);
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.blank(0, false, debts, 1000));
+    shard.mark(shard.startOf(namesake));
+    shard.mark(new Mark.Resnapshot(KEPT.placement(), true));
+    shard.mark(shard.startOf(namesake));
+
+    assertThat(shard.lane().state()).as("it replaces no rows").isEqualTo(TableState.COPYING);
   }
 
   @Test

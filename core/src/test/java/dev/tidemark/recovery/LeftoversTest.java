@@ -2,6 +2,7 @@ package dev.tidemark.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.merge.merger.Debt;
 import dev.tidemark.merge.merger.LeftRows;
@@ -13,6 +14,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -88,6 +90,17 @@ class LeftoversTest {
     assertThat(find(List.of(), left, ended(shard.lane(), TableState.PENDING)))
         .hasSize(1)
         .isEqualTo(rows);
+  }
+
+  @Test
+  @KnownIssue("after a new epoch, a kept table with no key fails if it returns with other columns")
+  void theRowsOfOneWithNoKeyAreNotedWithTheirColumns() {
+    List<Column> columns = KEPT.shape().columns();
+    Capture keyless = Samples.capture(KEPT.placement(), KEPT.settings(), columns, List.of());
+
+    assertThat(find(List.of(), ended(Samples.live(keyless, 5), TableState.RETIRED)))
+        .singleElement()
+        .returns(columns, LeftRows::columns);
   }
 
   private static LaneProgress ended(LaneProgress lane, TableState state) {

@@ -2,8 +2,10 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
@@ -11,6 +13,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
@@ -101,6 +104,20 @@ class AnswersTest {
     assertThat(shard.lane().error()).endsWith("--keep-rows");
 
     assertThat(rowsAfter(new Mark.Resnapshot(LEAF, false, askedAt))).isZero();
+  }
+
+  @Test
+  @KnownIssue("--delete-rows misses a lane that an earlier loss of its shard has ended")
+  void aLaneThatHasStartedBlankWithNoDebtDeletesItsRowsToo(@TempDir Path spills) {
+    Tombstone ended = shard.lane().raise(Tombstone.of(LEAF, List.of()));
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(), 1000));
+    shard.mark(new Mark.Revive(ended));
+    Token list = new Token(1000, List.of());
+    shard.mark(new Mark.Retire(LEAF, shard.pos, true, false, list));
+    shard.mark(new Mark.Resnapshot(LEAF, false, shard.pos));
+    shard.mark(new Mark.Retire(LEAF, shard.pos, true, false, list));
+
+    assertThat(shard.lane().retracting() || !shard.records.isEmpty()).as("they go").isTrue();
   }
 
   private void fill(long relation) {
