@@ -84,7 +84,7 @@ At 7540cd13 we ran the family simulation alone for those of the seeds below 20,0
 |---|---|
 | 3903 | A kept leaf is dropped, a namesake comes, and `new-epoch` is cut short and run again when no captured table has its id any more. The namesake's move then deletes the old rows. That is [the open part](bugs/namesake-in-a-halt-took-kept-rows.md) of an earlier bug. |
 | 943 | A table is truncated in mid-swap and then dropped. One lane has the rows written since, and the other has none and an `error`. The oracle wants that `error` in the first. The trace shows no lost row, and we left the oracle as it is. |
-| 12005 | A leaf is renamed while its deletes are late, and its new name passes on a delete. The oracle says that a row counts twice. |
+| 12005 | A leaf is renamed while its deletes are late, and its new name passes on a row beside them. That came with [the fix for an heir's early deletes](bugs/heirs-early-delete-leaves-a-kept-row.md), and 44f5db7d is meant to mend it. |
 
 ## What remains
 
