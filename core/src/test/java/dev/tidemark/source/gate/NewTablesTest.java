@@ -185,6 +185,26 @@ class NewTablesTest {
   }
 
   @Test
+  @KnownIssue("such a partition goes by its names, which a disguise has left as they were")
+  void orOnceASiblingShowsThatASecretHasTakenACapturedName() {
+    log.configure(Map.of("days", Set.of("pan")));
+    TableColumns first = table(8, "days_1<days 1:id 2:note 3:pan");
+    log.reviseGates(
+        List.of(GateHistory.ofSight(8, log.all().latest().next(first, Occasion.Edit.plain(8)))));
+    // Before the slot is made: DROP note; RENAME pan TO note; ADD pan.
+    TableColumns disguised = table(8, "days_1<days 1:id 3:note 4:pan");
+    TableColumns later = table(9, "days_2<days 1:id 2:note 3:pan");
+
+    log.create(later);
+    log.start(disguised);
+    log.start(later);
+
+    assertThat(log.write(later))
+        .as("its sibling passes %s", log.write(disguised))
+        .isNotEqualTo("id note");
+  }
+
+  @Test
   void aRenameHoldsBackNoTableWhoseBirthWasLogged() {
     log.create(PLAIN);
 
