@@ -171,7 +171,7 @@ These 23 seeds failed after the fixes that followed 07f37349.
 | 11046, 19628, 23109, 28674, 37650, 49692, 53850, 67470, 82584 | Fixed by 70e7ca46. After 7ad1c4fa, the lanes of a table with a former key deleted and copied their rows in turn, without end. |
 | 11117, 33666, 87606, 95393 | The simulator's, and fixed by 6fe5ed72. An update of a former key is a delete and a create, and `SimulatedTopics` read back only the first. So a new epoch deleted too few rows. |
 | 60269, 62270, 64547, 66194, 79565, 90815, 92973 | Open. Each commits inside a transaction and loses staging, and a replay then halts the shard. The oracle excused that until 88f2dfce, which cured it only for holes. `UnsavedChunkTest.itsLossStopsNoShard` is marked, and shows one way there. The fault also loses archived windows, which we did not rule out. |
-| 92272 | **Open: a secret reached the journal.** After a restore, a new epoch and a crash of the source, the table's gate history is cut back to no gate. Its next gate allows two renamed columns that had been denied. Not scripted. |
+| 92272 | Fixed. **A secret reached the journal,** as [a crash took back a first gate](bugs/crash-took-back-a-first-gate.md). |
 | 41807 | Open. A kept `json` table with three lanes retires, and the shards of two lose their state. Those two then get a `truncate`, which takes four kept rows, while the third keeps its own. Not scripted. |
 | 39063 | Open, and not traced. After a new epoch, the replacement of a kept `debezium` table's rows deletes one that the oracle does not count. |
 
