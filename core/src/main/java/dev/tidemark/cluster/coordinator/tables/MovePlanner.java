@@ -83,11 +83,14 @@ record MovePlanner(
   TableRecord moved(TableRecord record, Listing table, Placement destination, long leastSeq) {
     List<LaneProgress> lanes = progress.lanes(record.placement());
     long seq = Math.max(record.placement().baseAfter(leastSeq), lastSeq(record, lanes));
+    // A base that goes by the clock stays in step with baseAfter, so that the next one clears it.
+    long base =
+        leastSeq == 0 && record.freshBase() == 0
+            ? (seq / Placement.SEQ_STRIDE + 2) * Placement.SEQ_STRIDE
+            : seq + Placement.SEQ_STRIDE + 1;
     TableRecord moved =
         record.movedTo(
-            asLaidOut(record, destination),
-            leaving(record, table, destination, lanes),
-            (seq / Placement.SEQ_STRIDE + 2) * Placement.SEQ_STRIDE);
+            asLaidOut(record, destination), leaving(record, table, destination, lanes), base);
     // With a route before its first gate, it would pass for a table that is older than the lists.
     return config.excludesColumns() ? moved : moved.withRelation(table.relation());
   }

@@ -195,6 +195,20 @@ class MovePlannerTest {
     assertThat(Bases.belowAnyMove(List.of(fresh), catalog)).containsExactly(fresh.ofFormerLanes());
   }
 
+  /** The second base is a minute later by the clock, and so clears the seqs of that minute. */
+  @Test
+  void aMoveThatARestoreHasUndoneCountsFromAboveItsLostSeqs() {
+    long base = 250_000_000_000_000L;
+    long minute = 240_000_000;
+    TableRecord record = started(leaf("day", 1));
+    Placement lost = planner("").moved(record, listing(record), leaf("day", 2), base).placement();
+    Placement again =
+        planner("").moved(record, listing(record), leaf("day", 2), base + minute).placement();
+
+    assertThat(again.baseSeq()).isGreaterThan(lost.baseSeq() + minute / 2);
+    assertThat(lost.baseAfter(base + minute)).isGreaterThan(lost.baseSeq() + minute / 2);
+  }
+
   private Optional<Placement> destination(String config, TableRecord record) {
     return planner(config).destination(record, listing(record), false);
   }
