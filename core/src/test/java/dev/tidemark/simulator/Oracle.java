@@ -48,7 +48,7 @@ final class Oracle implements Judge {
     /** The rows of earlier tables, which the lane has ceased to count. */
     final Map<Slice, Long> left = new TreeMap<>();
 
-    /** An operator has said that those go, and the lane has not been live since. */
+    /** An operator has said that those go, and the lane has not been live or retired since. */
     boolean mayLoseLeft;
 
     long seq;
@@ -421,7 +421,7 @@ final class Oracle implements Judge {
         mirror.leave();
       }
       count(id, lane.seq());
-      mirror.mayLoseLeft &= lane.state() != TableState.LIVE;
+      mirror.mayLoseLeft &= lane.state() != TableState.LIVE && lane.state() != TableState.RETIRED;
       kept.checkRetired(mirror, mirror.liveHistory, history);
       long earlySeq = earlySeqs.getOrDefault(id, 0L);
 

@@ -31,7 +31,7 @@ class ShortcutsTest {
             + " before = new Half(before.image(), before.hash(), after.covered()); } boolean early ="),
     ACCEPT_OVERLAPPING_CHUNK("merge/merger/LaneCopy", "coverage.admits(high.chunk())", "true"),
     APPLY_RESENT_ENTRIES("follow/journal/Sequencer", "if (pos > cursor.pos() ||", "if (true ||"),
-    ACCEPT_HOLES("follow/journal/Sequencer", "return false;", ""),
+    ACCEPT_HOLES("follow/journal/Sequencer", "<= 0) {\n      return false;", "<= 0) {"),
     COUNT_ROWS_OF_MANY_SNAPSHOTS("merge/merger/Windows", "trunk.byKey()", "false"),
     JUMP_PAST_THE_BASE(
         "merge/merger/LaneOutput",
