@@ -87,3 +87,32 @@ By an independent reviewer (a model), who wrote none of them, read the diffs and
 Added since, and not reviewed: `RebuiltValuesIT` demands that a scan is ended or has every value, after a rebuild, with one in mid-read, and beside a harmless build.
 `DealingsTest` checks each record's key and `former_key` before, during and after the loss, and that a table which never had a key has neither.
 It fails without the header. Without the guard, only the case after a rebuild fails. The other two pass, so the middle of a rebuild still lacks a test that can fail.
+
+## Before the release
+
+By an independent reviewer (a model), who wrote none of them, read the diffs and ran nothing. What a seed does is taken from its author. Changes that are not listed add cases or checks, remove a mark from an unchanged case, or follow a signature.
+
+| change | verdict | why |
+|---|---|---|
+| `Excuses.gated` excuses any wait for `allow` in a later epoch. | **Rejected**, and since narrowed | It excused listed bugs. Now the gate must have been shut, or another must be shut or wait. That is still wide, as the oracle does not forget such gates at a new epoch. |
+| It excuses every gate that was shut, in a run with an expiry. | **Rejected** in part, and since narrowed | That waived events from before the expiry too. Now the table must have been renamed while it was shut. |
+| `Stops` allows a halt after a failover with no head. | **Rejected** in part, and since narrowed | It did not demand the failover. |
+| The outside check's rules for `former_key` and for a detached partition's kept rows | **Rejected** in part | It believes the header, so a table that has lost its key passes with no key at all. And a detached table's own topic may lack every change since the detach. A run that passes says nothing of either. |
+| `Excuses.gated` after a lost journal; `Stops` lets a command halt all beside any halt. | Rightly corrected, but wide | Both are lost data, for which a stop is promised. The first never ends, and the second would pass a needless new epoch after one shard's loss. |
+| `LanesOracle` waits for each shard to meet an answer. `FamilyOracle` counts the changes from before a name's arrival. | Rightly corrected | One judged a stale report. The other needs a shard's gap and an exact count. |
+| `Oracle` lets `--delete-rows` take earlier tables' rows. | Rightly corrected | The runbook says that it does. No count may go negative, and the excuse ends. |
+| The checker accepts the origin `passing`. | Rightly corrected, but wide | The records must still add up. It does not demand a pair, or the `debezium` format. |
+| `KeptPartitionTest` and `ReturnsTest` unmark a case and give it a new input. | Rightly corrected | Real lanes and coordinators now supply it, and that side has its own test. The returns that are left are marked. |
+| `NeedlessWaitsTest` unmarks a changed case. | Rightly corrected | The old one was refused with or without the bug. The new one demands the columns, and has two guards. |
+| `LateExclusion` lets `purge` cut a shared topic. | As strict | A cut must leave no value and exact tables. It takes the command's word for which case it is, but the refusal is marked elsewhere. |
+| Two planted faults move, to family runs and to a scripted failover. | As strict | The edits and oracles are the same. But random runs seldom meet either course, so a sweep says little of them. |
+| `SimulatedTopics`, `DealingsTest`, `RebuiltValuesIT`, `GivingWayIT` | Stricter | They show both halves of a change of key, each record's key, and a scan's values beside a rebuild. |
+
+Ten of the 22 [limits](../docs/known-issues.md) were wholly or partly unbuilt fixes, and those parts are now open bugs in the README:
+
+- A kept table's `TRUNCATE` in a gap, a repeated request, a column that is disguised where no log shows it, a lost intent, and the failure after `EXPLAIN ANALYZE`. The journal itself names a fix for each, or calls it open.
+- The rows of `CREATE TABLE AS`. The argument covers only triggers, and not a publication of inserts into all tables.
+- A kept table's namesake in a gap, and a new table in one. The triggers run then, and could keep a record outside the log.
+- A dropped kept table's rows that its topic once had, and the other tables of a transaction that PostgreSQL cannot send.
+
+The other twelve have two histories with the same evidence, or lie outside Tidemark. I checked those arguments only by reading.
