@@ -170,10 +170,10 @@ These 23 seeds failed after the fixes that followed 07f37349.
 |---|---|
 | 11046, 19628, 23109, 28674, 37650, 49692, 53850, 67470, 82584 | Fixed by 70e7ca46. After 7ad1c4fa, the lanes of a table with a former key deleted and copied their rows in turn, without end. |
 | 11117, 33666, 87606, 95393 | The simulator's, and fixed by 6fe5ed72. An update of a former key is a delete and a create, and `SimulatedTopics` read back only the first. So a new epoch deleted too few rows. |
-| 60269, 62270, 64547, 66194, 79565, 90815, 92973 | Open. Each commits inside a transaction and loses staging, and a replay then halts the shard. The oracle excused that until 88f2dfce, which cured it only for holes. `UnsavedChunkTest.itsLossStopsNoShard` is marked, and shows one way there. The fault also loses archived windows, which we did not rule out. |
+| 60269, 62270, 64547, 66194, 79565, 90815, 92973 | Fixed, as the next section says. Each commits inside a transaction and loses staging, and a replay then halts the shard. The oracle excused that until 88f2dfce, which cured it only for holes. |
 | 92272 | Fixed. **A secret reached the journal,** as [a crash took back a first gate](bugs/crash-took-back-a-first-gate.md). |
 | 41807 | Open. A kept `json` table with three lanes retires, and the shards of two lose their state. Those two then get a `truncate`, which takes four kept rows, while the third keeps its own. Not scripted. |
-| 39063 | Open, and not traced. After a new epoch, the replacement of a kept `debezium` table's rows deletes one that the oracle does not count. |
+| 39063 | See the next section. After a new epoch, the replacement of a kept `debezium` table's rows deletes one that the oracle does not count. |
 
 At 141e7441, 11471, 39063, 41807, 59601, 92272 and 95521 still fail. 92272 also fails without the fix for a dropped secret. The sweep was not repeated with the stricter oracles.
 
@@ -187,3 +187,6 @@ These are seeds of 2e519acf, but for 876, which failed once the halts were fixed
 | 39063 | The oracle's. An operator had the rows of earlier tables deleted, and its counting mirror had forgotten those. | It remembers them, and only that answer may take them. |
 | 876 | **A new epoch took the kept rows of a lane that a move had just ended.** | [That owes nothing](bugs/new-epoch-took-a-forgotten-lanes-rows.md). |
 | 64303, 95191, 97399 | A restart of the source at the first start made restricted tables wait. | [Sights outlast that](bugs/restricted-tables-wait-needlessly.md). |
+| 61493, with `-Dfaults=SOURCE_CRASH` at a later commit | **A relay of the last epoch read the next one's routes.** | [Open](bugs/held-up-relay-read-a-later-epochs-routes.md). |
+| 23, with a draft of that fix | The oracle's, as in 88595. A retired lane with no rows lost records and got a `truncate`, which `LanesOracle` takes for an emptying. | Open. It should count only a `truncate` that takes a row. |
+| 1006, with the same draft | **A family never healed.** After one shard started blank, a leaf's second lane had a stored copy to finish, and a sibling's late deletes froze its first. The sibling's own second lane never got a read for its deletes. | Open, and not scripted. We did not find why that read was not planned. |
