@@ -17,6 +17,7 @@
 
 - A new table first gets the lanes of its name, even under another root. Its pairs then removed live rows from the wrong topic (seed 1347). We first blamed a catch-all, and the seed still failed. A pending lane now needs a sign that the topic is its root's.
 - Pairs overtook the deletes of the table's or the name's former lanes (seeds 2102 and 4160, and five more). A pending lane is now silent beside those, and beside an active catch-all.
+- Rows passed from a frozen `DEFAULT` partition to an heir, were deleted there, and came back unchanged. Its repair found no difference, so a JDBC sink lacked 50 live rows. We had thought that too remote, and an independent tester (a model) showed it with no fault. A pending lane is now silent beside any catch-all that has rows.
 
 On real processes, a JDBC sink is now exact after a split (in one lane and in three), a rebuild, a namesake after a drop or a rename, and a move of the rows into an empty `DEFAULT` partition.
 

@@ -139,8 +139,17 @@ final class HeirDeletes {
   private static boolean races(LaneState other, LaneState pending) {
     boolean isSettled = other.work() instanceof Work.Retired && other.placement.lanes() == 1;
     return (other.work().active() && other.table().capture().inheritsKeys())
+        || awaitsARepairInAnyRange(other.output)
         || other.output.isOf(pending.table().capture().shape().relation())
         || (other.placement.table().equals(pending.placement.table()) && !isSettled);
+  }
+
+  /** Such a catch-all may count a row of the key, and would not emit it again if it came back. */
+  private static boolean awaitsARepairInAnyRange(LaneOutput output) {
+    return output.isStarted()
+        && output.capture().inheritsKeys()
+        && output.rows().mayHaveTable()
+        && !output.emitter.save().digest().equals(Digest.EMPTY);
   }
 
   /**

@@ -101,7 +101,7 @@ class HeirDeletesTest {
   @Test
   void aPendingLeafIsSilentWhileACatchAllCouldGetItsKeys() {
     attach(LEAF, Attachment.NONE);
-    Capture any = ReturnsTest.leaf("rest", 0, 9);
+    Capture any = ReturnsTest.leaf("any", 0, 9);
     Shape rest = any.shape().withAttachment(new Attachment(5, "2", true, true));
     shard.goLiveWithARow(any.with(rest, List.of()));
     create(HEIR);
@@ -109,8 +109,18 @@ class HeirDeletesTest {
   }
 
   @Test
+  void andWhileAFrozenOneCountsRowsThatMayHaveThem() {
+    Capture any = ReturnsTest.leaf("any", 0, 9);
+    Shape rest = any.shape().withAttachment(new Attachment(5, "2", true, true));
+    shard.goLiveWithARow(any.with(rest, List.of()));
+    attach(LEAF, Attachment.NONE);
+    create(HEIR);
+    assertThat(change(HEIR, ROW, null)).containsExactly("early 1");
+  }
+
+  @Test
   void andWhileTheFormerLaneOfItsNameDeletesItsRows() {
-    Capture other = ReturnsTest.leaf("other", 0, 6);
+    Capture other = ReturnsTest.leaf("another", 0, 6);
     shard.goLiveWithARow(other);
     attach(other, Attachment.NONE);
     shard.mark(Mark.Retire.ofMove(LEAF.placement(), true, true));
