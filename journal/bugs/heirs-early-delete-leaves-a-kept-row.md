@@ -30,7 +30,9 @@ On real processes, a JDBC sink is now exact after a split (in one lane and in th
 | A table that exists already is attached, and the delete comes before its move, about a second later. Seen on real processes. | Until then its former lanes take the change. They lie in other shards, and cannot write to the root's topic. The coordinator would have to read their deletes back from `early`, and hand them on in marks. |
 | The heir has emitted rows, and is pending or in a repair, as a `DEFAULT` partition with rows is after a detach. | It may have a record of that key. If the same row came back, the repair would find no difference, and the sink would lack it. |
 | Before its start, the heir has other columns than its lane's schema, another dealing than its siblings, or one of those neighbours. | The pair would not fit the schema, or could remove a later row. |
+| The heir is not kept itself, goes by a former key, or follows a partition that left before 0.7.0. | The rule does not take them in. A tester found these too late for another change. |
+| The heir is truncated before it is live. | The log does not say which keys it had. |
 
 **Turned down.** Repairing the heir against the kept rows in its range. An empty partition in a dropped one's range would delete the history that `"keep"` protects.
 
-**Tests.** `ReturnsTest.anHeirsEarlyDeleteTakesOneOfThem`, `HeirDeletesTest`, and `OwnedRowsTest.aNamesakesPassingRowLeavesTheLanesOwnInItsCount`. The first two open cases are marked in `HeirDeletesTest`.
+**Tests.** `ReturnsTest.anHeirsEarlyDeleteTakesOneOfThem`, `HeirDeletesTest`, and `OwnedRowsTest.aNamesakesPassingRowLeavesTheLanesOwnInItsCount`. The open cases are marked in `HeirDeletesTest`, except those of the third row.

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.ArrayList;
@@ -109,6 +110,20 @@ class KeptPartitionTest {
     catchUp();
     assertThat(rows()).containsExactly(1L);
     assertThat(script.position("s.t").state()).isEqualTo(State.RETIRED);
+  }
+
+  @Test
+  @KnownIssue("a running consumer has a returning partition's rows twice while it is copied")
+  void andThenTakeThePlaceOfItsRowsWhileItIsCopiedAgain() {
+    detached.state = "live";
+    catchUp();
+    script.changes.clear();
+    detached.truncate(0);
+    detached.members = "'format':'json',";
+    detached.move().members = ATTACHED;
+    catchUp();
+
+    assertThat(script.values()).filteredOn(value -> value != 9).containsExactly(0L, 1L);
   }
 
   @Test

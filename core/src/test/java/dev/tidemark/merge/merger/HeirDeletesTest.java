@@ -171,6 +171,53 @@ class HeirDeletesTest {
     assertThat(shard.records).anyMatch(record -> record.startsWith("change"));
   }
 
+  @Test
+  @KnownIssue("a kept row stays if an heir that is not kept deletes its key before it is live")
+  void andOneThatIsNotKeptItself() {
+    Capture plain =
+        new Capture(
+            HEIR.shape(), HEIR.placement(), HEIR.settings().withKeepOnDrop(false), List.of());
+    attach(LEAF, Attachment.NONE);
+    shard.mark(shard.startOf(plain));
+    assertThat(change(plain, ROW, null)).contains("change 2");
+  }
+
+  @Test
+  @KnownIssue("a kept row stays if its heir is truncated before it is live")
+  void andOneThatIsTruncated() {
+    attach(LEAF, Attachment.NONE);
+    create(HEIR);
+    change(HEIR, null, ROW);
+    shard.commit(new Entry.Truncate(1, 8));
+    shard.mark(shard.startOf(HEIR));
+    shard.cover();
+    assertThat(shard.records).anyMatch(record -> record.startsWith("change"));
+  }
+
+  @Test
+  @KnownIssue("a kept row stays if its heir goes by a former key, and deletes it before it is live")
+  void andOneThatGoesByAFormerKey() {
+    Shape bare = new Shape(HEIR.name(), 8, 9, HEIR.shape().columns(), List.of(), List.of());
+    Capture keyless =
+        new Capture(
+            bare.withAttachment(HEIR.shape().attachment()),
+            HEIR.placement(),
+            HEIR.settings().withFormerKey(HEIR.sinkKey().orElseThrow()),
+            List.of());
+    attach(LEAF, Attachment.NONE);
+    shard.mark(shard.startOf(keyless));
+    assertThat(change(keyless, ROW, null)).contains("change 2");
+  }
+
+  @Test
+  @KnownIssue("a kept row that no note tells of stays if its heir deletes it before it is live")
+  void andOneWhoseForerunnerLeftUnderAnEarlierRelease() {
+    retire(LEAF);
+    shard = new ScriptedMerger(spills, shard.reopen().with(List.of()));
+    shard.mark(shard.startOf(HEIR));
+    assertThat(change(HEIR, ROW, null)).contains("change 2");
+  }
+
   /** Returns the records from this change on. */
   private List<String> change(Capture table, Slice before, Slice after) {
     shard.records.clear();
