@@ -10,6 +10,6 @@
 
 **Cost.** One more field in such a note.
 
-**Still open.** A partition forgets its former key when it moves to another topic, as when its root is renamed, and then has none if it comes back. To keep it through every move would lend it to the siblings in a root that never had a key, and copy them all again. We did not build a narrower rule.
+**Still open.** A partition forgets its former key when it moves to another topic, as when its root is renamed, and then has none if it comes back. Nor has the successor of a root's only partition, if that was detached. To keep it through every move would lend it to the siblings in a root that never had a key, and copy them all again. We did not build a narrower rule.
 
 **Test.** `FormerKeyTest.aKeptLeafThatReturnsWithAKeyDeletesItsRowsByTheFormerOne` and `oneThatReturnsWithoutItsKeyDeletesThemAsKeyedOnes`. `aLeafKeepsItWhileItsRootHasAnotherName` is marked.
