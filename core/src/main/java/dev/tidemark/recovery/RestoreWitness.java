@@ -45,6 +45,10 @@ public final class RestoreWitness {
       last = null;
     } else if (last != null || relays) {
       Ends found = ends.get();
+      if (last != null && found.reports < last.ends.reports) {
+        // The journal's end is asked for first, and so may be from before the restore.
+        found = ends.get();
+      }
       if (last == null || !found.areBelow(last.ends)) {
         last = new Sight(now, found);
       } else if (now.boot() != last.binding.boot()) {

@@ -16,8 +16,10 @@ class RestoreWitnessTest {
   private static final Binding RESTARTED = FIRST.with(History.UNBROKEN, 2, 0);
 
   private final List<Binding> halted = new ArrayList<>();
+  private final List<Ends> torn = new ArrayList<>();
   private Ends ends = new Ends(100, 100);
-  private final RestoreWitness witness = new RestoreWitness(() -> ends, halted::add);
+  private final RestoreWitness witness =
+      new RestoreWitness(() -> torn.isEmpty() ? ends : torn.removeFirst(), halted::add);
 
   @BeforeEach
   void relay() {
@@ -27,6 +29,15 @@ class RestoreWitnessTest {
   @Test
   void aFormerRelayHaltsOnceKafkaHasGoneBackAndTheSourceHasRestarted() {
     look(FIRST, 100, 100);
+    look(FIRST, 50, 50);
+    look(RESTARTED, 51, 51);
+
+    assertThat(halted).containsExactly(RESTARTED);
+  }
+
+  @Test
+  void alsoIfTheRestoreFallsBetweenTheRequestsOfOneLook() {
+    torn.add(new Ends(100, 50));
     look(FIRST, 50, 50);
     look(RESTARTED, 51, 51);
 
