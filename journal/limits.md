@@ -48,7 +48,7 @@ The README names their marked tests.
 | A kept table is attached and detached between two lists | Yes; its rows stay in its own topic | Move by the log, and not by the list. |
 | A kept table's `TRUNCATE` in a gap, and its changes in `early` | No | A trigger on each kept table, and a replay of `early` that [may go negative](bugs/kept-table-lacked-its-last-rows.md). |
 | Keys that a detached partition overwrote under an earlier release | No | Emit them again from the topic, while it has their records. |
-| `purge` of a shared topic | No | Copy all its tables afresh, and cut before the first copy. |
+| `purge` of a shared topic [with other rows in the way](bugs/purge-refused-every-shared-topic.md) | No | Copy all its tables afresh, and cut before the first copy. |
 | A waiting request goes with a crash and the slot | The command has exited 1 | Keep requests in the catalog. |
 | A reader of the secret repeats a waiting request | No | The same. |
 | No command takes the rows of a table that has left the reports | No | A mark that brings its lane back. `LeftRowsIT` tests the way around. |

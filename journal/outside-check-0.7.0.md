@@ -28,6 +28,8 @@ Independent testers (models) read the code and ran it on real processes. Each fi
 | The core, with a record checked against the promises | 2e519acf | 60 | None | 200 quick restarts of brokers, with 611,000 records; eight recorded runs, with 1.5 million records and 172 faults |
 | Clients and connectors | 2e519acf | 60 | 4, all for tables that have lost their key | PostgreSQL 18's regression suite; 110 random steps beside the client |
 | The operator's tools | 2e519acf | 58 | 2 | Six upgrades from 0.5.0 and 0.6.0, in three formats; a failover with two pipelines |
+| The fixes for heirs, returns and former keys | 026894c1 | 20 | 5, two of them caused by those fixes | Consumers that start late, in 38 families |
+| The fixes for gates and scans | 026894c1 | 20 | 3, one caused by those fixes | Eight ways to end a table before a restore; a scan through outages |
 
 The machine was overloaded for much of that time, so none of them judged lag.
 
@@ -44,6 +46,8 @@ The machine was overloaded for much of that time, so none of them judged lag.
 - A scan on three nodes beside index builds met "too many connections for role" ten times.
 - The delivery of 700 MB of parked rows timed out once on a busy machine, after the fix for that delivery and not before it.
 - `tail --follow` once exited 1 when a dropped partition's topic was deleted.
-- During 200 quick restarts of brokers, `status --json` once showed a shard's live tables as `pending` at position 0, and once as `failed`. Both passed within seconds, and 61 more looks did not repeat them.
+- During 200 quick restarts of brokers, `status --json` once showed a shard's live tables as `failed`, for 3 s.
+- A scan kept its snapshot through an outage of Kafka, for 52 s. Longer ones were not tried.
+- While a namesake is copied, a running Java consumer has none of its name's kept rows, and a late one has them.
 - PostgreSQL 18 refuses to add a virtual column and set its expression in one statement on a captured table.
 - By reading: after a killed `purge --yes`, the next run does not say that deleted blobs need `resnapshot`.

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.copy.task.Repair.Stretch;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.SinkKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param owed whether they are still a lane's debt, and so not their table's to take back
  * @param columns those of rows with no key, which their deletes must have. Null if they are as in
  *     the last note of this topic, or were not recorded.
- * @param formerKey the Kafka key that such rows have kept, and that their deletes must have too
  */
 public record LeftRows(
     String topic,
@@ -27,16 +25,15 @@ public record LeftRows(
     Verdict verdict,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedMicros,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owed,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Column> columns,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey formerKey) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Column> columns) {
   /** Those that this lane has left. */
   public LeftRows(Placement table, int lane, long relation, Stretch records, Verdict verdict) {
-    this(table.topic(), table.partition(lane), relation, records, verdict, 0, false, null, null);
+    this(table.topic(), table.partition(lane), relation, records, verdict, 0, false, null);
   }
 
   public LeftRows owed(boolean still) {
     return new LeftRows(
-        topic, partition, relation, records, verdict, droppedMicros, still, columns, formerKey);
+        topic, partition, relation, records, verdict, droppedMicros, still, columns);
   }
 
   boolean areOf(long table, Placement placement, int lane) {
@@ -48,21 +45,14 @@ public record LeftRows(
   /** An operator has said that they are of this relation. */
   LeftRows confirmed() {
     return new LeftRows(
-        topic, partition, relation, records, Verdict.OPEN, droppedMicros, owed, columns, formerKey);
+        topic, partition, relation, records, Verdict.OPEN, droppedMicros, owed, columns);
   }
 
   LeftRows droppedAt(long micros) {
-    return new LeftRows(
-        topic, partition, relation, records, verdict, micros, owed, columns, formerKey);
+    return new LeftRows(topic, partition, relation, records, verdict, micros, owed, columns);
   }
 
   LeftRows with(@Nullable List<Column> others) {
-    return new LeftRows(
-        topic, partition, relation, records, verdict, droppedMicros, owed, others, formerKey);
-  }
-
-  LeftRows keyedBy(@Nullable SinkKey former) {
-    return new LeftRows(
-        topic, partition, relation, records, verdict, droppedMicros, owed, columns, former);
+    return new LeftRows(topic, partition, relation, records, verdict, droppedMicros, owed, others);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers a shard's {@link LeftRows}, so that a table which comes back is not taken for a
@@ -53,8 +54,7 @@ final class Returns {
     for (Stretch stretch : records) {
       left.add(
           new LeftRows(capture.placement(), lane, shape.relation(), stretch, Verdict.OPEN)
-              .with(shape.key().isEmpty() ? shape.columns() : List.of())
-              .keyedBy(capture.hasFormerKey() ? capture.settings().formerKey() : null));
+              .with(shape.key().isEmpty() ? shape.columns() : List.of()));
     }
     while (left.size() > MOST) {
       left.remove(
@@ -132,7 +132,8 @@ final class Returns {
     left.removeAll(own);
     own.removeIf(LeftRows::owed);
     if (!own.isEmpty() && !truncates) {
-      output.inherit(asLeft(next, own.getFirst()), own.stream().map(LeftRows::records).toList());
+      output.inherit(
+          asLeft(next, own.getFirst().columns()), own.stream().map(LeftRows::records).toList());
       lane.setVerdict(own.getFirst().verdict());
     }
   }
@@ -173,23 +174,18 @@ final class Returns {
         .toList();
   }
 
-  /** The capture whose deletes match those rows' records. */
-  private static Capture asLeft(Capture next, LeftRows rows) {
-    List<Column> columns = rows.columns();
-    if (columns == null) {
-      return next;
+  private static Capture asLeft(Capture table, @Nullable List<Column> columns) {
+    Shape now = table.shape();
+    if (columns == null || (now.key().isEmpty() && columns.equals(now.columns()))) {
+      return table;
     }
     if (columns.isEmpty()) {
-      return next.hasFormerKey() ? next.with(next.keyedShape(), List.of()) : next;
-    }
-    Capture table = next.withFormerKey(rows.formerKey());
-    Shape now = table.shape();
-    if (now.key().isEmpty() && columns.equals(now.columns())) {
-      return table;
+      // Deletes with the header of a former key would be read back as those of keyless rows.
+      return table.hasFormerKey() ? table.with(table.keyedShape(), List.of()) : table;
     }
     if (!now.omitted().isEmpty() && columns.stream().anyMatch(old -> now.placeOf(old.id()) < 0)) {
       // That column may be excluded now, so its values must not be emitted again.
-      return next;
+      return table;
     }
     Shape then = new Shape(now.name(), now.relation(), now.layout(), columns, List.of(), List.of());
     return table.with(then.withAttachment(now.attachment()), List.of());

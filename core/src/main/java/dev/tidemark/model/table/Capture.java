@@ -53,10 +53,6 @@ public record Capture(
         keepsHashes ? hashes : RowHashes.choose(next, placement, List.of()));
   }
 
-  public Capture withFormerKey(@Nullable SinkKey key) {
-    return new Capture(shape, placement, settings.withFormerKey(key), chunkColumns, hashes);
-  }
-
   public Capture keepingOnDrop() {
     return new Capture(shape, placement, settings.withKeepOnDrop(true), chunkColumns, hashes);
   }

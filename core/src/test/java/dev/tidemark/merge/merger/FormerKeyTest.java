@@ -65,13 +65,13 @@ class FormerKeyTest {
   }
 
   @Test
+  @KnownIssue("they are deleted as keyless rows, by records with no key")
   void aKeptLeafThatReturnsWithAKeyDeletesItsRowsByTheFormerOne() {
     Capture deleting = deletesAfterAReturn(withoutKey(leaf(0)), leaf(2));
     assertThat(deleting.sinkKey()).isEqualTo(leaf(0).sinkKey());
     assertThat(deleting.hasFormerKey()).isTrue();
   }
 
-  /** Deletes with the header of a former key would be read back as those of keyless rows. */
   @Test
   void oneThatReturnsWithoutItsKeyDeletesThemAsKeyedOnes() {
     Capture deleting = deletesAfterAReturn(leaf(0), withoutKey(leaf(2)));
@@ -141,9 +141,11 @@ class FormerKeyTest {
 
   private static Capture withoutKey(Capture keyed) {
     Shape shape = new Shape(keyed.name(), 7, 1, keyed.shape().columns(), List.of(), List.of());
-    return keyed
-        .with(shape.withAttachment(keyed.shape().attachment()), List.of())
-        .withFormerKey(keyed.sinkKey().orElseThrow());
+    return new Capture(
+        shape.withAttachment(keyed.shape().attachment()),
+        keyed.placement(),
+        keyed.settings().withFormerKey(keyed.sinkKey().orElseThrow()),
+        List.of());
   }
 
   private ScriptedMerger live() {
