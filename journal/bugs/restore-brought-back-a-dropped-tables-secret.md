@@ -16,6 +16,15 @@ So they were after a recovery to a point in time, and after a second new epoch. 
 **Turned down.** To keep the gate in force: a pipeline would then have exclusions for ever, and its new tables would wait.
 
 **Cost.** One optional field, and a small record for each of the last 1,000 such tables and for the last that withheld each name.
-After a new epoch, a restored table that had been dropped waits for `allow`, even under its section, and the pipeline gives every table a gate.
+After a new epoch, a restored table that had been dropped waits for `allow`, even under its section, and so does any other that no gate knows or that has a column of such a name and a new id.
+Once every table has a gate, a pipeline with no list has no exclusions again.
+
+**Our first fix had three faults,** which another tester found.
+
+| found | mend |
+|---|---|
+| A namesake had tokens under the secret's name, and its gate let the restored secret in. | Such a name is doubted even if the adopted gate allows it. So is one that this relation denied under another table name. |
+| A namesake was made and renamed in one transaction, which removed the record unread. | A first gate recalls the record of its last name. |
+| After a new epoch the pipeline had exclusions for ever, so tables from a gap waited. | The records count only until every table has a gate, and again in the next epoch. |
 
 **Test.** `EndedGatesTest`, `UndoneDropOfSecretsIT`, `NewTablesTest.andANewEpochToo`.

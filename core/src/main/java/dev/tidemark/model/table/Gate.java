@@ -132,6 +132,10 @@ public record Gate(
     return cells.stream().anyMatch(Cell::withheld);
   }
 
+  public boolean withholdsOnlyDropped() {
+    return withholds() && denied().isEmpty();
+  }
+
   /** A captured column that Tidemark may not read. */
   public Optional<Cell> missingGrant() {
     return cells.stream().filter(cell -> cell.ungranted && cell.captured()).findFirst();

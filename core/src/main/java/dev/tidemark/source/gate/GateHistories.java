@@ -83,6 +83,15 @@ public final class GateHistories implements GateStore {
       former.merge(record.name(), record.withoutRelation(), GateHistories::later);
     }
     byRelation.clear();
+    former.replaceAll((_, record) -> soughtAgain(record));
+  }
+
+  /** This epoch's source may be older than the last one's. */
+  private static GateHistory soughtAgain(GateHistory record) {
+    Gate gate = record.latest();
+    return gate == null || gate.shut() || !gate.withholdsOnlyDropped()
+        ? record
+        : record.next(0, List.of(new Step(0, gate.shutUntil(1))), record.purgeBelow());
   }
 
   /** In another database, even an id that is as it was says nothing. */

@@ -158,7 +158,7 @@ public record GateRules(ColumnLists lists, GateView view) {
     if (former == null) {
       return withoutPast(table, occasion);
     }
-    if (former.present().isEmpty() && occasion == Occasion.Logged.ARRIVAL) {
+    if (former.present().isEmpty() && (occasion == Occasion.Logged.ARRIVAL || !excludesAny())) {
       // A dropped table has left that gate, and this one is new.
       return withoutPast(table, occasion).recalling(former);
     }
@@ -197,7 +197,9 @@ public record GateRules(ColumnLists lists, GateView view) {
       Optional<State> state = view.deniedBySiblings(table, column.name()).map(Cell::state);
       if (state.isEmpty() && unseen) {
         state = Optional.of(hasSection ? State.DOUBTED : State.SUSPECT);
-      } else if (state.isEmpty() && occasion instanceof Edit && view.mayBeRestored(column.name())) {
+      } else if (state.isEmpty()
+          && occasion instanceof Edit
+          && view.mayBeRestored(table.relation(), column.name())) {
         state = Optional.of(State.DOUBTED);
       } else if (state.isEmpty() && hasSection && isOnlyDoubtedElsewhere(table, column)) {
         state = Optional.of(State.ALLOWED);
@@ -251,8 +253,8 @@ public record GateRules(ColumnLists lists, GateView view) {
         // A restricted table may have taken this one's name.
         state = State.SUSPECT;
       }
-      if (place < 0 && view.mayBeRestored(column.name())) {
-        // A section may have been written for a namesake, which never had that column.
+      if (!denied && view.mayBeRestored(table.relation(), column.name())) {
+        // A section may have been written for a namesake, with other values under that name.
         state = State.DOUBTED;
       }
       cells.add(new Cell(column.id(), column.name(), doubted && !denied ? State.DOUBTED : state));

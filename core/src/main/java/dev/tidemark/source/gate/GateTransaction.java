@@ -201,10 +201,18 @@ final class GateTransaction {
 
   /** A table that is moved out of Tidemark's reach owes the changes that it had until then. */
   private @Nullable Gate outcome(long relation) {
-    Gate gate = view.gate(relation);
+    Gate gate = recalling(relation, view.gate(relation));
     return gate != null && shutOut.contains(relation)
         ? gate.withCells(cell -> cell.withUngranted(!cell.unlogged()))
         : gate;
+  }
+
+  /** A first gate replaces the record of its last name, which may not be the one it began with. */
+  private @Nullable Gate recalling(long relation, @Nullable Gate gate) {
+    if (gate == null || before.getOrDefault(relation, Optional.empty()).isPresent()) {
+      return gate;
+    }
+    return view.former(gate.name()).map(GateHistory::latest).map(gate::recalling).orElse(gate);
   }
 
   private boolean needsGate(TableColumns table, Occasion occasion, BooleanSupplier routed) {

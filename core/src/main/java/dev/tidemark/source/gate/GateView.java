@@ -38,6 +38,9 @@ public final class GateView {
   /** The names of withheld columns that an earlier epoch saw go. A restore may have undone that. */
   private final Set<String> dropped = new HashSet<>();
 
+  private final Map<Long, List<String>> deniedEarlier = new HashMap<>();
+  private final List<GateHistory> recalled = new ArrayList<>();
+
   /** After all transactions up to {@code pos}. */
   GateView(List<GateHistory> stored, long pos, ColumnLists lists, Predicate<TableName> included) {
     this.lists = lists;
@@ -60,6 +63,12 @@ public final class GateView {
             .flatMap(one -> one.cells().stream())
             .filter(cell -> cell.state() == State.DROPPED)
             .forEach(cell -> dropped.add(cell.name()));
+        if (gate != null && gate.shut()) {
+          deniedEarlier.put(history.formerRelation(), gate.denied());
+        }
+        if (gate != null && gate.shut() && gate.withholdsOnlyDropped()) {
+          recalled.add(history);
+        }
       }
     }
   }
@@ -108,6 +117,11 @@ public final class GateView {
         || history(table.relation(), table.name()).sighted() != null;
   }
 
+  /** Those of an earlier epoch whose dropped columns a restore may have brought back unnoticed. */
+  public List<GateHistory> recalled() {
+    return recalled;
+  }
+
   /** The restricted tables of an earlier epoch that nobody has looked for in this one. */
   public List<GateHistory> unclaimed() {
     return former.values().stream()
@@ -119,17 +133,23 @@ public final class GateView {
   }
 
   boolean deniesAny() {
-    return !denied.isEmpty() || !dropped.isEmpty();
+    return !denied.isEmpty() || !recalled.isEmpty();
   }
 
-  boolean mayBeRestored(String name) {
-    return dropped.contains(name);
+  /** Whether an earlier epoch withheld such a column until its drop, or in this very relation. */
+  boolean mayBeRestored(long relation, String name) {
+    return dropped.contains(name) || deniedEarlier.getOrDefault(relation, List.of()).contains(name);
   }
 
-  /** Whether it withheld a column, and its gate has gone with its drop. */
-  boolean hasEnded(long relation) {
+  /**
+   * Whether its rows were held back wherever it has no gate: before its first, or as that has gone
+   * with its drop. That holds for a log that is read again, though the exclusions have ended.
+   */
+  boolean wasHeldBack(long relation) {
     GateHistory history = histories.get(relation);
-    return history != null && history.ended() != null;
+    return history != null
+        && (history.ended() != null
+            || (history.latest() != null && !history.steps().getFirst().open()));
   }
 
   boolean denies(String name) {

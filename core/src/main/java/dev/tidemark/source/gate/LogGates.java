@@ -328,7 +328,7 @@ public final class LogGates {
   }
 
   private boolean needsGate(long relation) {
-    return rules().excludesAny() || rules().view().hasEnded(relation);
+    return rules().excludesAny() || rules().view().wasHeldBack(relation);
   }
 
   private static boolean flips(Gate old, Gate next) {

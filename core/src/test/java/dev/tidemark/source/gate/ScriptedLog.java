@@ -15,7 +15,7 @@ import java.util.Set;
 public final class ScriptedLog implements GateStore {
   final GateHistories stored = new GateHistories();
   public final Map<Long, Set<TableName>> routes = new HashMap<>();
-  LogGates gates;
+  public LogGates gates;
   public long pos = 100;
   int epoch = 1;
   private Map<String, Set<String>> sections = Map.of();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.GateHistory.Step;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.gate.GateRules;
 import dev.tidemark.source.gate.GateStore;
 import java.util.ArrayList;
@@ -74,8 +75,20 @@ final class EndedGates {
 
   /** Once every table has a gate, those of an earlier epoch that none has claimed are gone. */
   void endSearch(GateRules rules) {
+    lift(rules.view().unclaimed());
+  }
+
+  /**
+   * The same for those that have only dropped columns to keep out, unless a table that is left out
+   * has one of these {@code names}. Until the next epoch they then count as no exclusion.
+   */
+  void endRecall(GateRules rules, Set<TableName> names) {
+    lift(rules.view().recalled().stream().filter(one -> !names.contains(one.name())).toList());
+  }
+
+  private void lift(List<GateHistory> former) {
     List<GateHistory> revised = new ArrayList<>();
-    for (GateHistory gone : rules.view().unclaimed()) {
+    for (GateHistory gone : former) {
       Gate last = requireNonNull(gone.latest());
       Gate lifted = new Gate(last.name(), last.parents(), last.cells(), last.newcomer(), 0);
       revised.add(gone.next(0, List.of(new Step(0, lifted)), gone.purgeBelow()));

@@ -105,6 +105,9 @@ final class GateKeeper {
     if (listed.stream().noneMatch(this::awaitsFirstGate)) {
       endedGates.endSearch(rules);
     }
+    if (!rules.view().recalled().isEmpty() && listed.stream().noneMatch(this::lacksGate)) {
+      endedGates.endRecall(rules, listed.stream().map(Listing::name).collect(Collectors.toSet()));
+    }
     // Tables with no gate are judged by the names that denied columns have, so those come first.
     boolean anyUnseen = listed.stream().anyMatch(this::hidesNames);
     List<Long> doubtful =
@@ -160,9 +163,11 @@ final class GateKeeper {
   }
 
   private boolean awaitsFirstGate(Listing table) {
-    return rules.view().gate(table.relation()) == null
-        && config.includes(table.name())
-        && (!repeated.contains(table.relation()) || hidesNames(table));
+    return lacksGate(table) && (!repeated.contains(table.relation()) || hidesNames(table));
+  }
+
+  private boolean lacksGate(Listing table) {
+    return rules.view().gate(table.relation()) == null && config.includes(table.name());
   }
 
   private @Nullable Gate lastGate(Listing table) {

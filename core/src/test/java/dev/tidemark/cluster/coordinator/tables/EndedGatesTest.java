@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.source.gate.LogStretch;
+import dev.tidemark.source.gate.Occasion;
 import dev.tidemark.source.gate.ScriptedLog;
 import dev.tidemark.source.gate.TableColumns;
 import java.util.List;
@@ -72,6 +73,20 @@ class EndedGatesTest {
   }
 
   @Test
+  void soDoThoseFromBeforeTheGateThatItGetsInANewEpoch() {
+    dropAllBut(Set.of());
+    log.configure(Map.of());
+    log.beginEpoch();
+    long start = log.pos;
+    log.write(CARDS);
+    log.edit(CARDS);
+
+    log.open(new LogStretch(start, start, start));
+
+    assertThat(log.write(CARDS)).startsWith("refused");
+  }
+
+  @Test
   void aNamesakesOpenGateDoesNotLetItsColumnIn() {
     log.configure(Map.of("cards", Set.of()));
     log.start(NARROW);
@@ -89,6 +104,58 @@ class EndedGatesTest {
     log.beginEpoch();
 
     assertThat(log.edit(CARDS).refusal()).contains("called pan");
+  }
+
+  @Test
+  void norIfTheNamesakeHasTokensUnderThatName() {
+    swapForTokens();
+    dropAllBut(Set.of(8L));
+    log.beginEpoch();
+
+    assertThat(log.edit(CARDS).refusal()).contains("called pan");
+  }
+
+  @Test
+  void evenIfTheTableWasOnlyRenamedAside() {
+    swapForTokens();
+    log.beginEpoch();
+
+    assertThat(log.edit(CARDS).refusal()).contains("called pan");
+  }
+
+  private void swapForTokens() {
+    log.alter(table(7, "aside 1:id 2:pan"));
+    log.configure(Map.of("cards", Set.of(), "aside", Set.of("pan")));
+    log.start(table(8, "cards 1:id 2:pan"));
+  }
+
+  @Test
+  void norIfTheNamesakeWasMadeAndRenamedInOneTransaction() {
+    dropAllBut(Set.of());
+    log.configure(Map.of());
+    log.beginEpoch();
+    log.gates.begin(log.pos + 1);
+    log.gates.define(table(8, "fresh 1:id"), Occasion.Logged.ARRIVAL);
+    log.create(NARROW);
+    log.beginEpoch();
+
+    assertThat(log.write(CARDS)).startsWith("refused");
+    assertThat(log.edit(CARDS).refusal()).contains("pan");
+  }
+
+  @Test
+  void aPipelineWithNoListHasNoExclusionsOnceANewEpochHasNotFoundIt() {
+    dropAllBut(Set.of());
+    log.configure(Map.of());
+    log.beginEpoch();
+    ended.endRecall(log.all().latest(), Set.of(CARDS.name()));
+    assertThat(log.all().latest().excludesAny()).as("while a table has its name").isTrue();
+
+    ended.endRecall(log.all().latest(), Set.of());
+    assertThat(log.all().latest().excludesAny()).isFalse();
+
+    log.beginEpoch();
+    assertThat(log.edit(CARDS).refusal()).contains("called id or pan");
   }
 
   @Test
