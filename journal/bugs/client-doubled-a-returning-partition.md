@@ -1,4 +1,4 @@
-# The client doubles a partition's rows while it is attached again (open)
+# The client doubled a partition's rows while it was attached again
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The client went back to the first placement's kept rows. It emptied the lanes before those and the latest ones, but not the placement in between, whose rows it held.
 
-**Not fixed, for lack of time.** `Feeds.leaveOtherPlacements` should leave that one too.
+**Fix.** It empties that one too, before it delivers the kept rows. There is no cost.
 
-**Test.** `KeptPartitionTest.andThenTakeThePlaceOfItsRowsWhileItIsCopiedAgain`, marked.
+**Test.** `KeptPartitionTest.andThenTakeThePlaceOfItsRowsWhileItIsCopiedAgain`.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -199,9 +200,12 @@ final class Feeds {
     Map<String, Integer> read = new HashMap<>();
     target.laneReports().forEach(lane -> read.put(lane.id().table(), lane.id().placement()));
     Set<LaneId> unread = target.unread().stream().map(LaneReport::id).collect(Collectors.toSet());
+    Map<String, Integer> awaited = LaneReport.latestPlacements(target.unread());
+    Predicate<LaneId> liesBetween =
+        lane -> lane.isBefore(awaited) && lane.placement() > read.getOrDefault(lane.table(), 0);
     List<LaneId> others =
         Stream.concat(cursors.keySet().stream(), savedLanes.keySet().stream())
-            .filter(lane -> lane.isBefore(read) || unread.contains(lane))
+            .filter(lane -> lane.isBefore(read) || unread.contains(lane) || liesBetween.test(lane))
             .toList();
     others.forEach(this::leave);
     left.addAll(others);

@@ -3,7 +3,6 @@ package dev.tidemark.client;
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.ArrayList;
@@ -113,7 +112,6 @@ class KeptPartitionTest {
   }
 
   @Test
-  @KnownIssue("a running consumer has a returning partition's rows twice while it is copied")
   void andThenTakeThePlaceOfItsRowsWhileItIsCopiedAgain() {
     detached.state = "live";
     catchUp();
