@@ -106,6 +106,7 @@ By an independent reviewer (a model), who wrote none of them, read the diffs and
 | `NeedlessWaitsTest` unmarks a changed case. | Rightly corrected | The old one was refused with or without the bug. The new one demands the columns, and has two guards. |
 | `LateExclusion` lets `purge` cut a shared topic. | As strict | A cut must leave no value and exact tables. It takes the command's word for which case it is, but the refusal is marked elsewhere. |
 | Two planted faults move, to family runs and to a scripted failover. | As strict | The edits and oracles are the same. But random runs seldom meet either course, so a sweep says little of them. |
+| `HeirDeletesTest` renames two tables, and `FormerKeyTest` marks a case that had passed. | As strict | The assertions stand. The script's helpers go by the first lane, which those tables now are. The marked case lost its fix, and is in the README. |
 | `SimulatedTopics`, `DealingsTest`, `RebuiltValuesIT`, `GivingWayIT` | Stricter | They show both halves of a change of key, each record's key, and a scan's values beside a rebuild. |
 
 Ten of the 22 [limits](../docs/known-issues.md) were wholly or partly unbuilt fixes, and those parts are now open bugs in the README:
