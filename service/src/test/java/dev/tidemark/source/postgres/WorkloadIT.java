@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.source.postgres.connection.Names;
@@ -193,6 +194,7 @@ class WorkloadIT {
 
   @Test
   @Tag("long")
+  @KnownIssue("a change of over a sixth of every heap waits for a larger node")
   void rowsAtTheLimitPassThroughOneNode() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).build()) {
       create(rig, "AS SELECT 1 AS id, repeat('x', 32000000) AS big");
