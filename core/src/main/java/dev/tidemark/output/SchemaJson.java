@@ -137,6 +137,12 @@ public final class SchemaJson {
     return json.has(LAST_REPORT) ? Optional.empty() : Optional.of(shape(json));
   }
 
+  /** The names in its early records, if those have a shape of their own. */
+  public static List<String> earlyColumns(Slice value) {
+    JsonNode columns = JsonMapper.shared().readTree(value.toArray()).path("early").path("columns");
+    return columns.valueStream().map(column -> column.path("name").asString()).toList();
+  }
+
   /** The lane that a record is of, and whether it has retired with it. */
   public record Subject(TableName table, int placement, int lane, boolean retired) {}
 

@@ -12,12 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which columns the tables' records have had. It reads the schemas topic once that matters. */
 final class EmittedColumns {
-  /** The columns that a lane's records have from a place on. */
-  private record Told(SchemaJson.Place from, List<String> columns) {}
+  /** The columns that a lane's records have from a place on, and those of its early ones. */
+  private record Told(SchemaJson.Place from, List<String> columns, List<String> early) {}
 
   private final Pipeline pipeline;
   private final Purge purge;
@@ -30,7 +31,9 @@ final class EmittedColumns {
 
   boolean everHad(TableName table, Set<String> columns) {
     return !columns.isEmpty()
-        && of(table).stream().anyMatch(one -> !Collections.disjoint(one.columns, columns));
+        && of(table).stream()
+            .flatMap(one -> Stream.concat(one.columns.stream(), one.early.stream()))
+            .anyMatch(columns::contains);
   }
 
   /** Whether its topic has a record left from when the table had one of these columns. */
@@ -70,7 +73,7 @@ final class EmittedColumns {
             .ifPresent(shape -> {
               List<String> names = shape.columns().stream().map(Column::name).toList();
               all.computeIfAbsent(shape.name(), _ -> new ArrayList<>())
-                  .add(new Told(SchemaJson.place(value), names));
+                  .add(new Told(SchemaJson.place(value), names, SchemaJson.earlyColumns(value)));
             }));
     return all;
   }

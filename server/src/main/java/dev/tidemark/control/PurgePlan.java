@@ -1,5 +1,6 @@
 package dev.tidemark.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import dev.tidemark.config.Config;
@@ -127,6 +128,10 @@ public final class PurgePlan {
         live(table, lanes, below.getOrDefault(table.table(), 0L), lists, gates);
       }
     }
+    // The blobs of a table that has only moved go by its own gate.
+    doubtedNames.removeIf(name ->
+        living.containsKey(name)
+            && names.values().stream().filter(own -> own.contains(name)).count() == 1);
     gates.forEach((relation, gate) ->
         names.getOrDefault(relation, Set.of()).forEach(name -> renamedAside(gate, name, lists)));
     early.forEach((shard, tables) -> purge.includeEarly(shard, tables, seqBase));
@@ -360,7 +365,19 @@ public final class PurgePlan {
           exposed.add(table.table());
         }
       }
+      if (table.shared()
+          && exposed.contains(table.table())
+          && lanes.stream().anyMatch(PurgePlan::mayFollowKeptRows)) {
+        obstacles.add(
+            "%s shares %s, where kept rows of its name may lie before its copy; start a pipeline with a new name, and destroy this one"
+                .formatted(table.table(), table.topic()));
+      }
     }
+  }
+
+  /** With no truncate, the rows that a namesake has left still count below a lane's first seq. */
+  private static boolean mayFollowKeptRows(LaneProgress lane) {
+    return lane.keepsOnDrop() && !requireNonNull(lane.settings()).format().hasTruncate();
   }
 
   /**

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is left of tables and columns that are gone. */
 class PurgeOfRemainsIT {
@@ -48,7 +50,36 @@ class PurgeOfRemainsIT {
   }
 
   @Test
-  void aDroppedTablesEarlyRecordsAndBlobsGoOnceItsTopicHas() throws Exception {
+  void soDoesThatOfATableWhichHasMovedFromATopicThatIsGone() throws Exception {
+    try (Secrets secrets = new Secrets(1);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
+      Rig rig = secrets.rig;
+      List.of("cards", "scans_1").forEach(secrets::createCards);
+      secrets.sql("CREATE TABLE scans (LIKE scans_1) PARTITION BY LIST (holder)");
+      rig.set("tables.\"public.scans\".topic", "scans");
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.sql("ALTER TABLE scans ATTACH PARTITION scans_1 DEFAULT");
+      secrets.await("scans_1", lane -> lane.placement().topic().equals("scans"));
+      Blob living = addBlob(secrets, "scans_1");
+      rig.set("tables.\"public.cards\".exclude_columns", List.of("pan"));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+      admin.deleteTopics(List.of("rig.public.scans_1")).all().get();
+      Programs.await("it is no longer named", () -> rig.run("purge", "cards").code() == 0);
+
+      rig.run("purge", "cards", "--yes").succeeded();
+
+      try (Pipeline pipeline = Pipeline.open(rig.config())) {
+        assertThat(pipeline.blobs().missing(Set.of(living))).isEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDroppedTablesEarlyRecordsAndBlobsGoOnceItsTopicHas(boolean onlyEarlyHadIt)
+      throws Exception {
     try (Secrets secrets = new Secrets(1);
         Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
       Rig rig = secrets.rig;
@@ -56,10 +87,13 @@ class PurgeOfRemainsIT {
       secrets.exclude(Map.of("cards", List.of("pan")));
       rig.set("source.on_schema_change", "stop");
       Blob blob = addBlob(secrets, "cards_old");
+      if (onlyEarlyHadIt) {
+        secrets.sql("ALTER TABLE cards_old DROP pan");
+      }
       rig.startNodes();
       secrets.awaitLive();
       secrets.sql(
-          "ALTER TABLE cards_old ADD more text DEFAULT ''",
+          "ALTER TABLE cards_old ADD %s text DEFAULT ''".formatted(onlyEarlyHadIt ? "pan" : "more"),
           "INSERT INTO cards_old VALUES ('visible', 'withheld')");
       secrets.await("cards_old", lane -> lane.state() == TableState.FAILED && lane.earlySeq() > 0);
       secrets.sql("DROP TABLE cards_old");
@@ -68,9 +102,11 @@ class PurgeOfRemainsIT {
       secrets.awaitLive();
       assertThat(topicsWithTheValue(rig)).contains("rig.early");
 
-      assertThat(rig.run("purge").err()).contains("rig.public.cards_old");
-      admin.deleteTopics(List.of("rig.public.cards_old")).all().get();
-      Programs.await("it is no longer named", () -> rig.run("purge").code() == 0);
+      if (!onlyEarlyHadIt) {
+        assertThat(rig.run("purge").err()).contains("rig.public.cards_old");
+        admin.deleteTopics(List.of("rig.public.cards_old")).all().get();
+        Programs.await("it is no longer named", () -> rig.run("purge").code() == 0);
+      }
       rig.run("purge", "--yes").succeeded();
 
       assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));

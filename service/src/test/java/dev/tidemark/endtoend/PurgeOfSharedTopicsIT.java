@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TopicAccess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,34 @@ class PurgeOfSharedTopicsIT {
       assertThat(rig.run("tail", "cards_1").out()).contains("\"truncate\"", "{\"id\":1}");
       assertThat(rig.run("tail", "cards_2").out()).contains("\"truncate\"", "{\"id\":2}");
       rig.run("verify").succeeded();
+    }
+  }
+
+  @Test
+  void aKeptPartitionsCleanRowsOutlastThePurgeOfItsNamesake() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      String leaf =
+          "CREATE TABLE cards_1 PARTITION OF cards DEFAULT; ALTER TABLE cards_1 REPLICA IDENTITY FULL;";
+      secrets.sql(
+          "CREATE TABLE cards (id int PRIMARY KEY, pan text) PARTITION BY LIST (id)",
+          leaf + "INSERT INTO cards VALUES (4711, 'withheld')");
+      rig.set("output.format", "debezium");
+      rig.set("tables.\"public.cards*\".on_drop", "keep");
+      rig.set("tables.\"public.cards*\".topic", "cards");
+      rig.startNodes();
+      secrets.awaitLive();
+      rig.set("tables.\"public.cards*\".exclude_columns", List.of("pan"));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+      secrets.sql("DROP TABLE cards_1;" + leaf + "INSERT INTO cards VALUES (2, 'withheld')");
+      secrets.awaitLive();
+
+      String said = rig.run("purge", "--yes").err();
+
+      assertThat(new TopicAccess(rig).read("cards"))
+          .as(said)
+          .anyMatch(record -> record.path("after").toString().equals("{\"id\":4711}"));
     }
   }
 
