@@ -133,7 +133,7 @@ public final class GateView {
   }
 
   boolean deniesAny() {
-    return !denied.isEmpty() || !recalled.isEmpty();
+    return !denied.isEmpty() || !recalled.isEmpty() || !stopped.isEmpty();
   }
 
   /** Whether an earlier epoch withheld such a column until its drop, or in this very relation. */

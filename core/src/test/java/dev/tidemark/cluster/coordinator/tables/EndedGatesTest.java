@@ -159,6 +159,17 @@ class EndedGatesTest {
   }
 
   @Test
+  void whileItWaitsSoDoesATableFromAGap() {
+    dropAllBut(Set.of());
+    log.configure(Map.of());
+    log.beginEpoch();
+    log.edit(CARDS);
+
+    assertThat(log.edit(table(8, "cards_2 1:id 2:pan")).refusal()).isNotNull();
+    assertThat(log.all().latest().excludesAny()).isTrue();
+  }
+
+  @Test
   void norAfterAnEpochInWhichItDidNotComeBack() {
     log.configure(Map.of());
     log.start(NARROW);
