@@ -30,6 +30,7 @@ Independent testers (models) read the code and ran it on real processes. Each fi
 | The operator's tools | 2e519acf | 58 | 2 | Six upgrades from 0.5.0 and 0.6.0, in three formats; a failover with two pipelines |
 | The fixes for heirs, returns and former keys | 026894c1 | 20 | 5, two of them caused by those fixes | Consumers that start late, in 38 families |
 | The fixes for gates and scans | 026894c1 | 20 | 3, one caused by those fixes | Eight ways to end a table before a restore; a scan through outages |
+| The fixes for `purge` and for gates | e56d39ae, 0ce14642 | 30 | 4, one or two caused by those fixes | |
 
 The machine was overloaded for much of that time, so none of them judged lag.
 

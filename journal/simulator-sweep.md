@@ -190,3 +190,15 @@ These are seeds of 2e519acf, but for 876, which failed once the halts were fixed
 | 61493, with `-Dfaults=SOURCE_CRASH` at a later commit | **A relay of the last epoch read the next one's routes.** | [Open](bugs/held-up-relay-read-a-later-epochs-routes.md). |
 | 23, with a draft of that fix | The oracle's, as in 88595. A retired lane with no rows lost records and got a `truncate`, which `LanesOracle` takes for an emptying. | Open. It should count only a `truncate` that takes a row. |
 | 1006, with the same draft | **A family never healed.** After one shard started blank, a leaf's second lane had a stored copy to finish, and a sibling's late deletes froze its first. The sibling's own second lane never got a read for its deletes. | Open, and not scripted. We did not find why that read was not planned. |
+
+## The last sweep of 0.7.0
+
+At 2e519acf, 23 of the seeds from 0 to 99,999 failed. At 7360e3b4, 7 did, all with partitions. None has a fix or a marked test.
+
+| seeds | what is known |
+|---|---|
+| 25231, 26356, 95856 | Two leaves pass the same key in one transaction, and their pairs interleave. So one's `d` takes the other's `c`, which the oracle forbids. Both end in a delete, so a sink ends right. We did not change the oracle. |
+| 22666 | After a shard's loss, one lane of a dropped kept table gets a `truncate` and the other keeps its rows. That lane's tombstone had no records, so it may be as in 88595. |
+| 86796 | The same verdict. Not traced. |
+| 25611 | **A kept row counts twice,** after another table has taken the name and a history is lost. Not traced further. |
+| 35786 | **A change has no event and no gap,** in a run with a new epoch. Not traced further. |

@@ -76,12 +76,21 @@ public final class ScriptedMerger extends MutedOutput {
 
   /** Ends a retraction with a chunk that deletes one row. */
   void retract(Slice row) {
+    retract(row, Chunk.of(Range.ALL));
+  }
+
+  /** As that, but it leaves a sliver. */
+  void retractSome(Slice row) {
+    retract(row, new Chunk(Range.ALL, 1, Chunk.of(Range.ALL).toHash()));
+  }
+
+  private void retract(Slice row, Chunk chunk) {
     List<Segment> segments = new ArrayList<>();
     Segment.Builder builder = new Segment.Builder(segments::add);
     builder.add(Segment.UNORDERED, row, -1);
     builder.flush();
     staged = Optional.of(segments);
-    cover(new Staged(0, 1), Chunk.of(Range.ALL));
+    cover(new Staged(0, 1), chunk);
     staged = Optional.empty();
   }
 
