@@ -36,6 +36,13 @@ The same command with `--control-seconds 15`, and with `copy.always_replicate = 
 
 The median is 9% slower, which lies within the spread of 0.6.0. Only the bytes differ beyond that, by 12%.
 
+Lag did rise. These runs of `bench lag-per-table brokers=3 stock=on` took turns too, and all were exact. We did not find which fix costs that second.
+
+| | 0.6.0 | f374efd1 | 0.6.0 | f374efd1 | 0.6.0 | f374efd1 |
+|---|---|---|---|---|---|---|
+| Seed | 1269676380 | 907249089 | 2001458279 | 237334028 | 794699290 | 963551090 |
+| Median, p99 and worst, s | 2.0 / 2.9 / 3.1 | 2.2 / 3.9 / 4.4 | 2.4 / 3.7 / 4.0 | 2.6 / 4.2 / 4.7 | 1.7 / 2.6 / 3.2 | 2.1 / 3.5 / 4.0 |
+
 ## Why the writers stalled
 
 **They shared a disk with the brokers.** We ran the same command on 07f37349, in this order, and sampled the source's transaction counter and the system's dirty pages five times a second.

@@ -30,7 +30,9 @@ Independent testers (models) read the code and ran it on real processes. Each fi
 | The operator's tools | 2e519acf | 58 | 2 | Six upgrades from 0.5.0 and 0.6.0, in three formats; a failover with two pipelines |
 | The fixes for heirs, returns and former keys | 026894c1 | 20 | 5, two of them caused by those fixes | Consumers that start late, in 38 families |
 | The fixes for gates and scans | 026894c1 | 20 | 3, one caused by those fixes | Eight ways to end a table before a restore; a scan through outages |
-| The fixes for `purge` and for gates | e56d39ae, 0ce14642 | 30 | 4, one or two caused by those fixes | |
+| The fixes for `purge` and for gates | e56d39ae, 0ce14642 | 35 | 4, one caused by those fixes | 22 of 24 histories in shared topics |
+| The guards for heirs, and the client's last fix | 0ce14642 | 30 | None | 38,000 passing records, with no live row lost; consumers in 48 families |
+| The core, with a record checked against the promises | e56d39ae, f374efd1 | 45 | 1, in `status` | Three recorded runs on the final code (seeds 9411 to 9413), with 950,000 records and 52 faults. The checker noticed 18 planted faults. |
 
 The machine was overloaded for much of that time, so none of them judged lag.
 
@@ -52,3 +54,10 @@ The machine was overloaded for much of that time, so none of them judged lag.
 - While a namesake is copied, a running Java consumer has none of its name's kept rows, and a late one has them.
 - PostgreSQL 18 refuses to add a virtual column and set its expression in one statement on a captured table.
 - By reading: after a killed `purge --yes`, the next run does not say that deleted blobs need `resnapshot`.
+- `verify` twice took over 70 s after `new-epoch`, with many failed tables and on a busy machine.
+- When a restore undoes an heir, a sink lacks the rows that it had passed on until the operator has answered. A passing row that its topic refuses parks a pending heir.
+- By reading: `purge` cuts `early` up to the present for a living table that once moved.
+
+## The long tests
+
+Of the 68, 29 ran at 2e519acf or 7540cd13, and 19 others at 07f37349. [One failed](bugs/small-heap-refuses-a-large-update.md). They have never run whole on one commit.
