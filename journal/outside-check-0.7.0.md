@@ -60,4 +60,7 @@ The machine was overloaded for much of that time, so none of them judged lag.
 
 ## The long tests
 
-Of the 68, 29 ran at 2e519acf or 7540cd13, and 19 others at 07f37349. [One failed](bugs/small-heap-refuses-a-large-update.md). They have never run whole on one commit.
+Of the 68, 32 ran at 2e519acf, 7540cd13 or f374efd1, and 19 others at 07f37349. The other 17 are trials, and have not run. Two failed:
+
+- [A large update on a small heap](bugs/small-heap-refuses-a-large-update.md), which is marked.
+- `BrokerLossInCopyIT` waited for chunks that only `copy.always_replicate = false` makes. It now sets that, and passes. An independent reviewer (a model) found it as strict as before, and no test that kills a merger beside a lost broker under the new default.
