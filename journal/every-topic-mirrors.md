@@ -1,0 +1,49 @@
+# Every topic mirrors the source
+
+## The problem
+
+0.7.0 lists 37 bugs that lose events, give wrong rows or leak. Fifteen have one cause. Under `on_drop = "keep"` a topic's
+records add up to rows that the source no longer has, so Tidemark must guess whether each drop is retention or a reorganisation.
+The log does not say. Three rounds of patches added swaps, heirs, returns, verdicts and questions, and each bred new cases.
+
+| simulated runs of partitioned tables, on 0.7.0 | runs | failures |
+|---|---|---|
+| `"delete"` forced | 17,203 | 0 |
+| `"keep"` forced | 3,539 | 3 |
+
+## The options
+
+| design | why not |
+|---|---|
+| Finish `"keep"` | It needs a swap across placements and deletes replayed from `early`, and a truncated successor has no fix. |
+| Refuse `"keep"` only with `debezium` or `{root}` | That refuses the warehouse's own config, and the swap stays. |
+| One set of lanes for a whole partitioned table | Over 2,000 lines, every consumer changes, and kept rows stay. |
+| Never delete an ended lane's rows | A stock sink cannot read an end record, so it keeps deleted rows after a table swap. |
+| **Always take the rows back, and say why** | Chosen. The sink decides what a drop means, as only its owner knows. |
+
+The code that lost is that of 0.7.0, at 9e0c30da. [kept-rows.md](kept-rows.md) has its design.
+
+## Invariants
+
+1. **A topic's records add up to the source's present rows.** A drop, a detach, a rename or a move takes the rows back.
+   Rows stay in only three cases: the table is excluded, it is under `"ignore"`, or an earlier release kept them.
+2. **A record that empties a lane says why,** in `origin`, unless it is the source's own `TRUNCATE`.
+   The label follows from the mark and the lane's saved state, so a resend after a takeover has the same bytes. No label decides what is emitted, other than under `"ignore"`.
+
+   | `origin` | meaning |
+   |---|---|
+   | `dropped` | The table was dropped or detached while live. These were its rows. |
+   | `incomplete` | It went while not live, or in a gap. The rows may be partial or stale. |
+   | `recopy` | It is copied again, here or under another name or topic. |
+
+3. **`on_drop = "ignore"` has no state.** It is for keyed `debezium` tables only. Its stream is the default one, less the `dropped` and `incomplete` deletes.
+   It makes `on_schema_change` default to `"stop"`.
+4. **A name that has left rows in a `debezium` topic is closed.** The next table of that name fails until `resnapshot --fresh` has deleted them.
+   Only counted rows close a name. A precaution does not, or ordinary tables would stop.
+5. **A `debezium` topic that has had keys never gets a keyless record, or newly qualified keys.** A table that loses its key fails before any delete.
+   It heals when a key returns or it gets a new `topic`. The fact is recorded with the topic's claim in the catalog.
+6. **No `debezium` table gets a truncate event unless `truncate_events` is set.** It stops for `--emptied` instead.
+7. **If Kafka may have lost output unseen, the pipeline or the table stops.** An expired log does not vouch for Kafka.
+8. **An upgrade emits nothing.** Rows that an earlier release kept stay, also when its retire mark is still in the unread log.
+   Every release's stored data opens. A pipeline in the middle of a swap or a question is refused, with the step to finish first.
+9. **Nothing remembers departed rows.** A fix that needs such memory is the old design returning. The answer is a stop.
