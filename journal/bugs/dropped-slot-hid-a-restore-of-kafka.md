@@ -27,7 +27,11 @@ The binding records which gap the operator was asked about, so the answer holds 
 **Cost.** A dropped slot, or a failover to a standby that has none, now needs that command if every partition of the journal got a new leader while no relay worked, and the next relay is another process. With `up`, that is any `down` and `up` around it.
 Before Kafka 4.0 a restart need not show, so there another process is enough.
 
-**What is left.** An expired log hides the same restore, if that goes back to after the last confirmation. A long outage of Kafka is the usual cause of an expiry, and leaves the same bytes, so that must go on (`RestoreDetectorTest.aRestoreOfKafkaIsNoticedThoughTheLogHasExpired`, marked).
-A node cannot vouch for an append that got no answer, or for a relay that it never heard of. It misses a restore that takes only those.
+**An expired log** hid the same restore, if that went back to after the last confirmation. 0.7.0 went on there, as a long outage of Kafka is the usual cause of an expiry and leaves the same bytes.
+But going on could use `seq`s again, with default settings and in silence. Since 0.8.0 the same rule holds for every gap: a void slot's position vouches for the source, and not for Kafka.
+An outage that the relay's process outlives still heals, as does an expiry beside a Kafka that kept a leader.
+`RestoreDetectorTest.anExpiredLogHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack` replaced a test that demanded the opposite.
+
+**What is left.** A node cannot vouch for an append that got no answer, or for a relay that it never heard of. It misses a restore that takes only those.
 
 **Test.** `DroppedSlotIT`, `JournalGoesBackIT`, and `RestoreDetectorTest.butItHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack`. The simulator never joins a restore of Kafka with a lost slot.

@@ -3,7 +3,6 @@ package dev.tidemark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.source.SourceException;
@@ -25,8 +24,7 @@ class HeldUpRelayTest {
   private final SimulatedPipeline pipeline = new SimulatedPipeline(broker, host);
 
   @Test
-  @KnownIssue("a relay does not read the binding again after the routes")
-  void itDoesNotStartIfAnEpochBeginsJustBeforeItReadsThem(@TempDir Path spills) {
+  void aRelayDoesNotStartIfAnEpochBeginsJustBeforeItReadsTheRoutes(@TempDir Path spills) {
     InvocationHandler late =
         (_, method, arguments) -> {
           if (method.getName().equals("routes")) {

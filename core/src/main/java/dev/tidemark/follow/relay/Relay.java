@@ -100,6 +100,10 @@ public final class Relay implements AutoCloseable {
               });
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
+      if (!isOfPresentEpoch()) {
+        // A new epoch forgets every route, so this relay would journal no table's changes.
+        throw new SourceException("a new epoch has begun, so this relay restarts");
+      }
 
       // Until a shard has gone beyond what earlier relays wrote, it may compare their batches with
       // ours.

@@ -12,7 +12,6 @@ import dev.tidemark.follow.journal.Halts;
 import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.Shards;
-import dev.tidemark.model.table.Debut;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Primary;
@@ -28,7 +27,6 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Notices that the source no longer has the log that the journal was made from, because it was
@@ -50,8 +48,9 @@ import java.util.stream.Stream;
  * standby was from before the epoch, that is all of the epoch.
  *
  * <p>The slot also keeps a restore of Kafka from doing harm unseen: it sends the lost batches
- * again, or shows that they were confirmed. Without it, a gap could hide records that consumers
- * have had. So unless the journal is known to be whole, only an operator can let that gap pass.
+ * again, or shows that they were confirmed. Once it is dropped or its log has expired, a gap could
+ * hide records that consumers have had. So unless the journal is known to be whole, only an
+ * operator can let that gap pass.
  */
 final class RestoreDetector {
   private static final int WAIT_MILLIS = 100;
@@ -61,10 +60,6 @@ final class RestoreDetector {
 
   private static final Halt RESTORED =
       Halt.ofAll("the source was restored, and lacks transactions that were captured");
-
-  private static final Halt UNDONE_TABLE =
-      Halt.ofAll(
-          "a failover may have undone a table that has since been dropped, and whose rows were kept");
 
   private final List<Head> heads = new ArrayList<>();
 
@@ -130,7 +125,7 @@ final class RestoreDetector {
     }
     if (binding == null || (binding.history().isNew() && !isUnspoilt(binding, tail))) {
       if (binding != null && tail.predates(binding.history().seqBase())) {
-        // The epoch's debts and questions rest on tables as this source may never have had them.
+        // The epoch's debts rest on tables as this source may never have had them.
         throw halt(binding.with(tail.identity()), RESTORED);
       }
       return beginEpoch(address, tail);
@@ -149,9 +144,6 @@ final class RestoreDetector {
       throw halt(binding.with(tail.identity()), loss.get(), tail.start());
     }
     undone = heads.stream().filter(head -> head.forkPos(tail) != 0).toList();
-    if (!undone.isEmpty() && forgottenDebuts(binding).anyMatch(debut -> isUndone(debut, tail))) {
-      throw halt(binding, UNDONE_TABLE);
-    }
     // What was confirmed in an earlier epoch says nothing of this one's positions.
     long vouchedPos = predatesEpoch ? NOTHING_PROVED : confirmedPos(tail);
     if (couldHideLostBatches(binding.history(), tail)
@@ -176,27 +168,9 @@ final class RestoreDetector {
   /** A journal that ends below what was confirmed is known to be lost, which its merger reports. */
   private boolean couldHideLostBatches(History history, LogTail tail) {
     return !history.isNew()
-        && tail.confirmedBefore() == 0
         && history.askedPos() != tail.start()
         && heads.stream()
             .anyMatch(head -> tail.confirmedAtLeast() <= head.pos() && head.pos() < tail.start());
-  }
-
-  /** No lane is left to ask about these tables' rows, and only a new epoch brings one back. */
-  private Stream<Debut> forgottenDebuts(Catalog.Binding binding) {
-    // A tombstone comes before its lanes' last reports, and is archived after them.
-    return Stream.of(
-            Stream.ofNullable(binding.history().unrecorded()),
-            catalog.tombstones().values().stream().flatMap(dead -> Stream.ofNullable(dead.debut())),
-            catalog.endings().stream()
-                .flatMap(last -> last.lanes().stream())
-                .flatMap(lane -> Stream.ofNullable(lane.debut())))
-        .flatMap(debuts -> debuts);
-  }
-
-  private boolean isUndone(Debut debut, LogTail tail) {
-    return undone.stream()
-        .anyMatch(head -> debut.isWithin(epoch(), head.forkPos(tail), head.pos()));
   }
 
   /** Records that this run has passed every comparison, as the proof may not be there later. */

@@ -3,7 +3,6 @@ package dev.tidemark.follow.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.Fixtures;
@@ -21,12 +20,9 @@ import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.follow.journal.OtherRuns;
 import dev.tidemark.follow.journal.Sequencer;
-import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.GateHistory;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
-import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
@@ -55,7 +51,6 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   /** What a relay that was held up has appended after the head. */
   private List<Slice> late = List.of();
 
-  private Map<TableName, Tombstone> buried = Map.of();
   private boolean kafkaInDoubt;
 
   /** The second run of a source, whose log has one transaction, at the journal's head. */
@@ -177,39 +172,6 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
         .containsExactly(tuple(1, 150L, 0L));
   }
 
-  @ParameterizedTest
-  @CsvSource({"1,151,true", "1,150,false", "0,151,false"})
-  void aFailoverHaltsOnlyIfItMayUndoAForgottenKeptTable(int epoch, long pos, boolean halts) {
-    Placement table = new Placement(new TableName("public", "kept"), "kept", false, List.of(0));
-    buried =
-        Map.of(table.table(), Tombstone.of(table, List.of(1L)).withLater(new Debut(epoch, pos)));
-    last = Fixtures.lineage(1, 1, 0, 0, 0, 1, 0);
-
-    Throwable stop =
-        catchThrowable(() -> new RestoreDetector(this, this).open("address", new Promoted(100)));
-
-    assertThat(stop != null).isEqualTo(halts);
-    assertThat(binding.halt().isPresent()).isEqualTo(halts);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"151,true", "150,false"})
-  void orOneThatWasForgottenBeforeAnUpgrade(long upgradePos, boolean halts) {
-    binding = binding.with(new History(0, false, null, null, false, new Debut(1, upgradePos)));
-    last = Fixtures.lineage(1, 1, 0, 0, 0, 1, 0);
-
-    Throwable stop =
-        catchThrowable(() -> new RestoreDetector(this, this).open("address", new Promoted(100)));
-
-    assertThat(stop != null).isEqualTo(halts);
-    assertThat(binding.halt().isPresent()).isEqualTo(halts);
-  }
-
-  @Override
-  public Map<TableName, Tombstone> tombstones() {
-    return buried;
-  }
-
   @Test
   void theRequestsThatItPassesOverAreLoggedAgain() {
     last = Fixtures.lineage(1, 1, 0, 0, 0, 1, 0);
@@ -281,12 +243,6 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  @KnownIssue("only an operator can say whether an undone table's kept rows stay")
-  void norDoesAFailoverThatUndoesAForgottenKeptTable() {
-    aFailoverHaltsOnlyIfItMayUndoAForgottenKeptTable(1, 151, false);
-  }
-
-  @Test
   void aSlotThatIsLostWithinOneRunIsNoRestore() {
     assertThat(relay(Tail.withNewSlot(1, 0, Timeline.NONE)))
         .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos)
@@ -307,23 +263,32 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
         .isEqualTo(Halt.MAY_HAVE_GONE_BACK);
   }
 
-  @ParameterizedTest
-  @CsvSource({"250,180", "100,0"})
-  void anExpiredLogDoesNotAndNorDoesOneThatIsSentAgain(long start, long confirmedBefore) {
+  @Test
+  void aLogThatIsSentAgainNeedsNoOperatorThoughKafkaMayHaveGoneBack() {
     kafkaInDoubt = true;
 
-    relay(new Tail(start, HEAD_TXID, "identity", 300, 1, confirmedBefore, Timeline.NONE));
+    relay(new Tail(100, HEAD_TXID, "identity", 300, 1, 0, Timeline.NONE));
 
     assertThat(binding.halt()).isEmpty();
   }
 
-  /** Kafka had batches up to 240, which were emitted and not yet confirmed. */
   @Test
-  @KnownIssue("an expired log hides a restore of Kafka to after the last confirmation")
-  void aRestoreOfKafkaIsNoticedThoughTheLogHasExpired() {
-    kafkaInDoubt = true;
+  void anExpiredLogNeedsNoOperatorIfKafkaIsKnownToBeWhole() {
+    relay(Tail.withNewSlot(1, 180, Timeline.NONE));
 
-    halt(Tail.withNewSlot(1, 180, Timeline.NONE));
+    assertThat(binding.halt()).isEmpty();
+  }
+
+  /** Kafka may have had batches up to 240, which were emitted and not yet confirmed. */
+  @Test
+  void anExpiredLogHaltsUntilItsGapIsAcceptedIfKafkaMayHaveGoneBack() {
+    kafkaInDoubt = true;
+    Tail tail = Tail.withNewSlot(1, 180, Timeline.NONE);
+
+    assertThat(halt(tail).sentence()).contains("--accept-gap");
+    binding = binding.with(binding.history().with(null));
+
+    assertThat(relay(tail).epoch()).isOne();
   }
 
   @Override
