@@ -233,15 +233,16 @@ public final class Control implements AutoCloseable {
       }
       if (pos.isEmpty()) {
         LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
-      } else if (awaitPosition(binding.epoch(), pos.getAsLong(), deadlineNanos)) {
+      } else if (awaitPosition(binding, pos.getAsLong(), deadlineNanos)) {
         return true;
       }
     } while (System.nanoTime() - deadlineNanos < 0);
     return false;
   }
 
-  /** Gives up early if the source turns out to have been restored since. */
-  private boolean awaitPosition(int epoch, long pos, long deadlineNanos) {
+  /** Gives up early if the source has restarted since, as it may have lost that position. */
+  private boolean awaitPosition(Catalog.Binding bound, long pos, long deadlineNanos) {
+    int epoch = bound.epoch();
     ProgressView progress = reader.pipeline().progress();
     long lookedNanos = System.nanoTime();
     for (int shard = 0; shard < reader.pipeline().shards(); shard++) {
@@ -255,7 +256,11 @@ public final class Control implements AutoCloseable {
         }
         if (System.nanoTime() - lookedNanos > Duration.ofSeconds(1).toNanos()) {
           lookedNanos = System.nanoTime();
-          Halts.heed(binding(), _ -> true);
+          Catalog.Binding now = binding();
+          Halts.heed(now, _ -> true);
+          if (now.boot() != bound.boot()) {
+            return false;
+          }
         }
         LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
       }

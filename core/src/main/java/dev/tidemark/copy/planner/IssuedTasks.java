@@ -28,12 +28,14 @@ final class IssuedTasks {
    */
   private long patienceMillis = RACE_MILLIS;
 
+  private final UndoneMarks undone;
   private final LongConsumer merged;
   private long backOffMillis;
   private long failedMillis;
 
   /** {@code merged} is told how long each chunk waited for the mergers. */
-  IssuedTasks(TaskDispatcher dispatcher, LongConsumer merged) {
+  IssuedTasks(TaskDispatcher dispatcher, UndoneMarks undone, LongConsumer merged) {
+    this.undone = undone;
     this.merged = merged;
     this.dispatcher = dispatcher;
   }
@@ -70,7 +72,10 @@ final class IssuedTasks {
         issuedTasks.computeIfAbsent(status.id(), _ -> dispatcher.adopt(node, status));
     long ranMillis = issued.millisInPhase(dispatcher.nowMillis());
     issued.hear(status, dispatcher.nowMillis());
-    if (issued.is(Phase.FINISHED)) {
+    if (issued.is(Phase.FINISHED) && undone.isAnsweredBy(status)) {
+      dispatcher.release(node, status.id());
+      drop(issued);
+    } else if (issued.is(Phase.FINISHED)) {
       backOffMillis = 0;
       patienceMillis = Math.clamp(4 * ranMillis, RACE_MILLIS, patienceMillis);
       dispatcher.release(node, status.id());
@@ -95,7 +100,9 @@ final class IssuedTasks {
         if (issued.passedBy(pos, now) && (issued.is(Kind.READ) || issued.is(Kind.FOLD))) {
           merged.accept(issued.millisInPhase(now));
         }
-        if (issued.settled(windows, now)) {
+        if (issued.settled(windows, now)
+            || (issued.inFlight(pos)
+                && undone.includes(issued.status().pos(), now - issued.millisInPhase(now)))) {
           issuedTasks.remove(issued.id());
         }
       } else if (issued.silent(now, hasReaders)) {

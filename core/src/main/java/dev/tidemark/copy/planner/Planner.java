@@ -54,6 +54,7 @@ public final class Planner implements Planning {
   private final long chunkBytes;
   private final int addedLagMillis;
   private final TaskDispatcher dispatcher;
+  private final UndoneMarks undone;
   private final NavigableMap<String, Message.Report> inbox = new ConcurrentSkipListMap<>();
   private final UnstoredBytes mergedSmall;
   private final Map<String, Long> sequences = new HashMap<>();
@@ -80,6 +81,7 @@ public final class Planner implements Planning {
     pace = new InFlightLimit(addedLagMillis, chunkBytes);
     mergedSmall = new UnstoredBytes(chunkBytes);
     dispatcher = new TaskDispatcher(shard, mailbox, random);
+    undone = new UndoneMarks(dispatcher);
   }
 
   /** Safe to call from any thread. */
@@ -165,7 +167,7 @@ public final class Planner implements Planning {
         gone.remove(name);
         table.see(view);
       } else {
-        table = new TablePlan(view, dispatcher, progress, chunkBytes, pace, sweeper);
+        table = new TablePlan(view, dispatcher, progress, chunkBytes, pace, sweeper, undone);
       }
       tables.put(name, table);
     }

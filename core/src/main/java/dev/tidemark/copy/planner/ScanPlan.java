@@ -47,6 +47,7 @@ final class ScanPlan {
   private final IssuedTasks issuedTasks;
   private final TaskDispatcher dispatcher;
   private final RunSweeper sweeper;
+  private final UndoneMarks undone;
   private final long chunkBytes;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private final Map<Long, Sent> sent = new HashMap<>();
@@ -64,7 +65,12 @@ final class ScanPlan {
   private long awaitedPos;
 
   ScanPlan(
-      IssuedTasks issuedTasks, TaskDispatcher dispatcher, RunSweeper sweeper, long chunkBytes) {
+      IssuedTasks issuedTasks,
+      TaskDispatcher dispatcher,
+      RunSweeper sweeper,
+      UndoneMarks undone,
+      long chunkBytes) {
+    this.undone = undone;
     this.sweeper = sweeper;
     this.issuedTasks = issuedTasks;
     this.dispatcher = dispatcher;
@@ -93,7 +99,7 @@ final class ScanPlan {
    */
   void review(long pos, Set<Long> windows) {
     long now = dispatcher.nowMillis();
-    awaitedPos = pos < awaitedPos ? awaitedPos : 0;
+    awaitedPos = pos < awaitedPos && !undone.includes(awaitedPos, learnedMillis) ? awaitedPos : 0;
     if (scan == null || windows.contains(scan.opened().read())) {
       closedMillis = OptionalLong.empty();
     } else if (pos < scan.opened().lowPos()) {

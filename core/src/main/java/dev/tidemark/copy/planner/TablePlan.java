@@ -49,6 +49,7 @@ final class TablePlan {
   private final ProgressView progress;
   private final long chunkBytes;
   private final InFlightLimit pace;
+  private final UndoneMarks undone;
   private final IssuedTasks issuedTasks;
   private final RangePlan ranges;
   private final ScanPlan scans;
@@ -66,7 +67,9 @@ final class TablePlan {
       ProgressView progress,
       long chunkBytes,
       InFlightLimit pace,
-      RunSweeper sweeper) {
+      RunSweeper sweeper,
+      UndoneMarks undone) {
+    this.undone = undone;
     this.table = table;
     this.dispatcher = dispatcher;
     this.progress = progress;
@@ -74,9 +77,9 @@ final class TablePlan {
     generation = table.generation();
     width = Set.copyOf(table.capture().placement().shards()).size();
     this.pace = pace;
-    issuedTasks = new IssuedTasks(dispatcher, this::merged);
+    issuedTasks = new IssuedTasks(dispatcher, undone, this::merged);
     ranges = new RangePlan(issuedTasks, chunkBytes);
-    scans = new ScanPlan(issuedTasks, dispatcher, sweeper, chunkBytes);
+    scans = new ScanPlan(issuedTasks, dispatcher, sweeper, undone, chunkBytes);
     readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);
   }
 
@@ -137,6 +140,7 @@ final class TablePlan {
     }
     issuedTasks.dropIf(issued -> issued.raced() && overtaken(issued));
     closeOrphans(awaitsAnotherLane() ? Set.of() : windows);
+    undone.ask(table, issuedTasks);
     unmerged = issuedTasks.inFlight(pos);
     unstored = issuedTasks.inFlight(mergedPos);
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.copy.reader;
 
+import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -7,6 +8,7 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.source.SourceException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -33,6 +35,7 @@ final class ChunkStager {
   private final RowCursor rows;
   private final Deque<Chunk> left;
   private final Deque<Long> unmerged = new ArrayDeque<>();
+  private long markedMillis;
   private boolean hasRow;
   private Mark.@Nullable High staged;
 
@@ -49,15 +52,17 @@ final class ChunkStager {
     staged = stageNext();
   }
 
-  TaskRunner.Step step() {
+  TaskRunner.Step step(long nowMillis) {
     if (staged != null) {
       if (left.isEmpty()) {
         return context.finish(staged);
       }
       unmerged.add(context.mark(staged));
+      markedMillis = nowMillis;
       staged = null;
     } else if (unmerged.size() >= MARKS_AHEAD) {
       if (context.ports().progress().pos(context.placement()) < unmerged.getFirst()) {
+        requireUnmergedMarks(nowMillis);
         return TaskRunner.Step.WAITING;
       }
       unmerged.removeFirst();
@@ -65,6 +70,17 @@ final class ChunkStager {
       staged = stageNext();
     }
     return TaskRunner.Step.BUSY;
+  }
+
+  /** No merger need ever reach a mark that a failover has undone. */
+  private void requireUnmergedMarks(long nowMillis) {
+    if (nowMillis - markedMillis > Work.GiveUp.PROBE_MILLIS) {
+      markedMillis = nowMillis;
+      Mark probe = new Mark.GiveUp(context.placement(), Work.GiveUp.PROBE.read());
+      if (context.mark(probe) < unmerged.getLast()) {
+        throw new SourceException("the source has lost this read's marks");
+      }
+    }
   }
 
   private Mark.High stageNext() {

@@ -39,7 +39,7 @@ final class FoldJob implements Job {
       chunkStager = new ChunkStager(context, terms, multiset, work.chunks());
       return TaskRunner.Step.BUSY;
     }
-    return chunkStager.step();
+    return chunkStager.step(nowMillis);
   }
 
   @Override

@@ -83,7 +83,7 @@ final class ReadJob implements Job {
       case READ -> read(requireNonNull(snapshot));
       case PACK -> pack(nowMillis);
       case ASIDE -> rejoin(requireNonNull(packing));
-      case OFFER -> requireNonNull(chunkStager).step();
+      case OFFER -> requireNonNull(chunkStager).step(nowMillis);
     };
   }
 

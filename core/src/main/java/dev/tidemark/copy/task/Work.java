@@ -44,5 +44,11 @@ public sealed interface Work {
   record Fold(Mark.Scanned scan, int stretch, List<Chunk> chunks) implements Work {}
 
   /** Closes a window that no read will finish. */
-  record GiveUp(long read) implements Work {}
+  record GiveUp(long read) implements Work {
+    /** Closes no window, so its mark only shows where the source's log ends. */
+    public static final GiveUp PROBE = new GiveUp(0);
+
+    /** How long a mark is awaited before a probe checks that no failover has undone it. */
+    public static final long PROBE_MILLIS = 5_000;
+  }
 }

@@ -69,6 +69,13 @@ final class Crew implements RunStore {
 
   Runnable eachTick = () -> {};
 
+  /**
+   * While set, marks get positions far ahead, and reach no merger, as a failover will undo them.
+   */
+  boolean losesMarks;
+
+  private long lostPos = 1L << 40;
+
   private final Random random = new Random(7);
   private final Path spills;
   private final Deque<Runnable> mail = new ArrayDeque<>();
@@ -191,6 +198,9 @@ final class Crew implements RunStore {
   private long mark(Object session, Mark mark) {
     if (closed.contains(session)) {
       throw new SourceException("the connection is closed");
+    }
+    if (losesMarks) {
+      return ++lostPos;
     }
     if (failEvery > 0 && mark instanceof Mark.High high) {
       assertThat(takers.get(high.token())).as("the token's own session").isSameAs(session);
