@@ -12,3 +12,14 @@ librdkafka opens a batch whole, in a buffer that it triples up to 100 MB, so it 
 **Cost.** Narrow rows go in smaller batches. Batches that are stored already stay as they are, and need a higher `receive.message.max.bytes`.
 
 **Test.** `BatchWeightTest`.
+
+## One large record
+
+**Seen** by an outside tester (a model). The update of a 24 MB row is one record of 48 MB, and kcat never got past it. A record may take 94 MiB, which only Java's client was known to open.
+
+**Cause.** librdkafka guesses only because a streamed Zstandard frame does not state its size. Told the size, it takes up to 100,000,000 bytes, which is 1.4 MB more than the largest record's values.
+
+**Fix.** `BatchBuilder` states the size in every frame, so it holds for each format and each topic. It costs four bytes a batch.
+Turned down: a limit of 33 MB, which would split more updates and change which rows have blobs, and so every stored digest of such a table.
+
+**Test.** `ConsumersIT.kcatWithStockSettingsReadsPastTheLargestRecord`.

@@ -6,14 +6,17 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
+import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource;
 import dev.tidemark.testing.TopicAccess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -44,6 +47,42 @@ class ConsumersIT {
         }
       }
       assertThat(unskipped).isEqualTo(committed);
+    }
+  }
+
+  /** The update's two rows take 93 MiB as JSON, which is just under the limit for one record. */
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "debezium", "arrow"})
+  void kcatWithStockSettingsReadsPastTheLargestRecord(String format) {
+    assumeTrue(Programs.installed("kcat"), "kcat is not installed");
+    try (Rig rig =
+        Rig.on(TestSource.Kind.POSTGRES)
+            .nodes(1)
+            .heapMegabytes(1024)
+            .set("output.format", format)
+            .build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      rig.checker()
+          .rebase(() ->
+              server.execute(
+                  "CREATE TABLE t (id int PRIMARY KEY, views int, body text)",
+                  "ALTER TABLE t REPLICA IDENTITY FULL"));
+      rig.startNodes();
+      rig.assertExact();
+      server.execute(
+          "INSERT INTO t VALUES (1, 0, repeat('x\"', 31 << 19))",
+          "UPDATE t SET views = 1",
+          "INSERT INTO t VALUES (2, 0, '')");
+      rig.assertExact();
+
+      String topic = Rig.NAME + ".public.t";
+      List<String> offsets = new ArrayList<>();
+      new TopicAccess(rig).forEachRecord(topic, record -> offsets.add("" + record.offset()));
+      assertThat(offsets).hasSizeGreaterThan(1);
+      assertThat(
+              Programs.run("kcat", "-Cqe", "-b", rig.bootstrap(), "-t", topic, "-f", "%o\n")
+                  .lines())
+          .containsExactlyElementsOf(offsets);
     }
   }
 

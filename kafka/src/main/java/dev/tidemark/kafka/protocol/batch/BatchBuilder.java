@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
@@ -49,13 +50,16 @@ public final class BatchBuilder implements RecordSink {
   private int headerCount;
   private Headers.Fixed fixed = Headers.NONE;
   private int records;
+  private int plainBytes;
 
   public BatchBuilder(Compression compression, int expectedBytes) {
     this.compression = compression;
     this.expectedBytes = expectedBytes + 2 * DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     // The rest is taken at the first write, when a codec has let go of its copies of a large row.
     batch = new ByteBufferOutputStream(Math.min(this.expectedBytes, FLUSH_BYTES));
-    batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    batch.position(
+        DefaultRecordBatch.RECORD_BATCH_OVERHEAD
+            + (isZstandard() ? ZstandardFrame.SPARE_BYTES : 0));
     compressor = compression.wrapForOutput(batch, RecordBatch.MAGIC_VALUE_V2);
   }
 
@@ -171,7 +175,15 @@ public final class BatchBuilder implements RecordSink {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (isZstandard()) {
+      ZstandardFrame.stateSize(
+          batch.buffer(), DefaultRecordBatch.RECORD_BATCH_OVERHEAD, plainBytes);
+    }
     return new EncodedBatch(batch.buffer().flip(), records, compression.type());
+  }
+
+  private boolean isZstandard() {
+    return compression.type() == CompressionType.ZSTD;
   }
 
   private static int sizeOf(int length) {
@@ -203,6 +215,7 @@ public final class BatchBuilder implements RecordSink {
       int guess = shrinks ? expectedBytes / 3 + FLUSH_BYTES : expectedBytes;
       batch.ensureRemaining(Math.max(guess - batch.position(), batch.position() / 2));
     }
+    plainBytes = Math.addExact(plainBytes, bytes.length());
     try {
       compressor.write(bytes.array(), bytes.offset(), bytes.length());
     } catch (IOException e) {
