@@ -49,8 +49,13 @@ final class Deals {
   private long nextMillis = Long.MIN_VALUE;
 
   /** {@code progress} must not wait. Reports from below {@code leastPos} prove nothing. */
-  Deals(ProgressView progress, Predicate<TableName> isIncluded, int epoch, long leastPos) {
-    leftOut = new LeftOutTables(progress, isIncluded);
+  Deals(
+      ProgressView progress,
+      Predicate<TableName> isIncluded,
+      JournaledStarts starts,
+      int epoch,
+      long leastPos) {
+    leftOut = new LeftOutTables(progress, isIncluded, starts);
     this.progress = progress;
     this.epoch = epoch;
     this.leastPos = leastPos;

@@ -1,10 +1,12 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,16 +15,18 @@ import java.util.function.Predicate;
  * Keeps the values of a table that is left out from the journal, until {@link Deals} has proof that
  * no lane follows it.
  *
- * <p>It goes by this node's config and the last reports, however old. A node with another config
- * may have started the table since. So each change is still journaled, without its values, and a
- * lane that meets one announces a gap.
+ * <p>It goes by this node's config, the last reports, however old, and the starts that follow those
+ * in the journal or the log. Each change is still journaled, without its values, so a lane that met
+ * one would announce a gap.
  */
 final class LeftOutTables {
   private final ProgressView progress;
   private final Predicate<TableName> isIncluded;
+  private final JournaledStarts starts;
   private final Map<Long, Boolean> verdicts = new HashMap<>();
 
-  LeftOutTables(ProgressView progress, Predicate<TableName> isIncluded) {
+  LeftOutTables(ProgressView progress, Predicate<TableName> isIncluded, JournaledStarts starts) {
+    this.starts = starts;
     this.progress = progress;
     this.isIncluded = isIncluded;
   }
@@ -48,12 +52,16 @@ final class LeftOutTables {
     if (placements.stream().map(Placement.Id::table).anyMatch(isIncluded)) {
       return false;
     }
-    return Deals.haveRetired(
+    List<ShardProgress> reports =
         Arrays.stream(routes.of(relation))
             .boxed()
             .flatMap(shard -> progress.caughtUp().shard(shard).stream())
-            .flatMap(report -> report.lanes().stream())
-            .filter(lane -> placements.contains(lane.placement().id()))
-            .toList());
+            .toList();
+    return Deals.haveRetired(
+            reports.stream()
+                .flatMap(report -> report.lanes().stream())
+                .filter(lane -> placements.contains(lane.placement().id()))
+                .toList())
+        && reports.stream().noneMatch(report -> starts.follow(report, relation));
   }
 }

@@ -108,7 +108,9 @@ public final class Relay implements AutoCloseable {
       // Until a shard has gone beyond what earlier relays wrote, it may compare their batches with
       // ours.
       long headPos = lineages.stream().mapToLong(Batch.Lineage::headPos).max().orElseThrow();
-      Deals deals = new Deals(progress, admission::includes, epoch, Math.max(start, headPos + 1));
+      JournaledStarts starts = new JournaledStarts(journal::newestFirst, epoch, start);
+      Deals deals =
+          new Deals(progress, admission::includes, starts, epoch, Math.max(start, headPos + 1));
       router = new Router(batcher, tail.gates()::passes, journal.shards(), routes, deals);
       listener =
           new NewTables(

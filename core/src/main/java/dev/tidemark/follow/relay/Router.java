@@ -8,6 +8,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -99,12 +100,10 @@ final class Router implements LogListener {
     number++;
     Mark mark = Mark.decode(bytes);
     // Also if only another relay passes it on.
-    if (mark instanceof Mark.Start start) {
-      deals.doubt(start.relation(), pos);
-      deals.leftOut.mayStart(start.relation());
-    } else if (mark instanceof Mark.Created created) {
-      deals.doubt(created.capture().shape().relation(), pos);
-      deals.leftOut.mayStart(created.capture().shape().relation());
+    OptionalLong started = JournaledStarts.startedBy(mark);
+    if (started.isPresent()) {
+      deals.doubt(started.getAsLong(), pos);
+      deals.leftOut.mayStart(started.getAsLong());
     } else if (mark instanceof Mark.Retire retire && retire.listedAfter() == null) {
       routes.relations(retire.placement()).forEach(one -> deals.expectRetirement(one, pos));
     }

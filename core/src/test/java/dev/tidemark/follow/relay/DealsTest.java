@@ -3,7 +3,6 @@ package dev.tidemark.follow.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
@@ -29,7 +28,9 @@ import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,7 @@ class DealsTest implements JournalWriter {
   private final List<Merger> mergers = new ArrayList<>();
   private final LatestProgress progress = new LatestProgress();
   private final long[] lastTransactions = new long[shards()];
+  private final Map<Integer, List<Slice>> journal = new HashMap<>();
   private Router router;
   private Batcher batcher;
   private Batch latest;
@@ -100,7 +102,7 @@ class DealsTest implements JournalWriter {
   }
 
   @Test
-  void notEvenJustAfterTheRelaysStart() {
+  void noShardGetsALeftOutTablesRowsJustAfterTheRelaysStart() {
     leaveOut();
     beginRelay(BOOT);
 
@@ -108,7 +110,7 @@ class DealsTest implements JournalWriter {
   }
 
   @Test
-  void norIfItsShardsAreBehindOrItIsAltered() {
+  void noShardGetsALeftOutTablesRowsWhileItIsBehindOrTheTableIsAltered() {
     leaveOut();
     commit(() -> {});
     beginRelay(BOOT);
@@ -132,9 +134,31 @@ class DealsTest implements JournalWriter {
   }
 
   @Test
-  void orHasAGapIfTheRelaysConfigStillLeavesItOut() {
+  void aRelayWhoseConfigStillLeavesATableOutFindsItsUnreportedStartInTheJournal() {
     leaveOut();
     start(BY_ID, pos);
+    commit(() -> {});
+    beginRelay(BOOT);
+
+    assertThat(insert()).isEqualTo(3 * ROWS);
+  }
+
+  @Test
+  void anUnreportedStartIsFoundUnderALateBatch() {
+    leaveOut();
+    start(BY_ID, pos);
+    commit(() -> {});
+    journal.values().forEach(batches -> batches.add(batches.getFirst()));
+    beginRelay(BOOT);
+
+    assertThat(insert()).isEqualTo(3 * ROWS);
+  }
+
+  @Test
+  void aLaneThatMeetsAChangeWithoutItsValuesAnnouncesAGap() {
+    leaveOut();
+    start(BY_ID, pos);
+    journal.clear();
     beginRelay(BOOT);
 
     assertThat(journalsARow()).isFalse();
@@ -143,15 +167,6 @@ class DealsTest implements JournalWriter {
     assertThat(progress.lanes(TABLE))
         .hasSize(5)
         .allMatch(lane -> lane.state() == TableState.PENDING && lane.eventsTo() < withheld);
-  }
-
-  @Test
-  @KnownIssue("a relay with the old config withholds a table's rows until its start is reported")
-  void orLosesNoChangeEvenThen() {
-    leaveOut();
-    start(BY_ID, pos);
-    beginRelay(BOOT);
-    assertThat(journalsARow()).isTrue();
   }
 
   @Test
@@ -280,9 +295,14 @@ class DealsTest implements JournalWriter {
     var lineages = Collections.nCopies(shards(), Fixtures.lineage(0, boot, pos, 4, 5));
     batcher = new Batcher(new Outbox(this, spills), lineages, pos, 1 << 20, () -> {});
     List<Route> routes = List.of(new Route(RELATION, TABLE));
+    var starts = new JournaledStarts(this::newestFirst, 0, pos);
     router =
         new Router(
-            batcher, _ -> true, shards(), routes, new Deals(progress, _ -> isIncluded, 0, pos));
+            batcher,
+            _ -> true,
+            shards(),
+            routes,
+            new Deals(progress, _ -> isIncluded, starts, 0, pos));
   }
 
   private void start(Capture capture, long basis) {
@@ -308,6 +328,7 @@ class DealsTest implements JournalWriter {
   @Override
   public void append(int shard, byte[] batch) {
     appends++;
+    journal.computeIfAbsent(shard, _ -> new ArrayList<>()).add(Slice.of(batch));
     latest = BatchParser.parse(Slice.of(batch));
     for (Entry entry : latest.entries()) {
       mergers.get(shard).accept(entry);
@@ -330,7 +351,7 @@ class DealsTest implements JournalWriter {
 
   @Override
   public Stream<Slice> newestFirst(int shard) {
-    return Stream.empty();
+    return List.copyOf(journal.getOrDefault(shard, List.of())).reversed().stream();
   }
 
   @Override

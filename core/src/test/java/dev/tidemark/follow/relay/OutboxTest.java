@@ -131,7 +131,12 @@ class OutboxTest {
               _ -> true,
               2,
               List.of(),
-              new Deals(new LatestProgress(), _ -> true, 1, 0));
+              new Deals(
+                  new LatestProgress(),
+                  _ -> true,
+                  new JournaledStarts(_ -> Stream.empty(), 1, 0),
+                  1,
+                  0));
       List<Mark> marks =
           List.of(new Mark.PauseAll(false), Fixtures.start(capture, 1, 0, false, 0, 0));
       List<Integer> batches = new ArrayList<>();

@@ -86,7 +86,12 @@ class RouterTest implements JournalWriter {
               _ -> true,
               shards(),
               routes,
-              new Deals(new LatestProgress(), _ -> true, 1, 0));
+              new Deals(
+                  new LatestProgress(),
+                  _ -> true,
+                  new JournaledStarts(_ -> Stream.empty(), 1, 0),
+                  1,
+                  0));
       router.begin(10, 5, 0);
       entry.accept(router);
       router.commit();
