@@ -105,8 +105,6 @@ final class Application {
       database.alteredMicros.put(relation.name, database.micros());
     }
     if (dropped) {
-      database.takenAt.put(relation.name, database.pos);
-      database.drops.add(relation, database.micros());
       world.after(world.random.nextInt(500), () -> createInTheStorm(relation.name));
     } else if (!relation.usable) {
       world.after(world.random.nextInt(world.pick(List.of(5, 500))), () -> grant(relation));
@@ -248,11 +246,9 @@ final class Application {
   }
 
   private void drop(Relation relation) {
-    long alteredMicros = database.alteredMicros.getOrDefault(relation.name, -1L);
     database.relations.remove(relation);
     commitDdl(
         List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), relation.name);
-    database.drops.add(relation, alteredMicros);
   }
 
   private void refuse(Relation relation) {
@@ -271,7 +267,7 @@ final class Application {
       commit(
           relation.published ? List.of(log -> log.truncate(relation.id)) : List.of(),
           relation.name);
-      database.recordWipe(relation.name, relation, relation.published);
+      database.recordWipe(relation.name, relation);
     }
   }
 
@@ -297,8 +293,8 @@ final class Application {
       }
       other.ifPresent(held -> rename(held, from, entries));
       commitDdl(entries, from, to);
-      database.recordWipe(from, relation, true);
-      other.ifPresent(swapped -> database.recordWipe(to, swapped, true));
+      database.recordWipe(from, relation);
+      other.ifPresent(swapped -> database.recordWipe(to, swapped));
     }
   }
 

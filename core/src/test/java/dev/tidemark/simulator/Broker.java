@@ -70,7 +70,6 @@ final class Broker {
   final Refusals refusals;
   final Oracle oracle;
   final Judge judge;
-  final LanesOracle lanesOracle;
   final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
   final TableRecords tables = new TableRecords();
@@ -103,7 +102,6 @@ final class Broker {
     this.judge = judge;
     this.world = world;
     this.oracle = oracle;
-    lanesOracle = new LanesOracle(world);
     refusals = new Refusals(world);
     journaled = world.new Bell();
     sharedTopic = world.chance(0.3);
@@ -128,7 +126,6 @@ final class Broker {
   private void store(Topics topics, Oracle.Sent sent) {
     committed.add(sent);
     judge.committed(shards.indexOf(topics), sent);
-    lanesOracle.committed(sent);
   }
 
   /** As the host knows them. */

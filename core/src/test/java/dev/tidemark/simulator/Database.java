@@ -96,20 +96,10 @@ final class Database {
   final Map<TableName, Long> alteredMicros = new HashMap<>();
   final Map<TableName, Long> truncatedMicros = new HashMap<>();
 
-  /** By table and generation, where its first scan was announced. */
-  final Map<List<Object>, Long> scannedAt = new HashMap<>();
-
-  final Drops drops = new Drops(this);
   final List<Wipe> wipes = new ArrayList<>();
   final List<ArrivalTrigger.Announced> arrivals = new ArrayList<>();
   final List<ArrivalOracle.Owed> owed = new ArrayList<>();
   final List<Doubt> doubts = new ArrayList<>();
-
-  /** The positions of wipes that no slot ever had, and of commits that no merger can get. */
-  final Set<Long> unlogged = new HashSet<>();
-
-  /** The last position at which each name had a table. */
-  final Map<TableName, Long> takenAt = new HashMap<>();
 
   boolean anyStarted;
   boolean hasSecrets;
@@ -218,18 +208,14 @@ final class Database {
     if (!anyStarted) {
       firstNames.add(name);
     }
-    find(name).ifPresent(_ -> takenAt.put(name, pos));
     Truth truth = find(name).map(r -> new Truth(r.counts(), r.shape().key())).orElse(Truth.ABSENT);
     histories.getLast().computeIfAbsent(name, _ -> new TreeMap<>()).put(pos, truth);
   }
 
   /** The last commit has taken all of the relation's rows from this name. */
-  void recordWipe(TableName name, Relation relation, boolean logged) {
+  void recordWipe(TableName name, Relation relation) {
     wipes.add(new Wipe(name, relation.id, pos, micros()));
     world.trace(wipes.getLast());
-    if (!logged || confirmed < 0) {
-      unlogged.add(pos);
-    }
   }
 
   /** By position, the writes to whichever table had this name. */
@@ -294,7 +280,6 @@ final class Database {
   /** Drops the log that nobody has confirmed. The slot is void, or gone altogether. */
   void expireLog() {
     List.copyOf(connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
-    unlogged.addAll(log.tailMap(confirmed, false).keySet());
     log.clear();
     expiredMicros = micros();
     confirmed = -1;

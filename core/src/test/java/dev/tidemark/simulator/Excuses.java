@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -239,11 +238,6 @@ final class Excuses {
     if (restarted && furthest.to().pos() > lineage.headPos() && lineage.comparedPos() == 0) {
       uncomparedMicros.put(shard, database.micros());
     }
-    if (lineage.epoch() > furthest.lineage().epoch()) {
-      // In a new history, a merger passes over all that is older than the relay.
-      LongStream.rangeClosed(batch.from().pos() + 1, lineage.openedPos())
-          .forEach(database.unlogged::add);
-    }
   }
 
   /** Returns what opens the losses again that are open now, as a restored Kafka has them too. */
@@ -315,15 +309,6 @@ final class Excuses {
         || isInterrupted(table)
         || isRecent(table, askedMicros)
         || (!canTruncate && isRecent(table, database.truncatedMicros));
-  }
-
-  /** Whether nothing but this drop, and what took the name later, has met it since it was live. */
-  boolean wasLiveUntil(Drops.Drop drop, Placement table) {
-    return !(isRecent(table, drop.alteredMicros())
-        || isRecent(table, database.truncatedMicros)
-        || isRecent(table, askedMicros)
-        || mayBeRestored(table)
-        || hasLost(table));
   }
 
   /** A table is copied again in all its lanes, even if only one of them has lost something. */

@@ -11,10 +11,8 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
-import dev.tidemark.simulator.LeftRowsOracle.Held;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +37,12 @@ final class FamilyOracle implements Judge {
 
   private record Run(Oracle.LaneId lane, String topic) {}
 
-  private record PlacedLane(Placement.Id placement, int index) {}
+  /** A row that a sink has, by the record that brought it. */
+  private record Held(long relation, Oracle.Sent sent) {
+    Slice row() {
+      return sent.row().after();
+    }
+  }
 
   private record Event(TableName table, long pos) {}
 
@@ -50,7 +53,6 @@ final class FamilyOracle implements Judge {
   private final Map<Oracle.LaneId, List<Oracle.Sent>> records = new HashMap<>();
   private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
   private final List<ShardProgress> endings = new ArrayList<>();
-  private final Set<Integer> epochs = new HashSet<>();
   private final Map<Integer, Long> reportedPos = new HashMap<>();
   private final Map<Run, Long> seqs = new HashMap<>();
   private final Map<Slot, Held> sink = new HashMap<>();
@@ -67,11 +69,7 @@ final class FamilyOracle implements Judge {
   /** Whether a history was lost, across which a root's new name looks like a detach. */
   boolean hasLost;
 
-  /** The lanes whose rows an operator is having deleted, each with the answer's position. */
-  private final Map<PlacedLane, Long> deletedOnRequest = new HashMap<>();
-
   final Edges edges = new Edges();
-  final LeftRowsOracle leftRows;
 
   /** Gives the relation of a record. */
   ToLongFunction<Oracle.Sent> relations;
@@ -90,7 +88,6 @@ final class FamilyOracle implements Judge {
     this.world = world;
     this.database = database;
     this.setup = setup;
-    leftRows = new LeftRowsOracle(world);
   }
 
   @Override
@@ -128,18 +125,11 @@ final class FamilyOracle implements Judge {
       return;
     }
     records(sent.id()).add(sent);
-    if (row.origin() == Change.Origin.PASSING) {
-      world.count("passing row");
-    }
+    edges.check(sent);
     if (setup.canTruncate()) {
       require(row.seq() == last + 1 || row.op() == Op.TRUNCATE, "seq jumps: %s", sent);
       Map<Slice, Held> mirror = mirrors.computeIfAbsent(run, _ -> new HashMap<>());
-      List<Slice> removed =
-          mirror.keySet().stream()
-              .filter(one -> row.op() == Op.TRUNCATE || one.equals(row.before()))
-              .toList();
-      checkEdge(sent, removed);
-      removed.forEach(one -> noteRemoval(mirror.remove(one), sent));
+      mirror.keySet().removeIf(one -> row.op() == Op.TRUNCATE || one.equals(row.before()));
       if (row.after() != null) {
         mirror.put(row.after(), add(sent));
       }
@@ -151,11 +141,7 @@ final class FamilyOracle implements Judge {
         partitions.computeIfAbsent(slot, _ -> partition) == partition,
         "a key is in two Kafka partitions: %s",
         sent);
-    checkEdge(sent, row.before() == null ? List.of() : List.of(row.before()));
     Held was = sink.remove(slot);
-    if (was != null) {
-      noteRemoval(was, sent);
-    }
     if (row.after() != null) {
       sink.put(slot, add(sent));
     }
@@ -171,34 +157,8 @@ final class FamilyOracle implements Judge {
         sent);
   }
 
-  void deleteOnRequest(Placement table, long pos) {
-    for (int lane = 0; lane < table.lanes(); lane++) {
-      deletedOnRequest.put(new PlacedLane(table.id(), lane), pos);
-    }
-  }
-
-  private boolean isRequested(Oracle.Sent sent) {
-    return deletedOnRequest.containsKey(new PlacedLane(sent.placement().id(), sent.id().lane()));
-  }
-
   private Held add(Oracle.Sent sent) {
-    Held held = new Held(relations.applyAsLong(sent), sent);
-    leftRows.added(held);
-    return held;
-  }
-
-  private void noteRemoval(Held was, Oracle.Sent by) {
-    if (by.row().origin() == Change.Origin.REPAIR && by.row().after() == null) {
-      if (!isRequested(by)) {
-        leftRows.takenBack(was, relations.applyAsLong(by), by.row());
-      }
-    } else if (by.row().before() == null && by.row().after() != null) {
-      leftRows.overwritten(was, relations.applyAsLong(by));
-    }
-  }
-
-  private void checkEdge(Oracle.Sent sent, List<Slice> removed) {
-    edges.check(sent, setup.keepsOnDrop() && !isRequested(sent) ? removed : List.of(), hasLost);
+    return new Held(relations.applyAsLong(sent), sent);
   }
 
   @Override
@@ -215,7 +175,6 @@ final class FamilyOracle implements Judge {
   @Override
   public void reported(ShardProgress report, long boot) {
     world.trace(report);
-    epochs.add(report.epoch());
     reportedPos.merge(report.shard(), report.pos(), Math::max);
     if (report.gap() != null) {
       report
@@ -224,15 +183,6 @@ final class FamilyOracle implements Judge {
           .forEach(shardGaps.computeIfAbsent(report.shard(), _ -> new HashSet<>())::add);
     }
     for (LaneProgress lane : report.lanes()) {
-      leftRows.reported(report.pos(), lane);
-      // An answer is spent once its lane has settled, or asks again and may be told to keep.
-      if (lane.state() == TableState.LIVE
-          || lane.state() == TableState.RETIRED
-          || asksAboutKeptRows(lane)) {
-        deletedOnRequest.computeIfPresent(
-            new PlacedLane(lane.placement().id(), lane.lane()),
-            (_, pos) -> pos < report.pos() ? null : pos);
-      }
       TableName name = lane.placement().table();
       eventsTo.compute(List.of(name, report.shard()), (_, _) -> lane.eventsTo());
       if (lane.eventsTo() == null || lane.state() == TableState.RETIRED) {
@@ -240,36 +190,9 @@ final class FamilyOracle implements Judge {
             .computeIfAbsent(List.of(name, report.shard()), _ -> new TreeMap<>())
             .put(report.pos(), lane.eventsTo() == null ? lane.placement() : null);
       }
-      boolean mayAsk =
-          KeptRowsOracle.asksAfterALoss(lane)
-              ? hasLost && setup.keepsOnDrop()
-              : asksAboutKeptRows(lane)
-                  && setup.keepsOnDrop()
-                  && (mayBeLate
-                      || database.expiredMicros >= 0
-                      || (hasLost && lane.error().contains("left unannounced"))
-                      || (lane.error().contains("not live")
-                          && (edges.detached.contains(name) || hasLost)));
-      require(
-          lane.state() != TableState.FAILED || lane.retry() || mayAsk, "failed: %s", lane.error());
+      require(lane.state() != TableState.FAILED || lane.retry(), "failed: %s", lane.error());
       if (lane.gap() != null) {
         lane.gap().stretches().forEach(gaps.computeIfAbsent(name, _ -> new HashSet<>())::add);
-      }
-      if (lane.finishing()) {
-        world.count("copy cut off");
-      }
-      if (mayAsk) {
-        world.count("leaf asks whether its rows stay");
-      }
-      if (lane.replacing() && lane.eventsTo() != null && edges.detached.contains(name)) {
-        world.count("copy after a detach");
-      }
-      // An error with no stop will do only for a table that is gone.
-      if (mayAsk
-          || (lane.state() == TableState.RETIRED
-              && lane.error() != null
-              && database.find(name).isEmpty())) {
-        edges.reported.add(name);
       }
       if (lane.placement().version() > 0 && lane.state() == TableState.LIVE) {
         world.count("live after a move");
@@ -277,27 +200,11 @@ final class FamilyOracle implements Judge {
     }
   }
 
-  /** So it does if it has not seen the drop of the table whose name another has taken. */
-  static boolean asksAboutKeptRows(LaneProgress lane) {
-    return String.valueOf(lane.error()).contains("--keep-rows");
-  }
-
   /**
    * Once all is live, and nothing has been written since the reports. Topics without this prefix
    * have been given up.
    */
   void settled(String prefix) {
-    // A new epoch itself ends a table that is gone, with an error that no shard reports.
-    Predicate<TableName> mayHaveEnded = name -> hasLost && database.find(name).isEmpty();
-    endings.forEach(last -> last.lanes().forEach(lane -> leftRows.reported(last.pos(), lane)));
-    if (setup.keepsOnDrop()) {
-      boolean hasLostTwice = epochs.stream().filter(epoch -> epoch > 1).count() > 1;
-      edges.settled(mayHaveEnded, hasLostTwice);
-      leftRows.settled(hasLostTwice);
-    }
-    if (!hasLost) {
-      leftRows.checkGivenUp(topic -> !topic.startsWith(prefix));
-    }
     Map<String, Set<Slice>> expected = new TreeMap<>();
     for (Relation table : database.relations) {
       TableName root = table.parents.isEmpty() ? table.name : table.parents.getLast();
@@ -319,10 +226,11 @@ final class FamilyOracle implements Judge {
     });
     found.forEach((topic, rows) -> {
       for (Held held : rows) {
-        if (!expected.getOrDefault(topic, Set.of()).contains(held.row())) {
-          require(setup.keepsOnDrop(), "the sink of %s has also %s", topic, held);
-          leftRows.left(held, !hasLost && database.expiredMicros < 0);
-        }
+        require(
+            expected.getOrDefault(topic, Set.of()).contains(held.row()),
+            "the sink of %s has also %s",
+            topic,
+            held);
       }
     });
   }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * One seed's run with {@link PartitionTrees}, whose DDL goes on while nodes fail. In the calm that
@@ -32,7 +31,6 @@ final class FamilySimulation {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final LostHistories losses;
   private final boolean losesLog;
-  private final boolean deletesRows;
   private int started;
 
   private FamilySimulation(long seed, Path spills) {
@@ -51,12 +49,10 @@ final class FamilySimulation {
             world,
             database,
             oracle.edges,
-            oracle.leftRows,
             setup.hasTopicByPattern(),
             name ->
                 Optional.ofNullable(broker.tables.of(name)).map(TableRecord::leaving).isPresent());
     losesLog = world.chance(0.2);
-    deletesRows = seed % 2 == 0;
     losses = new LostHistories(setup, database, broker);
   }
 
@@ -87,9 +83,6 @@ final class FamilySimulation {
     repeat(world.pick(List.of(400, 1500, 20_000)), this::fail);
     repeat(world.pick(List.of(300, 20_000)), this::holdUp);
     repeat(2000, this::lose);
-    if (deletesRows) {
-      repeat(1500, this::deleteRows);
-    }
     if (setup.grows()) {
       world.after(
           world.random.nextInt(2000),
@@ -177,28 +170,9 @@ final class FamilySimulation {
     world.after(world.random.nextInt(6000), () -> mark(new Mark.Pause(table, false)));
   }
 
-  /** Answers a question while the keys that it is about pass between other leaves. */
-  private void deleteRows() {
-    questions()
-        .findFirst()
-        .ifPresent(lane -> {
-          world.count("leaf's rows deleted on request");
-          mark(new Mark.Resnapshot(lane.placement(), false, lane.generation()));
-          oracle.deleteOnRequest(lane.placement(), database.pos);
-        });
-  }
-
-  private Stream<LaneProgress> questions() {
-    return broker.shards.stream()
-        .flatMap(shard -> shard.lanes.values().stream())
-        .filter(FamilyOracle::asksAboutKeptRows);
-  }
-
   /** It repeats, as a gap can swallow a mark. */
   private void resume() {
     mark(new Mark.PauseAll(false));
-    questions()
-        .forEach(lane -> mark(new Mark.Resnapshot(lane.placement(), true, lane.generation())));
     world.after(5000, this::resume);
   }
 

@@ -28,7 +28,7 @@ final class Growing {
     if (!setup.hasFamilies() || setup.hasTopicByPattern()) {
       world.count("more shards");
       deploy.accept(more);
-    } else if (setup.canTruncate() && !setup.keepsOnDrop()) {
+    } else if (setup.canTruncate()) {
       world.count("more partitions");
       deploy.accept(setup.edited(wider));
     } else {
@@ -37,10 +37,7 @@ final class Growing {
           more,
           broker,
           () -> {
-            world.count(
-                setup.keepsOnDrop()
-                    ? "more partitions for kept rows"
-                    : "more partitions in another topic");
+            world.count("more partitions in another topic");
             deploy.accept(setup.edited(wider.replace("simulated.{root}", WIDER + "{root}")));
           });
     }

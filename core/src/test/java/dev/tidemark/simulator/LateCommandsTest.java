@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 
 class LateCommandsTest {
   private final World world = new World(0);
-  private final Config config = Setup.draw(world, false, true).config();
+  private final Config config = Setup.draw(world, true).config();
   private final Database database = new Database(world);
   private final Broker broker =
       new Broker(world, new Oracle(world, database, true), config.shards());
@@ -225,7 +225,7 @@ class LateCommandsTest {
             name = 'p'
             kafka.bootstrap = 'k:1'
             source.url = 'store://s:1'
-            tables.'public.t' = { format = 'debezium', on_drop = 'keep' }
+            tables.'public.t' = { format = 'debezium' }
             """);
     Remains plain = new SimulatedRemains(broker, host);
     InvocationHandler restarted =

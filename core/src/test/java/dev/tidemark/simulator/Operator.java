@@ -107,25 +107,7 @@ final class Operator {
     }
   }
 
-  /** An operator knows whether a table was swapped or dropped, though the log may not. */
   private Mark remedy(Placement table, long reportedPos, List<LaneProgress> lanes) {
-    for (LaneProgress lane : lanes) {
-      if (KeptRowsOracle.asksWhetherRowsStay(lane)) {
-        world.count("asked whether rows stay");
-        boolean keepsRows =
-            database
-                .drops
-                .last(lane.relation())
-                .filter(drop -> drop.table().equals(table.table()))
-                .isPresent();
-        if (keepsRows) {
-          broker.oracle.kept.keepOnRequest(lane);
-        } else {
-          broker.oracle.deleteOnRequest(lanes);
-        }
-        return new Mark.Resnapshot(table, keepsRows, lane.generation());
-      }
-    }
     long base;
     try (Session session = new SimulatedSource(database, host).connect(host.name)) {
       base = Bases.choose(session::noteSeqBase, lanes, 0, wallMillis());

@@ -45,19 +45,10 @@ final class Oracle implements Judge {
     final List<Sent> records = new ArrayList<>();
     final Map<Slice, Long> counts = new TreeMap<>();
 
-    /** The rows of earlier tables, which the lane has ceased to count. */
-    final Map<Slice, Long> left = new TreeMap<>();
-
-    /** An operator has said that those go, and the lane has not been live or retired since. */
-    boolean mayLoseLeft;
-
     long seq;
     long pos;
     boolean closed = true;
     LaneProgress progress;
-
-    /** The last that had settings. It outlasts a blank start, as the rows do. */
-    LaneProgress started;
 
     /** Its shard's last report. */
     ShardProgress report;
@@ -67,8 +58,6 @@ final class Oracle implements Judge {
 
     /** The same, while the lane was live. */
     long livePos;
-
-    int liveHistory;
 
     /** That of its shard's last report at which it had nothing parked. */
     int deliveredHistory;
@@ -88,8 +77,6 @@ final class Oracle implements Judge {
       copy.report = report;
       copy.steadyPos = steadyPos;
       copy.livePos = livePos;
-      copy.liveHistory = liveHistory;
-      copy.started = started;
       copy.deliveredHistory = deliveredHistory;
 
       return copy;
@@ -114,21 +101,9 @@ final class Oracle implements Judge {
       closed = sent.ending() != RecordFlags.MORE;
       if (row.op() == Op.TRUNCATE) {
         counts.clear();
-        left.clear();
       }
-      boolean takesLeft =
-          mayLoseLeft
-              && row.origin() == Change.Origin.REPAIR
-              && row.op() == Op.DELETE
-              && !counts.containsKey(held(counts, row.before()));
-      Map<Slice, Long> from = takesLeft ? left : counts;
-      add(from, held(from, row.before()), -row.count());
+      add(counts, held(counts, row.before()), -row.count());
       add(counts, row.after(), row.count());
-    }
-
-    void leave() {
-      counts.forEach((image, count) -> add(left, image, count));
-      counts.clear();
     }
 
     private void add(Map<Slice, Long> rows, Slice image, long count) {
@@ -162,7 +137,6 @@ final class Oracle implements Judge {
   private final EventOracle events;
   private final OrderOracle order;
   private final ArrivalOracle arrivals;
-  final KeptRowsOracle kept;
 
   /** For each shard, the history of its last report. */
   private final Map<Integer, Integer> histories = new HashMap<>();
@@ -189,7 +163,6 @@ final class Oracle implements Judge {
     order = new OrderOracle(world, database);
     excuses = new Excuses(database, canTruncate);
     arrivals = new ArrivalOracle(world, database, events, excuses);
-    kept = new KeptRowsOracle(world, database, excuses);
   }
 
   @Override
@@ -203,17 +176,6 @@ final class Oracle implements Judge {
 
   Mirror mirror(LaneId id) {
     return mirrors.computeIfAbsent(id, _ -> new Mirror());
-  }
-
-  /** After a lost history, that answer also takes the rows of earlier tables of the name. */
-  void deleteOnRequest(List<LaneProgress> lanes) {
-    kept.deleteOnRequest(lanes);
-    for (LaneProgress lane : lanes) {
-      Mirror mirror = counted.get(new LaneId(lane.placement().table(), lane.lane()));
-      if (mirror != null && KeptRowsOracle.asksAfterALoss(lane)) {
-        mirror.mayLoseLeft = true;
-      }
-    }
   }
 
   /** P3: a consumer that reads aborted records too sees the same content under the same id. */
@@ -275,16 +237,15 @@ final class Oracle implements Judge {
         mirror.pos,
         sent);
     world.count(row.origin() == null ? row.op().name() : row.origin() + " " + row.op());
-    if (row.origin() == Change.Origin.REPAIR && row.before() != null && sent.id().lane() > 0) {
+    if (isRepair(row) && row.before() != null && sent.id().lane() > 0) {
       world.count("retraction in a later lane");
     }
     require(
-        row.origin() != Change.Origin.REPAIR
+        !isRepair(row)
             || (lost && mirror.records.isEmpty())
             || excuses.allowsRepair(placement(sent, shard)),
         "a repair that no fault explains: %s",
         sent);
-    kept.committed(sent, counted.getOrDefault(sent.id(), mirror), mirror);
 
     if (jump) {
       world.count("seq jump");
@@ -308,6 +269,11 @@ final class Oracle implements Judge {
     }
   }
 
+  /** Whether the record corrects a lane's rows or empties the lane. */
+  static boolean isRepair(OutputRow row) {
+    return row.origin() != null && row.origin() != Change.Origin.BOUNDARY;
+  }
+
   /** With no truncate to jump at, a lane that has had no record begins right above its base. */
   private void beginAtBase(LaneId id, Mirror mirror, long seq) {
     if (!canTruncate && mirror.records.isEmpty() && excuses.isBase(id.table(), seq)) {
@@ -315,18 +281,14 @@ final class Oracle implements Judge {
     }
   }
 
-  /**
-   * A sink keeps all rows that were not deleted. Those must be kept ones, unless it was emptied.
-   */
+  /** A sink keeps all rows that were not deleted, unless an operator has emptied it. */
   private void beginAfresh(LaneId id, Mirror mirror, LaneProgress lane) {
     if (excuses.isBase(id.table(), lane.firstSeq() - 1)) {
       mirror.seq = lane.firstSeq() - 1;
       mirror.closed = true;
     }
-    if (!lane.disowned()
-        && lane.settings() != null
-        && (lane.keepsOnDrop() || emptied.contains(id.table()))) {
-      mirror.leave();
+    if (!lane.disowned() && lane.settings() != null && emptied.contains(id.table())) {
+      mirror.counts.clear();
     }
   }
 
@@ -403,8 +365,6 @@ final class Oracle implements Judge {
             "a second copy that no fault explains: %s",
             lane);
       }
-      kept.reported(earlier, lane, mirror);
-      mirror.started = lane.settings() == null || lane.inherited() ? mirror.started : lane;
       count(id, lane.firstSeq() - 1);
       boolean afresh = excuses.hasBeenBlank(report.shard()) || emptied.contains(id.table());
       if (!canTruncate && afresh && lane.parked() == null && mirror.seq < lane.firstSeq()) {
@@ -413,16 +373,10 @@ final class Oracle implements Judge {
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
           && !(canTruncate && excuses.hasEverLost(report.shard()))
           && !excuses.givenUp.covers(id.table(), report.pos())
-          && !afresh
-          && !mirror.counts.isEmpty()) {
-        world.count("rows left to a namesake");
-        LaneProgress leaver = earlier == null || earlier.settings() == null ? lane : earlier;
-        kept.left(leaver, mirror, report.pos(), mirror.liveHistory, history);
-        mirror.leave();
+          && !afresh) {
+        require(mirror.counts.isEmpty(), "rows are left below first_seq: %s", lane);
       }
       count(id, lane.seq());
-      mirror.mayLoseLeft &= lane.state() != TableState.LIVE && lane.state() != TableState.RETIRED;
-      kept.checkRetired(mirror, mirror.liveHistory, history);
       long earlySeq = earlySeqs.getOrDefault(id, 0L);
 
       require(
@@ -438,7 +392,7 @@ final class Oracle implements Judge {
       boolean blank =
           excuses.hasBeenBlank(report.shard())
               && (lane.settings() == null
-                  || (lane.replacing() && lane.disowned() && lane.freshSeq() == 0)
+                  || (lane.disowned() && lane.freshSeq() == 0)
                   || (lane.parked() != null
                       && lane.seq() == (earlier == null ? 0 : earlier.seq())));
       require(
@@ -459,7 +413,6 @@ final class Oracle implements Judge {
             lane);
       }
       world.count("state " + lane.state());
-      excuses.stops.reported(report.epoch(), lane);
       if (lane.gap() != null) {
         world.count("gap");
       }
@@ -473,12 +426,7 @@ final class Oracle implements Judge {
               || excuses.allowsDamage(lane, report.shard())
               || (lane.error().endsWith("--emptied")
                   && (keyless.contains(id.table()) || neverReported.contains(report.shard()))
-                  && excuses.hasBeenBlank(report.shard()))
-              || (KeptRowsOracle.asksAfterALoss(lane) && excuses.hasBeenBlank(report.shard()))
-              || excuses.stops.asksAboutALostDebut(report.epoch(), lane)
-              || (KeptRowsOracle.asksWhetherRowsStay(lane)
-                  && (lane.eventsTo() != null || lane.gap() != null)
-                  && database.drops.last(lane.relation()).isPresent()),
+                  && excuses.hasBeenBlank(report.shard())),
           "a table failed: %s",
           lane.error());
     }
@@ -493,7 +441,6 @@ final class Oracle implements Judge {
           && mirror.report.commitMicros() != report.commitMicros()) {
         mirror.steadyPos = mirror.report.epoch() == report.epoch() ? mirror.report.pos() : 0;
         mirror.livePos = lane.state() == TableState.LIVE ? mirror.steadyPos : mirror.livePos;
-        mirror.liveHistory = lane.state() == TableState.LIVE ? history : mirror.liveHistory;
       }
       mirror.report = report;
       mirror.deliveredHistory = lane.parked() == null ? history : mirror.deliveredHistory;
@@ -548,9 +495,6 @@ final class Oracle implements Judge {
   void healed() {
     events.healed();
     arrivals.healed();
-    counted
-        .values()
-        .forEach(mirror -> kept.checkRetired(mirror, database.history(), database.history()));
   }
 
   /**

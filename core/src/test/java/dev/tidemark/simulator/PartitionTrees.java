@@ -52,16 +52,11 @@ final class PartitionTrees {
   private final Database database;
   private final Predicate<TableName> isMoving;
   private final Edges edges;
-  private final LeftRowsOracle leftRows;
   private final boolean hasOneRoot;
-
-  /** The names under which rows may still be on their way out, after some earlier DDL. */
-  private final Set<TableName> unsettled = new HashSet<>();
 
   private final double silentRate;
   private final List<Root> roots;
   private final Map<Long, Seat> seats = new HashMap<>();
-  private final Map<Long, List<TableName>> names = new HashMap<>();
 
   // The transaction that is being made.
   private final List<Consumer<LogListener>> entries = new ArrayList<>();
@@ -72,11 +67,9 @@ final class PartitionTrees {
       World world,
       Database database,
       Edges edges,
-      LeftRowsOracle leftRows,
       boolean hasOneRoot,
       Predicate<TableName> isMoving) {
     this.edges = edges;
-    this.leftRows = leftRows;
     this.hasOneRoot = hasOneRoot;
     this.isMoving = isMoving;
     this.world = world;
@@ -96,7 +89,6 @@ final class PartitionTrees {
     }
     // All this is from before the pipeline.
     database.relations.forEach(relation -> relation.published = false);
-    unsettled.clear();
     entries.clear();
     halves.replaceAll((_, _) -> List.of());
     commit();
@@ -173,20 +165,12 @@ final class PartitionTrees {
         .forEach(key -> holder(seat.root(), CATCH_ALL).ifPresent(from -> set(from, key, null)));
     seat(table, seat);
     announce(table);
-    names.getOrDefault(table.id, List.of()).forEach(this::unsettle);
-    upset(table);
     world.count("attached");
   }
 
   private void detach(Relation table) {
-    boolean settled = !unsettled.contains(table.name);
     seat(table, null);
     announce(table);
-    if (settled) {
-      edges.keep(table.name, table.logged.values());
-    }
-    depart(table, false);
-    edges.detached.add(table.name);
     world.count("detached");
     // As an archive job does.
     switch (world.random.nextInt(6)) {
@@ -200,7 +184,6 @@ final class PartitionTrees {
   private void drop(Relation table) {
     endReads(table);
     world.trace(List.of("DDL", database.pos, table.name, table.id, "dropped"));
-    depart(table, true);
     database.relations.remove(table);
     seats.remove(table.id);
     halves.putIfAbsent(table.name, new ArrayList<>());
@@ -214,7 +197,6 @@ final class PartitionTrees {
 
   private void rename(Relation table, TableName name) {
     halves.putIfAbsent(table.name, new ArrayList<>());
-    upset(table);
     table.name = name;
     announce(table);
     arrive(table, Arrival.Past.ELSEWHERE);
@@ -223,15 +205,9 @@ final class PartitionTrees {
   private void truncate(Relation table) {
     endReads(table);
     world.trace(List.of("DDL", database.pos, table.name, table.id, "truncated"));
-    unsettled.add(table.name);
     TableName name = table.name;
     boolean attached = seats.containsKey(table.id);
     atCommit.add(pos -> edges.truncated(name, pos, attached));
-    upset(table);
-    table
-        .logged
-        .values()
-        .forEach(row -> atCommit.add(pos -> leftRows.truncated(table.id, pos, row)));
     table.logged.clear();
     table.visible.clear();
     halves.putIfAbsent(table.name, new ArrayList<>());
@@ -246,11 +222,7 @@ final class PartitionTrees {
     roots.getFirst().name = roots.getLast().name;
     roots.getLast().name = first;
     for (Relation table : database.relations) {
-      unsettled.add(table.name);
       Seat seat = seats.get(table.id);
-      if (seat != null) {
-        leftRows.rootRenamed(table.id);
-      }
       table.parents = seat == null ? List.of() : List.of(seat.root().name);
     }
     world.count("roots swapped");
@@ -258,29 +230,12 @@ final class PartitionTrees {
 
   private void seat(Relation table, Seat seat) {
     seats.compute(table.id, (_, _) -> seat);
-    if (seat != null && seat.slot() == CATCH_ALL) {
-      leftRows.catchesAll(table.id);
-    }
     table.parents = seat == null ? List.of() : List.of(seat.root().name);
     table.attachment =
         seat == null
             ? Attachment.NONE
             : new Attachment(seat.root().id, "" + database.newId(), seat.slot() == CATCH_ALL, true)
                 .under(table.parents);
-  }
-
-  private void depart(Relation table, boolean dropped) {
-    Set<Slice> rows = Set.copyOf(table.logged.values());
-    atCommit.add(pos -> leftRows.departed(table.id, pos, dropped, rows));
-  }
-
-  private void upset(Relation table) {
-    atCommit.add(pos -> leftRows.upset(table.id, pos));
-  }
-
-  private void unsettle(TableName name) {
-    unsettled.add(name);
-    edges.keep(name, List.of());
   }
 
   private void announce(Relation table) {
@@ -295,10 +250,7 @@ final class PartitionTrees {
 
   private void arrive(Relation table, Arrival.Past past) {
     world.trace(List.of("DDL", database.pos, table.name, table.id, past));
-    unsettle(table.name);
     TableName name = table.name;
-    atCommit.add(pos -> leftRows.named(table.id, name, pos));
-    names.computeIfAbsent(table.id, _ -> new ArrayList<>()).add(table.name);
     // As the trigger does, in case a node has released it under its last name.
     table.published = true;
     Arrival arrival = new Arrival(table.shape(), table.parents, past, null);
@@ -311,12 +263,6 @@ final class PartitionTrees {
     Slice before = table.logged.get(key);
     if (before == null && after == null) {
       return;
-    }
-    if (before != null) {
-      atCommit.add(pos -> leftRows.deleted(table.id, pos, before));
-    }
-    if (after != null) {
-      atCommit.add(_ -> leftRows.inserted(table.id, after));
     }
     table.logged.compute(key, (_, _) -> after);
     table.visible.compute(key, (_, _) -> after);

@@ -113,7 +113,7 @@ class RestoreUnderACommandTest {
   /** A halted pipeline with one table, which the source no longer has. */
   private static final class Run {
     final World world = new World(0);
-    final Config config = Setup.draw(world, false, true).config();
+    final Config config = Setup.draw(world, true).config();
     final Database database = new Database(world);
     final Broker broker = new Broker(world, new Oracle(world, database, true), 2);
     final Host host = new Host(Operator.NAME);

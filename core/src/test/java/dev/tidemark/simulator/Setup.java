@@ -17,10 +17,9 @@ record Setup(
     long chunkBytes,
     long mergerBudgetBytes,
     int splitBytes,
-    boolean canTruncate,
-    boolean keepsOnDrop) {
+    boolean canTruncate) {
 
-  static Setup draw(World world, boolean keepsOnDrop, boolean secrets) {
+  static Setup draw(World world, boolean secrets) {
     int shards = 1 + world.random.nextInt(3);
     boolean debezium = world.chance(0.2);
     StringBuilder toml =
@@ -50,9 +49,6 @@ record Setup(
       }
     }
     toml.append("[tables.\"public.*\"]\n");
-    if (keepsOnDrop) {
-      toml.append("on_drop = \"keep\"\n");
-    }
     if (secrets) {
       toml.append("exclude_columns = [\"%s\"]\n".formatted(Secrets.LISTED));
     }
@@ -69,8 +65,7 @@ record Setup(
         manyTiny ? 3000 : largeKeyed ? 60 : world.pick(List.of(60L, 200L, 1000L)),
         world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
         world.pick(List.of(40, 1 << 20)),
-        !debezium,
-        keepsOnDrop);
+        !debezium);
   }
 
   /** Beyond one for each shard. */
@@ -82,7 +77,6 @@ record Setup(
   static Setup drawFamilies(World world) {
     int shards = 1 + world.random.nextInt(3);
     boolean debezium = world.chance(0.7);
-    boolean keeps = world.chance(0.4);
     // The leaves share their topic, which has one partition for each shard.
     int lanes = 1 + world.random.nextInt(shards);
     String patterns =
@@ -100,14 +94,12 @@ record Setup(
         output.format = "%s"
         output.topic = "simulated.{root}"
         tables."public.*".partitions = %d
-        tables."public.*".on_drop = "%s"
         %s
         """
             .formatted(
                 shards,
                 debezium ? "debezium" : world.pick(List.of("json", "arrow")),
                 lanes,
-                keeps ? "keep" : "delete",
                 debezium && world.chance(0.3) ? patterns : "");
     world.failureRate = world.pick(List.of(0.0, 0.0, 0.001, 0.005));
     world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));
@@ -122,8 +114,7 @@ record Setup(
         world.pick(List.of(60L, 1000L)),
         1 << 20,
         world.pick(List.of(40, 1 << 20)),
-        !debezium,
-        keeps);
+        !debezium);
   }
 
   /** Whether the leaves have their topic by their own names, and not by their root's. */
@@ -144,8 +135,7 @@ record Setup(
         chunkBytes,
         mergerBudgetBytes,
         splitBytes,
-        canTruncate,
-        keepsOnDrop);
+        canTruncate);
   }
 
   boolean hasFamilies() {

@@ -72,7 +72,6 @@ final class SimulatedJournalWriter implements JournalWriter {
             Secrets.checkJournaled(landed);
             Growing.checkJournaled(broker, landed);
             broker.oracle.laneFunctions().journaled(landed);
-            broker.lanesOracle.journaled(landed);
             journal.append(batch);
             broker.journaled.fire();
             inFlight.remove(number);

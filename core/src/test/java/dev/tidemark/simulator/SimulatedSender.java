@@ -182,7 +182,6 @@ final class SimulatedSender {
         broker.judge.blanked(progress);
       } else {
         broker.judge.reported(progress, Places.boot(commit.place()));
-        broker.lanesOracle.reported(progress);
         if (commit.state() != null) {
           boolean allLive =
               topics.lanes.values().stream().allMatch(lane -> lane.state() == TableState.LIVE);

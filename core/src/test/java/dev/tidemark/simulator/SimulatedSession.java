@@ -169,7 +169,6 @@ final class SimulatedSession implements Session, Protection {
       long pos = commit(entries);
       marks.forEach(mark -> noteStop(Mark.decode(Slice.of(mark))));
       if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan) {
-        database.scannedAt.putIfAbsent(List.of(scan.placement().table(), scan.generation()), pos);
         if (scan.byKey()) {
           database.world.count("scan by key");
         }

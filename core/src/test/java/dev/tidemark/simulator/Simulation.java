@@ -35,13 +35,15 @@ public final class Simulation {
 
   private final Network network;
   private final boolean dropsKeys;
+  private final boolean replacesTables;
   private int started;
 
   private Simulation(long seed, Path spills) {
     this.spills = spills;
     world = new World(seed);
-    setup = Setup.draw(world, seed % 4 == 3, seed % 3 == 1);
+    setup = Setup.draw(world, seed % 3 == 1);
     setup = seed % 7 == 5 ? setup.edited(setup.toml()) : setup;
+    replacesTables = seed % 4 == 3;
     dropsKeys = seed % 3 == 0;
     database = new Database(world);
     database.hasSecrets = setup.config().excludesColumns();
@@ -110,7 +112,7 @@ public final class Simulation {
       } else {
         world.after(2000 + world.random.nextInt(1000), () -> application.create(name));
       }
-      if (setup.keepsOnDrop()) {
+      if (replacesTables) {
         world.after(1000 + world.random.nextInt(5000), () -> application.replace(name));
       }
       if (dropsKeys && setup.config().table(name).partitions() > 1) {
@@ -178,24 +180,14 @@ public final class Simulation {
               ? placement.isPresent()
                   && lanes.size() == placement.get().lanes()
                   && lanes.stream().allMatch(lane -> lane.state() == TableState.LIVE)
-              // The oracle has judged each row that a kept lane is left with.
               : lanes.stream()
-                  .allMatch(lane ->
-                      lane.state() == TableState.RETIRED
-                          && (lane.digest().rows() == 0
-                              || lane.keepsOnDrop()
-                              || (setup.keepsOnDrop() && endedWithItsHistory(lane))));
+                  .allMatch(
+                      lane -> lane.state() == TableState.RETIRED && lane.digest().rows() == 0);
       if (!settled) {
         return false;
       }
     }
     return true;
-  }
-
-  /** It was gone before it could start again. */
-  private boolean endedWithItsHistory(LaneProgress lane) {
-    return (lane.settings() == null || lane.error() != null)
-        && broker.oracle.excuses.hasBeenBlank(lane.placement().shards().get(lane.lane()));
   }
 
   private void startNode() {

@@ -4,8 +4,6 @@ import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.merge.delivery.Destination;
-import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,14 +18,7 @@ import java.util.stream.Stream;
 final class Stops {
   private record OnShard(TableName table, int shard) {}
 
-  private record Kept(int epoch, TableName table, long relation) {}
-
   private final Database database;
-
-  /** The generation with which each table under "keep" was first reported. */
-  private final Map<Kept, Long> debuts = new HashMap<>();
-
-  private final Set<Kept> retired = new HashSet<>();
 
   /** The numbers say in which order these happened. */
   private final Map<Destination, Long> damaged = new HashMap<>();
@@ -91,31 +82,6 @@ final class Stops {
     lostShards.computeIfPresent(shard, (_, at) -> at < chosenBases.get(boundBase) ? null : at);
   }
 
-  void reported(int epoch, LaneProgress lane) {
-    if (lane.keepsOnDrop()) {
-      Kept kept = new Kept(epoch, lane.placement().table(), lane.relation());
-      debuts.putIfAbsent(kept, lane.generation());
-      if (lane.state() == TableState.RETIRED) {
-        retired.add(kept);
-      }
-    }
-  }
-
-  /** Whether it asks about a kept table that came within one of its gaps. */
-  boolean asksAboutALostDebut(int epoch, LaneProgress lane) {
-    return String.valueOf(lane.error()).contains("a failover has undone the table")
-        && lane.gap() != null
-        && lane.gap()
-            .stretches()
-            .flatMap(
-                gap -> cameAfter(epoch, gap.from()).filter(kept -> debuts.get(kept) <= gap.to()))
-            .anyMatch(kept -> kept.table().equals(lane.placement().table()));
-  }
-
-  private Stream<Kept> cameAfter(int epoch, long pos) {
-    return debuts.keySet().stream().filter(kept -> kept.epoch() == epoch && debuts.get(kept) > pos);
-  }
-
   /** Judges whatever this binding halts that was not halted before. */
   void bound(Host writer, Catalog.Binding last, Catalog.Binding binding) {
     Halt halt = binding.history().halt();
@@ -162,17 +128,7 @@ final class Stops {
             && database.timeline.forks().containsKey(binding.timeline())
             && Catalog.isOfEarlierEpoch(database.catalogReach, binding.epoch())
             && halt.reason().startsWith("the source was restored");
-    Long forkPos = database.timeline.forks().get(binding.timeline());
-    boolean undoesAKeptTable =
-        halt.reason().startsWith("a failover may have undone")
-            && forkPos != null
-            && cameAfter(binding.epoch(), forkPos).anyMatch(retired::contains);
-    return undoesAKeptTable
-        || hasLostCatalog
-        || unproved
-        || unbegun
-        || unlinked
-        || database.partedBoot > epochBoot;
+    return hasLostCatalog || unproved || unbegun || unlinked || database.partedBoot > epochBoot;
   }
 
   /** The partition has held records of these tables. */

@@ -3,10 +3,15 @@ package dev.tidemark.checker.consumer;
 import dev.tidemark.checker.evidence.Digest;
 import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.RowIdentity;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A record's fields as any format names them, and the rules that tie them together. */
 final class Fields {
+  private static final Set<String> EMPTYING = Set.of("dropped", "incomplete", "recopy");
+  private static final Set<String> ORIGINS =
+      Set.of("boundary", "repair", "passing", "dropped", "incomplete", "recopy");
+
   long seq;
   long pos;
   String op = "";
@@ -32,12 +37,10 @@ final class Fields {
         };
     Malformed.unless(fits, "its op does not fit its images");
     Malformed.unless(count > 0 || op.equals("truncate"), "its count is not positive");
+    Malformed.unless(origin == null || ORIGINS.contains(origin), "its origin is unknown");
     Malformed.unless(
-        origin == null
-            || origin.equals("boundary")
-            || origin.equals("repair")
-            || origin.equals("passing"),
-        "its origin is unknown");
+        origin == null || !EMPTYING.contains(origin) || !hasAfter,
+        "its origin empties a lane, and it adds a row");
     boolean business = origin == null && !op.equals("read") && !op.equals("truncate");
     Malformed.unless(!business || (txid != 0 && commitMicros != 0), "it lacks txid or ts");
     long commit = business ? RowIdentity.commit(txid, commitMicros) : 0;
