@@ -47,8 +47,14 @@ public record Change(
     SOURCE,
     /** The half of a change that lies in the copied part of the table. */
     BOUNDARY,
-    /** A correction. */
-    REPAIR
+    /** A correction. Releases before 0.8.0 also gave it to the truncates that have those below. */
+    REPAIR,
+    /** A truncate: the table was dropped or detached while live, and these were its rows. */
+    DROPPED,
+    /** A truncate: the table went while not live, or in a gap. Its rows may be partial or stale. */
+    INCOMPLETE,
+    /** A truncate: the table is copied again, here or under another name or topic. */
+    RECOPY
   }
 
   /** One that stands in for records which are not delivered. */
@@ -72,6 +78,11 @@ public record Change(
       bytes += OVERHEAD_BYTES + (cell instanceof String text ? text.length() : 0);
     }
     return bytes;
+  }
+
+  /** Whether it is a truncate of the pipeline's own, which the source has not made. */
+  boolean takesRowsBack() {
+    return op == Op.TRUNCATE && origin != Origin.SOURCE;
   }
 
   boolean isBusinessEvent() {

@@ -132,8 +132,7 @@ final class Cursor {
     if (!schemas.isReadable(laneReport.id(), laneRecord.seq())) {
       return false;
     }
-    Change first = laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq())).get(0);
-    return first.op() == Change.Op.TRUNCATE && first.origin() == Change.Origin.REPAIR;
+    return laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq())).get(0).takesRowsBack();
   }
 
   /** These records of a former epoch are due, though no report counts them. */
@@ -357,7 +356,7 @@ final class Cursor {
   private void jump(Change change, boolean doubtful) {
     long skipped = change.seq() - seq - 1;
     boolean truncates = change.op() == Change.Op.TRUNCATE;
-    boolean repairs = truncates && change.origin() == Change.Origin.REPAIR;
+    boolean repairs = change.takesRowsBack();
     if (repairs && skipped == FRESH_COPY_SKIP) {
       return;
     }

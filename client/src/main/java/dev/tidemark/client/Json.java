@@ -21,7 +21,8 @@ import tools.jackson.core.json.JsonFactory;
  * name {@code what} was being read and have no cause, as the parser's own would quote a row.
  */
 record Json(Map<String, Object> members, String what) {
-  private static final int VERSION = 1;
+  /** Version 2 brought the origins that say why a lane is emptied. Its members are the same. */
+  private static final int LATEST_VERSION = 2;
 
   /** Kafka has limited the size already, and a cell may fill a whole record. */
   private static final JsonFactory FACTORY =
@@ -43,9 +44,9 @@ record Json(Map<String, Object> members, String what) {
 
   static Json versioned(byte[] bytes, String what) {
     Json json = parse(bytes, what);
-    if (json.number("version") != VERSION) {
-      throw new SubscriptionException(
-          what + " has version " + json.number("version") + "; upgrade the client");
+    long version = json.number("version");
+    if (version < 1 || version > LATEST_VERSION) {
+      throw new SubscriptionException(what + " has version " + version + "; upgrade the client");
     }
     return json;
   }

@@ -115,11 +115,15 @@ final class Script {
 
     /** As the pipeline does before it copies the table again. */
     void truncate(long skippedSeqs) {
+      truncate(skippedSeqs, "recopy");
+    }
+
+    void truncate(long skippedSeqs, String origin) {
       seq += skippedSeqs + 1;
       firstSeq = seq + 1;
       topics.append(
           partition,
-          json("{'seq':%d,'pos':%d,'op':'truncate','count':1,'origin':'repair'}", seq, pos),
+          json("{'seq':%d,'pos':%d,'op':'truncate','count':1,'origin':'%s'}", seq, pos, origin),
           headers(seq));
     }
 
@@ -263,7 +267,7 @@ final class Script {
   void reportNoLane() {
     topics.append(
         new TopicPartition("p.progress", 0),
-        json("{'version':1,'epoch':%d,'pos':%d,'ts':0,'lanes':[]}", epoch, pos++),
+        json("{'version':2,'epoch':%d,'pos':%d,'ts':0,'lanes':[]}", epoch, pos++),
         FakeTopics.OWN);
   }
 
@@ -271,7 +275,7 @@ final class Script {
     topics.append(
         new TopicPartition("p.progress", 0),
         json(
-            "{'version':1,'epoch':%d,'pos':%d,'ts':0,'full':true,'gap':{'to':%d},'schemas':{'offset':%d,'records':%d},'roll_call':{'pos':%d,'ts':0,'absent':[%s]},'lanes':[%s]}",
+            "{'version':2,'epoch':%d,'pos':%d,'ts':0,'full':true,'gap':{'to':%d},'schemas':{'offset':%d,'records':%d},'roll_call':{'pos':%d,'ts':0,'absent':[%s]},'lanes':[%s]}",
             epoch,
             pos++,
             shardGapPos,
