@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # Saves the topics of a small pipeline of an earlier release, whose nodes are killed under writes and
 # in mid-copy, and the records that the same release then goes on to write. UpgradeIT reads both.
+# From 0.6.0 on it has partitions that have left their rows, and one in each format that goes in the stop.
+# The rest of the journal, which has the marks that retire those, is saved too.
 #
 #   save-release.sh LAUNCHER POSTGRES_BIN FIRST_OF_TWO_FREE_PORTS FOLDER
 set -euo pipefail
@@ -10,9 +12,10 @@ kafka=127.0.0.1:$((port + 1))
 launcher=$old
 version=$("$old" --version | grep -oE '[0-9]+\.[0-9]+' | head -n 1)
 
+record='%t %p %o %K %S %h\n%k%s'
 dump() {
   for topic in $(kcat -L -b "$kafka" | grep -oP 'topic "\K[^"]+' | grep -E "$1" | sort); do
-    kcat -C -q -e -b "$kafka" -t "$topic" -f '%t %p %o %K %S %h\n%k%s'
+    kcat -C -q -e -b "$kafka" -t "$topic" -f "$record"
   done | gzip -9n
 }
 
@@ -33,6 +36,18 @@ format = "arrow"
 partitions = 2
 END
 if [[ $version > 0.3 ]]; then printf '[tables."public.kept"]\non_drop = "keep"\n' >>config.toml; fi
+roots=()
+if [[ $version > 0.5 ]]; then roots=(json debezium); fi
+for root in "${roots[@]}"; do
+  printf '[tables."public.%s"]\ntopic = "saved.{root}"\non_drop = "keep"\n' "${root}_log" >>config.toml
+  sql -c "CREATE TABLE ${root}_log (id int PRIMARY KEY) PARTITION BY RANGE (id)"
+  from=0
+  for leaf in dropped detached stopped live; do
+    printf '[tables."public.%s"]\nformat = "%s"\n' "${root}_$leaf" "$root" >>config.toml
+    sql -c "CREATE TABLE ${root}_$leaf PARTITION OF ${root}_log FOR VALUES FROM ($from) TO ($((from += 3)))"
+  done
+  sql -c "INSERT INTO ${root}_log SELECT generate_series(0, 11)"
+done
 for table in keyed packed spread kept; do
   sql -c "CREATE TABLE $table (id int PRIMARY KEY, n int); INSERT INTO $table SELECT n, 0 FROM generate_series(1, 9) n"
 done
@@ -43,6 +58,10 @@ sql -c "CREATE TABLE bits (id varbit PRIMARY KEY); INSERT INTO bits VALUES ('1')
 "$old" up --config config.toml --dir run --nodes 2 --heap-mb 256
 "$old" status --config config.toml --wait-live 120 >/dev/null
 sql -c 'DROP TABLE kept'
+for root in "${roots[@]}"; do
+  sql -c "DROP TABLE ${root}_dropped; ALTER TABLE ${root}_log DETACH PARTITION ${root}_detached"
+done
+"$old" status --config config.toml --wait-live 120 >/dev/null
 "$old" pause --config config.toml
 sql -c 'CREATE TABLE late (id int PRIMARY KEY, n int); ALTER TABLE late REPLICA IDENTITY FULL;
         GRANT SELECT ON late TO capture; INSERT INTO late VALUES (1, 0)'
@@ -64,7 +83,11 @@ wait "$load"
 mkdir -p "$saved"
 dump '^saved\.(_(catalog|checkpoints|journal|staging|windows)$|[^_])' >"$saved/stopped.gz"
 
+for root in "${roots[@]}"; do sql -c "DROP TABLE ${root}_stopped"; done
+kcat -C -q -u -b "$kafka" -t saved._journal -f "$record" >journal &
+load=$!
 "$old" up --config config.toml --dir run --nodes 2 --heap-mb 256
 sleep 10
 "$old" down --dir run --keep-broker
 dump '^saved\.(public|early)' >"$saved/continued.gz"
+if ((${#roots[@]})); then gzip -9n <journal >"$saved/journal.gz"; fi
