@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "message")
 public sealed interface ClusterMessage {
   /** A node exits at a version above its own, which keeps earlier releases out of a cluster. */
-  int VERSION = 2;
+  int VERSION = 3;
 
   /**
    * A node is alive.

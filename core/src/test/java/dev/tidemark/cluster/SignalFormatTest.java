@@ -30,7 +30,7 @@ class SignalFormatTest {
   void anEarlierReleaseRefusesWhatThisOneSays() {
     Slice said = Slice.of(new ClusterMessage.Ping("a", 1).encode());
 
-    assertThatThrownBy(() -> Envelope.open("a control message", 1, said))
+    assertThatThrownBy(() -> Envelope.open("a control message", 2, said))
         .hasMessageContaining("upgrade Tidemark on this node");
   }
 

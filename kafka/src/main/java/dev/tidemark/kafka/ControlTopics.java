@@ -90,8 +90,8 @@ public final class ControlTopics implements AutoCloseable {
   private boolean readingMail;
   private long nextMailOffset;
 
-  /** How many of the latest cluster states are those of an earlier release that is at work. */
-  private long earlierStates;
+  /** How many of the latest messages are of an earlier release. */
+  private long earlierMessages;
 
   private @Nullable Refusal refusal;
 
@@ -144,11 +144,11 @@ public final class ControlTopics implements AutoCloseable {
 
   /** This node's first word would end that cluster's nodes. */
   private void requireNoEarlierCluster(Listener listener) {
-    long before = earlierStates;
+    long before = earlierMessages;
     long deadlineNanos = System.nanoTime() + LEASE.toNanos();
-    while (earlierStates > 0 && System.nanoTime() - deadlineNanos < 0) {
+    while (earlierMessages > 0 && System.nanoTime() - deadlineNanos < 0) {
       read(20, listener);
-      if (earlierStates > before) {
+      if (earlierMessages > before) {
         throw new IllegalStateException(
             "nodes of an earlier release are running; stop them all, and run tidemark upgrade");
       }
@@ -322,12 +322,8 @@ public final class ControlTopics implements AutoCloseable {
     }
     if (!record.topic().equals(mail.topic())) {
       Slice sealed = Slice.of(record.value());
-      ClusterMessage message = ClusterMessage.decode(sealed);
-      if (message instanceof ClusterMessage.ClusterState state) {
-        boolean isEarlier = Envelope.version(sealed) < ClusterMessage.VERSION;
-        earlierStates = isEarlier && state.prepared() ? earlierStates + 1 : 0;
-      }
-      listener.hear(message);
+      earlierMessages = Envelope.version(sealed) < ClusterMessage.VERSION ? earlierMessages + 1 : 0;
+      listener.hear(ClusterMessage.decode(sealed));
       return;
     }
     nextMailOffset = record.offset() + 1;

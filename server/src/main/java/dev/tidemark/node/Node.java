@@ -79,6 +79,8 @@ public final class Node implements AutoCloseable {
     BooleanSupplier reachedBefore = () -> Preflight.hasReached(pipeline, source);
     Preflight.checkSource(source, reachedBefore);
     kafkaWait = new KafkaWait(pipeline);
+    // A pipeline of an earlier release is refused here, before anything has been written to it.
+    kafkaWait.run(pipeline::binding);
     // First, as the number of shards cannot be lowered once the topics exist.
     int asked = config.shardsAreSet() ? config.shards() : 0;
     kafkaWait.run(() ->
@@ -196,7 +198,9 @@ public final class Node implements AutoCloseable {
   public void close() {
     try (control) {
       roleSupervisor.stop();
-      if (Polling.until(WIND_DOWN, Duration.ofMillis(10), roleSupervisor::stopped)) {
+      // A node that was refused says nothing, as its first word would end those of an earlier
+      // release.
+      if (Polling.until(WIND_DOWN, Duration.ofMillis(10), roleSupervisor::stopped) && joined) {
         membership.depart(roleSupervisor.vitals(Clock.nowMillis()), Clock.nowMillis());
       }
     }
