@@ -5,7 +5,7 @@ package dev.tidemark.bytes;
  * reads earlier ones.
  */
 public final class StateVersion {
-  public static final int PRESENT = 5;
+  public static final int PRESENT = 6;
 
   private StateVersion() {}
 

@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
  * records are the public form, so a rename in the model cannot change it.
  */
 public final class ProgressJson {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int HALF_DIGITS = 16;
   private static final JsonMapper JSON =
       JsonMapper.builder()
@@ -74,7 +74,8 @@ public final class ProgressJson {
   public static ShardProgress decode(byte[] json) {
     try {
       Report report = JSON.readValue(json, Report.class);
-      if (report.version() != VERSION) {
+      // Last reports are kept for good, and those of version 1 have no member of another meaning.
+      if (report.version() < 1 || report.version() > VERSION) {
         throw new IllegalArgumentException("its version is " + report.version());
       }
       return new ShardProgress(

@@ -43,7 +43,6 @@ class ConsumersLimitsTest {
   }
 
   @Test
-  @KnownIssue("the client of 0.3.0 accepts a report that no longer has a dropped table")
   void anOldClientEitherFindsADroppedTableOrStops() {
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.goLiveWithARow(Samples.capture(TABLE, Format.JSON));

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class ProgressJsonTest {
   private static final String SAVED =
       """
-      {"version":1,"shard":5,"epoch":1,"pos":900,"ts":77,"changes":12,"full":true,"lanes":[\
+      {"version":2,"shard":5,"epoch":1,"pos":900,"ts":77,"changes":12,"full":true,"lanes":[\
       {"table":"public.t","schema":"public","name":"t","topic":"p.tables","partition":5,"lane":1,\
       "shards":[3,5],"state":"repairing","seq":40,"first_seq":2,"early_seq":3,"rows":8,\
       "digest":"ffffffffffffffff0000000000000002","format":"debezium","gap":{"from":100,"to":200},\
@@ -65,8 +65,14 @@ class ProgressJsonTest {
   }
 
   @Test
-  void anotherVersionIsRefused() {
-    byte[] later = SAVED.replace("\"version\":1", "\"version\":2").getBytes(UTF_8);
+  void aReportOfAnEarlierReleaseIsRead() {
+    byte[] earlier = SAVED.replace("\"version\":2", "\"version\":1").getBytes(UTF_8);
+    assertThat(ProgressJson.decode(earlier)).isEqualTo(ProgressJson.decode(SAVED.getBytes(UTF_8)));
+  }
+
+  @Test
+  void aLaterVersionIsRefused() {
+    byte[] later = SAVED.replace("\"version\":2", "\"version\":3").getBytes(UTF_8);
     assertThatThrownBy(() -> ProgressJson.decode(later)).isInstanceOf(DamagedDataException.class);
   }
 
