@@ -99,6 +99,12 @@ public final class SchemaJson {
                 : null));
   }
 
+  /** Empty unless the record is of a debezium table. */
+  static Optional<Shape> shapeForKeyedSinks(Slice value) {
+    JsonNode json = JsonMapper.shared().readTree(value.toArray());
+    return format(json).hasKeyedSinks() ? Optional.of(shape(json)) : Optional.empty();
+  }
+
   private static Format format(JsonNode json) {
     return Format.valueOf(json.path("format").asString().toUpperCase(Locale.ROOT));
   }

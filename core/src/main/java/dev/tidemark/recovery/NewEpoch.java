@@ -2,7 +2,6 @@ package dev.tidemark.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.cluster.coordinator.tables.ForgottenMoves;
 import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
@@ -128,8 +127,6 @@ public final class NewEpoch {
     }
     if (shown.wentBack() && whole) {
       placeForgotten(turn);
-      new ForgottenMoves(survey.config(), turn, remains.progress(), remains.shards())
-          .record(session.list(), history.seqBase());
     }
     if (whole && !doubts.hasItsSource()) {
       exhume(turn, included.keySet(), Set.copyOf(undone.tables()));

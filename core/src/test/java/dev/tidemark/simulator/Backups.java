@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.merge.delivery.Attempt;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.gate.GateHistories;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Copies of the simulated Kafka's disk. Each is what puts it back, and is good for one use. */
@@ -21,6 +23,7 @@ final class Backups {
     boolean catalogLost = broker.catalogLost;
     long describedSeq = broker.describedSeq;
     Map<TableName, TableRecord> tables = broker.tables.all();
+    Set<KeyedTopic> keyedTopics = broker.tables.keyedTopics();
     GateHistories gates = new GateHistories();
     broker.gates.gates().forEach(gates::restore);
     List<Runnable> steps = new ArrayList<>();
@@ -33,7 +36,7 @@ final class Backups {
       broker.gates = gates;
       broker.catalogLost = catalogLost;
       broker.describedSeq = describedSeq;
-      broker.tables.restore(tables.values());
+      broker.tables.restore(tables.values(), keyedTopics);
       broker.shards.stream().skip(shards).forEach(Broker.Topics::empty);
       steps.forEach(Runnable::run);
     };

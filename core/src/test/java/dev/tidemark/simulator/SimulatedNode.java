@@ -1,7 +1,5 @@
 package dev.tidemark.simulator;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.CoordinatorState;
@@ -30,20 +28,12 @@ import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardRunner;
-import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.output.Lane;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.gate.GatesChangedException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -124,19 +114,6 @@ final class SimulatedNode implements Mailbox, TableTopics {
   @Override
   public CompletableFuture<Void> create(List<Placement> placements) {
     return broker.call(host, () -> CompletableFuture.completedFuture(null));
-  }
-
-  @Override
-  public List<Lane> endedLanes() {
-    List<Lane> lanes = new ArrayList<>();
-    for (ShardProgress report : broker.call(host, () -> List.copyOf(broker.judge.endings()))) {
-      LaneProgress last = report.lanes().getFirst();
-      Shape none = new Shape(last.placement().table(), 0, 0, List.of(), List.of(), List.of());
-      Settings settings = requireNonNullElse(last.settings(), Settings.of(Format.JSON));
-      Capture capture = new Capture(none, last.placement(), settings, List.of());
-      lanes.add(new Lane(capture, last.lane(), 0, report));
-    }
-    return lanes;
   }
 
   private void control() {

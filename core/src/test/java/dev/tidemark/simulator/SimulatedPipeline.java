@@ -10,6 +10,7 @@ import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -75,6 +77,11 @@ record SimulatedPipeline(Broker broker, Host host)
           }
           return broker.binding;
         });
+  }
+
+  @Override
+  public Set<KeyedTopic> keyedTopics() {
+    return broker.tables.keyedTopics();
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
@@ -88,11 +87,6 @@ public final class KafkaTableTopics implements TableTopics, AutoCloseable {
     // The next topics are asked for during the wait, or the brokers would idle between batches.
     return CompletableFuture.supplyAsync(() -> tables.create(placements, bytes), thread)
         .thenAcceptAsync(tables::awaitLeaders, waits);
-  }
-
-  @Override
-  public Map<TableName, Shape> lastShapes() {
-    return pipeline.lastShapes();
   }
 
   @Override

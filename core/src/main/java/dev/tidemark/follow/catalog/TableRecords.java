@@ -1,6 +1,7 @@
 package dev.tidemark.follow.catalog;
 
 import dev.tidemark.config.TopicTemplate;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -8,7 +9,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the writes of tables' records add up to. All who meet them in one order agree. */
@@ -18,6 +21,9 @@ public final class TableRecords {
 
   /** The first placement in each topic, by the name that Kafka sees. */
   private final Map<String, Placement> takenTopics = new HashMap<>();
+
+  /** Like a topic's claim, this outlasts the record that brought it. */
+  private final Set<KeyedTopic> keyedTopics = new LinkedHashSet<>();
 
   /** A copy, in the order of the latest writes. */
   public Map<TableName, TableRecord> all() {
@@ -33,24 +39,38 @@ public final class TableRecords {
     return takenTopics.get(topic);
   }
 
+  /** A copy, in the order in which they got their keys. */
+  public Set<KeyedTopic> keyedTopics() {
+    return Collections.unmodifiableSet(new LinkedHashSet<>(keyedTopics));
+  }
+
   /** The record stands if it directly follows the one in force. Its topic may get a suffix. */
   public void write(TableRecord record) {
     TableRecord last = records.get(record.name());
     if (record.version() == (last == null ? 0 : last.version()) + 1) {
       boolean placed = last != null && last.placement().version() == record.placement().version();
       records.remove(record.name());
-      records.put(record.name(), placed ? record : record.withTopic(reserve(record)));
+      put(placed ? record : record.withTopic(reserve(record)));
     }
   }
 
-  /** Replaces everything with what {@link #all} once gave. */
-  public void restore(Collection<TableRecord> saved) {
+  /** Replaces everything with what {@link #all} and {@link #keyedTopics} once gave. */
+  public void restore(Collection<TableRecord> saved, Collection<KeyedTopic> keyed) {
     records.clear();
     takenTopics.clear();
+    keyedTopics.clear();
+    keyedTopics.addAll(keyed);
     for (TableRecord record : saved) {
-      records.put(record.name(), record);
+      put(record);
       record.earlier().forEach(this::reserve);
       reserve(record);
+    }
+  }
+
+  private void put(TableRecord record) {
+    records.put(record.name(), record);
+    if (record.sinkKey() != null) {
+      keyedTopics.add(KeyedTopic.of(record.placement(), record.sinkKey().qualified()));
     }
   }
 

@@ -10,6 +10,7 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -91,6 +92,11 @@ public interface Catalog extends GateStore {
       }
       tables = write(changed);
     }
+  }
+
+  /** As {@code TableRecords} has them. Those of the names that are archived lack. */
+  default Set<KeyedTopic> keyedTopics() {
+    return Set.of();
   }
 
   /** What the relay must follow, by the records. */

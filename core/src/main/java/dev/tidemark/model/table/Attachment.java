@@ -34,6 +34,11 @@ public record Attachment(
     return new Attachment(root, stamp, catchAll, keyed, names);
   }
 
+  /** Whether it is as it {@code was}, but for its root having lost the primary key. */
+  public boolean lacksOnlyTheKeyOf(Attachment was) {
+    return !keyed && was.equals(new Attachment(root, stamp, catchAll, true));
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof Attachment that

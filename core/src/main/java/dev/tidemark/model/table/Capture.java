@@ -113,7 +113,6 @@ public record Capture(
   /** Empty unless a sink can go by its records' keys. */
   public Optional<SinkKey> sinkKey() {
     return SinkKey.of(shape, placement)
-        .map(own -> own.after(settings.formerKey(), shape.attachment()))
         .or(() ->
             Optional.ofNullable(settings.formerKey()).filter(key -> key.in(shape).isPresent()))
         .filter(_ -> settings.format().hasKeyedSinks());

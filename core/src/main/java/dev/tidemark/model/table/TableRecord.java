@@ -1,5 +1,7 @@
 package dev.tidemark.model.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -74,12 +76,15 @@ public record TableRecord(
 
   /** What a table that moves does with the rows in its old topic. */
   public enum Leaving {
+    /** They go, and the table is copied again. */
     DELETE,
+    /** They go as at a drop, since their table has been detached, or dropped for a namesake. */
+    DROP,
     /** They stay, and should equal the table at its detach. */
     KEEP,
     /** They may be the only copy, so an operator says whether they go before it is read again. */
     ASK,
-    /** They stay as they are, and no list has shown a detach. */
+    /** They stay, as the config has given that topic up, or as an earlier release kept them. */
     ABANDON
   }
 
@@ -141,13 +146,18 @@ public record TableRecord(
     return admission != null && admission.relation() != 0 && !excludes(relation, attachment);
   }
 
-  /** Whether it is known to have been of another relation, or of one attached otherwise. */
+  /**
+   * Whether it is known to have been of another relation, or of one attached otherwise. A root that
+   * loses its key changes no bounds, and the rows of its leaves stand until it has another.
+   */
   public boolean excludes(long relation, Attachment attachment) {
     return admission != null
         && admission.relation() != 0
         && (admission.relation() != relation
             || (admission.bareKeys() && !attachment.keyed())
-            || (admission.attachment() != null && !attachment.equals(admission.attachment())));
+            || (admission.attachment() != null
+                && !attachment.equals(admission.attachment())
+                && !attachment.lacksOnlyTheKeyOf(admission.attachment())));
   }
 
   /** Whether no move is due or under way for a table that the source has like this. */
@@ -347,6 +357,15 @@ public record TableRecord(
         freshBase);
   }
 
+  /** For a name that has just moved, and has left these rows in its new topic before. */
+  public TableRecord keeping(List<Tombstone.Kept> rows) {
+    TableRecord record = this;
+    for (Tombstone.Kept lane : rows) {
+      record = record.with(requireNonNull(record.tombstone).keeping(lane));
+    }
+    return record;
+  }
+
   /** The lanes of the placement that it left are gone. */
   public TableRecord arrived() {
     return new TableRecord(
@@ -369,5 +388,11 @@ public record TableRecord(
     return new TableRecord(
         version, placement, others, parents, first, admission, earlier, leaving, tombstone,
         questions, dealing, sinkKey, freshBase);
+  }
+
+  private TableRecord with(Tombstone dead) {
+    return new TableRecord(
+        version, placement, relations, parents, first, admission, earlier, leaving, dead, questions,
+        dealing, sinkKey, freshBase);
   }
 }

@@ -9,6 +9,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.MarkKey;
@@ -86,7 +87,9 @@ record CatalogRecord(
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Snapshot(
-      byte[] archived, @JsonSetter(nulls = Nulls.AS_EMPTY) List<List<TableName>> formerNames) {}
+      byte[] archived,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<List<TableName>> formerNames,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<KeyedTopic> keyedTopics) {}
 
   static CatalogRecord decode(Slice bytes) {
     return Envelope.openCompressedJson(

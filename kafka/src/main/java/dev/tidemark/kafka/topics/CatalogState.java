@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.catalog.TableRecords;
 import dev.tidemark.follow.journal.Catalog.Binding;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -54,6 +55,10 @@ final class CatalogState {
 
   Map<TableName, TableRecord> tables() {
     return tables.all();
+  }
+
+  Set<KeyedTopic> keyedTopics() {
+    return tables.keyedTopics();
   }
 
   List<List<TableName>> formerNames() {
@@ -118,7 +123,7 @@ final class CatalogState {
     if (record.snapshot() != null) {
       record.gates().forEach(gates::restore);
       formerNames.addAll(record.snapshot().formerNames());
-      tables.restore(record.tables());
+      tables.restore(record.tables(), record.snapshot().keyedTopics());
     } else {
       var _ = gates.reviseGates(record.gates(), binding == null ? 0 : binding.epoch());
       record.tables().forEach(table -> write(table, record.ownedTopics() == null));
@@ -168,13 +173,17 @@ final class CatalogState {
         names.add(TopicTemplate.asKafkaSees(placement.topic()));
       }
     }
+    List<KeyedTopic> keyed =
+        keyedTopics().stream()
+            .filter(one -> one.table() == null || kept.containsKey(one.table()))
+            .toList();
     return Optional.of(
         new CatalogRecord(
             binding,
             List.copyOf(kept.values()),
             ids,
             basis,
-            new CatalogRecord.Snapshot(names.save(), formerNames()),
+            new CatalogRecord.Snapshot(names.save(), formerNames(), keyed),
             gates.gates(),
             markKey,
             null,

@@ -7,6 +7,7 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -159,6 +160,11 @@ public final class KafkaCatalog implements Catalog {
                 .orElseGet(
                     () -> new CatalogRecord(null, records, Map.of(), reader.basis(), null))));
     return true;
+  }
+
+  @Override
+  public synchronized Set<KeyedTopic> keyedTopics() {
+    return log.catchUp().keyedTopics();
   }
 
   @Override

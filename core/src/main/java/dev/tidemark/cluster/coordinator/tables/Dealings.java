@@ -1,6 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Fingerprint;
@@ -35,6 +36,7 @@ final class Dealings {
   private final Session session;
   private final List<PendingTable> tables;
   private final ToldShapes told;
+  private final TopicKeys keys;
   private final boolean followsALoss;
   private final Map<Long, Long> files;
   private final Map<TableName, TableRecord> revised = new LinkedHashMap<>();
@@ -46,6 +48,7 @@ final class Dealings {
       Placements placements,
       Session session,
       ToldShapes told,
+      TopicKeys keys,
       boolean followsALoss,
       List<PendingTable> tables) {
     this.config = config;
@@ -53,6 +56,7 @@ final class Dealings {
     this.session = session;
     this.tables = tables;
     this.told = told;
+    this.keys = keys;
     this.followsALoss = followsALoss;
     files = readFiles();
   }
@@ -106,15 +110,35 @@ final class Dealings {
 
   private TableRecord revise(PendingTable table, Shape shape) {
     TableRecord record = table.record();
-    // A start records its own key.
-    if (table.need() == RequiredAction.AUDIT
-        && record.sinkKey() == null
-        && config.table(table.name()).format().hasKeyedSinks()) {
-      record = record.withSinkKey(SinkKey.of(shape, table.placement()).orElse(null));
+    if (record.sinkKey() == null && config.table(table.name()).format().hasKeyedSinks()) {
+      record = record.withSinkKey(unrecordedKey(table, shape).orElse(null));
     }
     return applyTo(config, table.placement(), shape)
         ? record.withDealing(choose(table, shape))
         : record;
+  }
+
+  /**
+   * A start records its own key. This finds one that an earlier release has not recorded, or that
+   * the catalog has lost or let go of, before a start without any.
+   */
+  private Optional<SinkKey> unrecordedKey(PendingTable table, Shape shape) {
+    if (table.need() == RequiredAction.AUDIT) {
+      return SinkKey.of(shape, table.placement())
+          .filter(_ -> table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout()));
+    }
+    if (!shape.key().isEmpty() || TopicKeys.hasStopped(table.placement(), table.lanes())) {
+      return Optional.empty();
+    }
+    if (table.lanes().stream().anyMatch(LaneProgress::hasRowsInKeyedSinks)) {
+      return told.keys().latestOf(table.placement());
+    }
+    boolean mayBeArchived = table.record().tombstone() != null && !table.placement().family();
+    return table.record().admission() == null
+            && (followsALoss || mayBeArchived)
+            && !keys.areOnRecord(table.placement())
+        ? told.keys().everOf(table.placement())
+        : Optional.empty();
   }
 
   /** The catalog may have lost it, or let go of the name, or never have had it. */

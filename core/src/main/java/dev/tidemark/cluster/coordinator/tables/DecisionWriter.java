@@ -109,12 +109,9 @@ final class DecisionWriter {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     List<Decision> decisions = pending.decisions().stream().map(this::refuseWithoutTopic).toList();
-    FormerRows formerRows = new FormerRows(placements, placements::endings);
+
     publish(
-        starts.confirm(decisions, revivals(decisions)).stream()
-            .map(moves::review)
-            .map(formerRows::review)
-            .toList(),
+        starts.confirm(decisions, revivals(decisions)).stream().map(moves::review).toList(),
         nowMillis);
   }
 

@@ -2,12 +2,10 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session.Listing;
@@ -21,8 +19,7 @@ import java.util.Set;
  * Knows which leaves have left their families, and keeps their deletes from a catch-all's rows. A
  * merger freezes the catch-alls where the log tells of a departure. Where it does not, as for a
  * leaf that had failed, one may have emitted the keys already. It then leaves and joins again, and
- * that is on record before the deletes begin. One whose rows may be their only copy stays if only
- * those deletes threaten it, as they spare each key that it has taken.
+ * that is on record before the deletes begin.
  */
 final class Departures {
   private final Placements placements;
@@ -50,19 +47,16 @@ final class Departures {
     seen = new HashMap<>();
     Set<String> owing = new HashSet<>();
     Set<String> unlogged = new HashSet<>();
-    Set<String> blind = new HashSet<>();
+
     for (Placement leaf : departed()) {
       long pos = earlier.containsKey(leaf.id()) ? earlier.get(leaf.id()) : sightings.mark();
       seen.put(leaf.id(), pos);
       if (leaf.shards().stream().anyMatch(shard -> progress.pos(shard) < pos)) {
         unreported.add(leaf.id());
-      } else if (progress.lanes(leaf).stream().anyMatch(Departures::holdsUpHeirs)) {
+      } else if (progress.lanes(leaf).stream().anyMatch(Departures::mayDelete)) {
         owing.add(leaf.topic());
         if (progress.lanes(leaf).stream().anyMatch(Departures::missedItsDeparture)) {
           unlogged.add(leaf.topic());
-        }
-        if (progress.lanes(leaf).stream().anyMatch(Departures::mayHitTakenKeys)) {
-          blind.add(leaf.topic());
         }
       }
     }
@@ -75,8 +69,6 @@ final class Departures {
           && !placements.isLeaving(table.name())
           && owing.contains(leaf.topic())
           && progress.lanes(leaf).stream()
-              .filter(
-                  lane -> blind.contains(leaf.topic()) || !(lane.keepsOnDrop() || lane.inherited()))
               .anyMatch(
                   unlogged.contains(leaf.topic())
                       ? Departures::mayDelete
@@ -138,26 +130,9 @@ final class Departures {
         || (lane.state() != TableState.RETIRED && (lane.digest().rows() != 0 || lane.disowned()));
   }
 
-  /**
-   * One that asks whether its rows stay holds up no other. Any deletes will freeze its heirs, and
-   * spare their keys.
-   */
-  static boolean holdsUpHeirs(LaneProgress lane) {
-    return mayDelete(lane)
-        && (!lane.asksFor(Ask.KEEP_ROWS) || lane.disowned() || mayHitTakenKeys(lane));
-  }
-
   /** Then a catch-all that stands still now may have taken its keys before. */
   private static boolean missedItsDeparture(LaneProgress lane) {
     return (isEmitting(lane) && !lane.retracting()) || lane.retry();
-  }
-
-  /** With no word of its departure, even its last changes can be delivered after an heir's. */
-  private static boolean mayHitTakenKeys(LaneProgress lane) {
-    Settings settings = lane.settings();
-    return (lane.eventsTo() == null && !lane.followsANamesake())
-        || lane.parked() != null
-        || (settings != null && settings.plainKeys());
   }
 
   private static boolean isEmitting(LaneProgress lane) {

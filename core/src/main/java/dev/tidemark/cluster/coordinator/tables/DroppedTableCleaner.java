@@ -101,6 +101,7 @@ final class DroppedTableCleaner {
       // Lanes of an earlier placement go first.
       if (record == null
           || record.leaving() != null
+          || (record.admission() != null && existing.contains(record.admission().relation()))
           || own.stream()
               .anyMatch(lane -> !lane.placement().id().equals(record.placement().id()))) {
         return;

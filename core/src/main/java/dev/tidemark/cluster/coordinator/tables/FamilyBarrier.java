@@ -35,9 +35,9 @@ import java.util.stream.Stream;
  * its departure counts like a leaf's.
  *
  * <p>A leaf that has been admitted under its present bounds waits for no failed one. After a loss,
- * each leaf first deletes the keys that the topic shows of it, and none is copied until all have. A
- * kept leaf brings its copy with it, so the merger freezes that one while the next deletes. Bounds
- * are not compared, so a new leaf waits for all that have departed. An instance serves one look.
+ * each leaf first deletes the keys that the topic shows of it, and none is copied until all have.
+ * Bounds are not compared, so a new leaf waits for all that have departed. An instance serves one
+ * look.
  */
 final class FamilyBarrier {
   /**
@@ -49,7 +49,7 @@ final class FamilyBarrier {
    * @param forgetful the leaves that have yet to delete the keys which they emitted before a loss.
    *     Those may lie in any range.
    * @param paying those of them that are at work on it
-   * @param leavers the lanes that have left and have rows, even if they only ask about those
+   * @param leavers the lanes that have left and have rows
    */
   private record Debts(
       boolean departed,
@@ -103,10 +103,8 @@ final class FamilyBarrier {
     // Under another name, its own keys may await their deletes.
     boolean renamed = placements.hadOtherName(table.relation(), table.name());
     boolean ownsItsKeys = admitted && !table.attachment().catchAll() && !renamed;
-    // Deletes wait for a swap, and only a start ends one whose first lane has been lost.
     boolean hasOnlyDebts =
-        pending.lanes().stream().anyMatch(LaneProgress::inherited)
-            && pending.lanes().stream().allMatch(lane -> lane.inherited() || lane.replacing());
+        !pending.lanes().isEmpty() && pending.lanes().stream().allMatch(LaneProgress::inherited);
     if (!placement.family() || pending.record().leaving() != null || (hasOnlyDebts && !renamed)) {
       return false;
     }
@@ -146,7 +144,7 @@ final class FamilyBarrier {
     List<LaneProgress> owing = lanes.stream().filter(Departures::mayDelete).toList();
     List<LaneProgress> leaving = owing.stream().filter(lane -> leaves(lane.placement())).toList();
     return new Debts(
-        sight.isBehind(lanes) || leaving.stream().anyMatch(Departures::holdsUpHeirs),
+        sight.isBehind(lanes) || !leaving.isEmpty(),
         leaving.stream().anyMatch(lane -> lane.state() != TableState.FAILED),
         names(
                 owing.stream()
@@ -169,9 +167,6 @@ final class FamilyBarrier {
   private static boolean lags(LaneProgress lane) {
     return lane.state() != TableState.LIVE
         && lane.state() != TableState.COPYING
-        && (lane.digest().rows() != 0
-            || lane.owesOldKeys()
-            || lane.finishing()
-            || lane.parked() != null);
+        && (lane.digest().rows() != 0 || lane.owesOldKeys() || lane.parked() != null);
   }
 }

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the source says about a table into the mark that it needs, if any. */
@@ -80,12 +79,10 @@ final class MarkChooser {
     retryMillis.remove(table);
   }
 
-  /** {@code keyed} gives a capture the {@linkplain LostKeys key that its table has lost}. */
   Decision choose(
       PendingTable table,
       Description description,
       Catalog.Binding binding,
-      UnaryOperator<Capture> keyed,
       Supplier<List<TableName>> all) {
     if (table.need() == RequiredAction.STOP) {
       return refuse(table, Ask.premature(table.lanes()).orElseThrow());
@@ -95,6 +92,7 @@ final class MarkChooser {
     // The config alone neither moves nor stops a table that has begun in its topic. Another topic
     // can also come with more partitions, and nodes get that config one by one.
     if (conflict.isPresent()
+        && !(description instanceof Description.Refused)
         && table.lanes().stream().noneMatch(LaneProgress::isCaptured)
         && !Widening.isAskedFor(config, table.placement())
         && !Widening.isUnknownTo(config, table.placement())) {
@@ -104,7 +102,7 @@ final class MarkChooser {
       case Description.Usable(Shape shape) ->
           doubt(table, all)
               .map(reason -> refuse(table, reason))
-              .orElseGet(() -> accept(table, shape, binding, keyed));
+              .orElseGet(() -> accept(table, shape, binding));
       case Description.Refused refused -> refuse(table, refused.reason());
       case Description.Dropped _ -> new Decision(table.placement(), null, 0);
     };
@@ -116,8 +114,7 @@ final class MarkChooser {
     return neverStarted ? config.doubt(table.name(), all) : Optional.empty();
   }
 
-  private Decision accept(
-      PendingTable table, Shape shape, Catalog.Binding binding, UnaryOperator<Capture> keyed) {
+  private Decision accept(PendingTable table, Shape shape, Catalog.Binding binding) {
     if (shape.relation() != table.listing().relation()
         || !shape.isAttachedAs(table.listing().attachment())) {
       // It was replaced or moved after the list was made, and only the next list says what became
@@ -150,8 +147,7 @@ final class MarkChooser {
         dealing == null
             ? RowHashes.choose(shape, table.placement(), table.record().laneColumns())
             : dealing.hashes(shape);
-    Capture capture =
-        keyed.apply(new Capture(shape, table.placement(), settings, chunkColumns, hashes));
+    Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
     boolean isParked = PendingTable.isParked(table.lanes());
     // Every start has the base, as only a lane knows for certain whether it has started blank.
     Mark start =

@@ -42,15 +42,12 @@ record MovePlanner(
       return Optional.of(families.place(table.name(), List.of(), ownShards(placed)));
     }
     boolean reparented = !table.parents().equals(record.parents());
-    if (!reparented
-        && !placed.family()
-        && table.parents().isEmpty()
-        && families.misfit(placed).isEmpty()) {
+    if (!reparented && !placed.family() && table.parents().isEmpty() && !mustLeave(placed)) {
       return Optional.empty();
     }
     if (config.topics().conflict(placed, table.parents()).isPresent()) {
       // The config alone moves no table, as its consumers would read on and see no error.
-      return reparented || families.misfit(placed).isPresent()
+      return reparented || mustLeave(placed)
           ? Optional.of(families.place(table.name(), table.parents(), ownShards(placed)))
           : Optional.empty();
     }
@@ -62,6 +59,11 @@ record MovePlanner(
     return wanted.family() != placed.family() || (placed.family() && (rejoins || exposed))
         ? Optional.of(wanted)
         : Optional.empty();
+  }
+
+  /** Whether the table cannot go on in its topic, so that the config may give it another. */
+  private boolean mustLeave(Placement table) {
+    return families.misfit(table).isPresent() || TopicKeys.hasStopped(table, progress.lanes(table));
   }
 
   /**
@@ -89,8 +91,7 @@ record MovePlanner(
             ? (seq / Placement.SEQ_STRIDE + 2) * Placement.SEQ_STRIDE
             : seq + Placement.SEQ_STRIDE + 1;
     TableRecord moved =
-        record.movedTo(
-            asLaidOut(record, destination), leaving(record, table, destination, lanes), base);
+        record.movedTo(asLaidOut(record, destination), leaving(record, table, destination), base);
     // With a route before its first gate, it would pass for a table that is older than the lists.
     return config.excludesColumns() ? moved : moved.withRelation(table.relation());
   }
@@ -113,7 +114,9 @@ record MovePlanner(
     boolean learns =
         admission != null
             && admission.relation() == table.relation()
-            && (admission.attachment() != null || !table.parents().isEmpty());
+            && (admission.attachment() == null
+                ? !table.parents().isEmpty()
+                : !table.attachment().lacksOnlyTheKeyOf(admission.attachment()));
     return record
         .withParents(table.parents())
         .with(
@@ -123,24 +126,15 @@ record MovePlanner(
   }
 
   /**
-   * Rows are kept only of a table that has left its root and its topic. Any other emits them again,
-   * as after a rename. A topic that the config gives up stays as it is, since a sink that reads
-   * both would meet its deletes in no order.
+   * A table that has left its root and its topic is gone from there. Any other emits its rows
+   * again, as after a rename. A topic that the config gives up stays as it is, since a sink that
+   * reads both would meet its deletes in no order.
    */
-  private Leaving leaving(
-      TableRecord record, Listing table, Placement destination, List<LaneProgress> lanes) {
-    Placement placed = record.placement();
+  private Leaving leaving(TableRecord record, Listing table, Placement destination) {
     if (isSentByConfig(record, table)) {
       return Leaving.ABANDON;
     }
     Admission admission = record.admission();
-    if (table.attachment().catchAll()
-        && placed.family()
-        && destination.family()
-        && record.isSettled(table.relation(), table.parents(), table.attachment())
-        && Retirements.keeps(config, record, lanes)) {
-      return Leaving.ASK;
-    }
     Attachment was = admission == null ? null : admission.attachment();
     // With no start on record, any rows are those of an earlier table of its name.
     boolean leftItsRoot =
@@ -151,17 +145,8 @@ record MovePlanner(
     boolean gone =
         (admission != null && admission.relation() != table.relation())
             ? Retirements.hasGone(record, existing.get(admission.relation()))
-            : leftItsRoot && !destination.topic().equals(placed.topic());
-    if (!gone || !Retirements.keeps(config, record, lanes)) {
-      return Leaving.DELETE;
-    }
-    boolean detached =
-        admission == null
-            ? table.parents().isEmpty()
-            : admission.relation() == 0
-                || admission.relation() == table.relation()
-                || existing.containsKey(admission.relation());
-    return detached ? Leaving.KEEP : Leaving.ABANDON;
+            : leftItsRoot && !destination.topic().equals(record.placement().topic());
+    return gone ? Leaving.DROP : Leaving.DELETE;
   }
 
   private List<Integer> ownShards(Placement placed) {

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * <pre>
  * 1. the record gets the next placement, and says what becomes of the old rows
  * 2. one transaction retires the old lanes and creates the new, which take the events as early
- * 3. the old lanes delete their rows or keep them, and are forgotten
+ * 3. the old lanes take their rows back, and are forgotten
  * 4. the record lets go of the old placement, and the table is started like any other
  * </pre>
  */
@@ -72,6 +72,7 @@ final class Moves {
   void plan(Collection<Listing> tables, MovePlanner planner, long leastSeq) {
     due.clear();
     List<TableRecord> revised = new ArrayList<>();
+    LeftRows leftRows = new LeftRows(placements, progress);
     for (Listing table : tables) {
       TableRecord record = placements.record(table.name());
       if (record == null || record.isBuried() || record.leaving() != null) {
@@ -87,7 +88,7 @@ final class Moves {
       List<Integer> both =
           Stream.concat(record.placement().shards().stream(), to.get().shards().stream()).toList();
       if (sightings.isReported(table, both)) {
-        revised.add(planner.moved(record, table, to.get(), leastSeq));
+        revised.add(leftRows.inherit(record, planner.moved(record, table, to.get(), leastSeq)));
       }
     }
     placements.offer(revised);
@@ -158,8 +159,6 @@ final class Moves {
       if (lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)) {
         Tombstone dead = DroppedTableCleaner.withSeqs(Tombstone.of(old, List.of()), lanes);
         decisions.add(new Decision(old, new Mark.Forget(dead), REST_MILLIS));
-      } else if (RequiredAction.isStranded(old, progress)) {
-        decisions.add(new Decision(old, new Mark.Resnapshot(old), REST_MILLIS));
       } else if (RequiredAction.mustRetire(lanes)) {
         decisions.add(new Decision(old, retire(old, record), REST_MILLIS));
       }
@@ -205,13 +204,6 @@ final class Moves {
   }
 
   private Mark retire(Placement old, TableRecord record) {
-    List<LaneProgress> lanes = progress.lanes(old);
-    boolean written = PendingTable.written(lanes);
-    return switch (retirements.get().ofMove(record, old, lanes)) {
-      case ABANDON -> Mark.Retire.ofAbandoned(old, written);
-      case ASK -> Mark.Retire.ofExposed(old, written);
-      case KEEP -> Mark.Retire.ofMove(old, written, false);
-      case DELETE -> Mark.Retire.ofMove(old, written, true);
-    };
+    return retirements.get().ofMove(record, old, progress.lanes(old));
   }
 }

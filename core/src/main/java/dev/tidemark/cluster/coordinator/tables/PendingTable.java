@@ -23,7 +23,10 @@ record PendingTable(
     return basis(lanes);
   }
 
-  /** A lane that was retired with no start only remembers kept rows, which no mark takes back. */
+  /**
+   * A lane that was retired with no start only counts the rows that its name has left, which no
+   * mark takes back.
+   */
   static boolean written(List<LaneProgress> lanes) {
     return lanes.stream()
         .filter(lane -> lane.state() != TableState.RETIRED || lane.settings() != null)

@@ -15,6 +15,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.TableRecord.Admission;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.SourceException;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,6 +47,8 @@ final class Placements {
 
   private final Map<Long, Set<TableName>> names = new HashMap<>();
 
+  private final Map<Long, Set<TableName>> started = new HashMap<>();
+
   Placements(Catalog catalog, int shards) {
     this.catalog = catalog;
     this.shards = shards;
@@ -57,6 +61,7 @@ final class Placements {
     records.clear();
     placed.clear();
     names.clear();
+    started.clear();
     read.values().forEach(this::remember);
   }
 
@@ -108,11 +113,32 @@ final class Placements {
     return names.containsKey(relation);
   }
 
-  /** For each name that the relation has had, the latest placement in each topic. */
-  Stream<Placement> everOf(long relation) {
-    return names.getOrDefault(relation, Set.of()).stream()
-        .flatMap(name -> Stream.ofNullable(records.get(name)))
-        .flatMap(one -> Stream.concat(one.earlier().stream(), Stream.of(one.placement())));
+  /** The records whose latest starts were of this relation. */
+  List<TableRecord> lastStartedWith(long relation) {
+    return started.getOrDefault(relation, Set.of()).stream()
+        .map(records::get)
+        .filter(one -> one.admission() != null && one.admission().relation() == relation)
+        .toList();
+  }
+
+  /**
+   * A new epoch forgets every relation, and a partition that is left out gets no start that would
+   * record its own again. Its rows stay in its root's topic, so it must be known after a rename.
+   */
+  void recognize(List<Listing> leftOut) {
+    List<TableRecord> revised = new ArrayList<>();
+    for (Listing table : leftOut) {
+      TableRecord record = records.get(table.name());
+      Admission last = record == null ? null : record.admission();
+      if (record != null
+          && last != null
+          && last.relation() == 0
+          && record.placement().tie() != null) {
+        revised.add(
+            record.with(new Admission(table.relation(), table.attachment(), last.laneColumns())));
+      }
+    }
+    offer(revised);
   }
 
   List<ShardProgress> endings() {
@@ -259,6 +285,11 @@ final class Placements {
       throw new SourceException("the pipeline has been given more shards");
     }
     records.put(record.name(), record);
+    if (record.admission() != null) {
+      started
+          .computeIfAbsent(record.admission().relation(), _ -> new TreeSet<>())
+          .add(record.name());
+    }
     for (long relation : record.relations()) {
       names.computeIfAbsent(relation, _ -> new HashSet<>()).add(record.name());
       placed.put(record.name(), record.placement());

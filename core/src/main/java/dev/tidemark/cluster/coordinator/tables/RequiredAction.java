@@ -2,9 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
@@ -29,27 +27,13 @@ enum RequiredAction {
         && (lanes.isEmpty() || lanes.stream().anyMatch(lane -> lane.state() != TableState.RETIRED));
   }
 
-  /** Whether a table that is gone has a lane whose copy the first one no longer plans. */
-  static boolean isStranded(Placement table, ProgressView progress) {
-    long pos = progress.pos(table);
-    List<LaneProgress> lanes = progress.lanes(table);
-    return pos >= PendingTable.basis(lanes)
-        && !isBusy(lanes)
-        && lanes.stream().noneMatch(lane -> lane.lane() == 0 && lane.state().hasCopy())
-        && lanes.stream()
-            .anyMatch(lane -> lane.state() == TableState.REPAIRING && lane.eventsTo() != null);
-  }
-
   /**
-   * Only an operator's resnapshot ends such a failure, and a retraction or a copy that is cut off
-   * turns pending by itself.
+   * Only an operator's resnapshot ends such a failure, and a retraction turns pending by itself.
    */
   private static boolean isBusy(List<LaneProgress> lanes) {
     return lanes.stream()
-        .anyMatch(lane ->
-            (lane.state() == TableState.FAILED && !lane.retry())
-                || lane.retracting()
-                || lane.finishing());
+        .anyMatch(
+            lane -> (lane.state() == TableState.FAILED && !lane.retry()) || lane.retracting());
   }
 
   /** No copy would be read yet, so such a table is started only for the sake of its events. */
@@ -59,21 +43,12 @@ enum RequiredAction {
       TableState state = lane.parked() == null ? lane.state() : lane.parked().state();
       if (lane.awaitsStart()) {
         need = state == TableState.FAILED ? RETRY : START;
-      } else if (state == TableState.FAILED
-          || lane.finishing()
-          || (state.hasCopy() && lane.relation() == 0)) {
+      } else if (state == TableState.FAILED || (state.hasCopy() && lane.relation() == 0)) {
+
         return NOTHING;
       }
     }
     return need;
-  }
-
-  /** After the loss of one shard, its lane deletes its rows while the other is only repaired. */
-  private static boolean areInStep(LaneProgress one, LaneProgress other) {
-    LaneProgress later = one.generation() > other.generation() ? one : other;
-    LaneProgress earlier = one.generation() > other.generation() ? other : one;
-    return one.generation() == other.generation()
-        || (later.replacing() && earlier.frozen() != null);
   }
 
   static RequiredAction of(Listing listing, List<LaneProgress> lanes, Settings settings) {
@@ -92,10 +67,6 @@ enum RequiredAction {
     LaneProgress first = lanes.getFirst();
     RequiredAction need = lanes.size() < first.placement().lanes() ? REALIGN : AUDIT;
     for (LaneProgress lane : lanes) {
-      if (first.replacing() && lane.state() == TableState.PENDING && lane.eventsTo() == null) {
-        // A start would end the copy that the first lane's rows go for. This one loses no event.
-        continue;
-      }
       switch (lane.state()) {
         case PENDING, RETIRED -> {
           return START;
@@ -109,7 +80,7 @@ enum RequiredAction {
           }
           // The first lane plans the copy, so none can finish once that one has.
           boolean stranded = first.state() == TableState.LIVE && lane.state() != TableState.LIVE;
-          need = areInStep(first, lane) && !stranded ? need : REALIGN;
+          need = first.generation() == lane.generation() && !stranded ? need : REALIGN;
         }
       }
     }

@@ -5,7 +5,6 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.follow.journal.Halts;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
@@ -62,8 +61,7 @@ public final class TableReconciler implements AutoCloseable {
   private final Moves moves;
   private final DecisionWriter decisionWriter;
   private final DroppedTableCleaner droppedTableCleaner;
-  private final ReturnedLeaves returnedLeaves;
-  private final AwaitedKeys awaitedKeys = new AwaitedKeys();
+
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Map<Long, Listing> existing = Map.of();
   private Set<Long> releasedRelations = Set.of();
@@ -101,7 +99,7 @@ public final class TableReconciler implements AutoCloseable {
         new DecisionWriter(
             session, placements, topics, fingerprintScanner, cooldowns, starts, moves);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
-    returnedLeaves = new ReturnedLeaves(config, placements, progress, topics);
+
     gateKeeper =
         new GateKeeper(
             session,
@@ -156,6 +154,8 @@ public final class TableReconciler implements AutoCloseable {
         included.values(), table -> first || mayBePlaced(table), config, first, this::isTrusted);
     hasListed = true;
     placements.exhume(progress);
+    placements.recognize(
+        listed.stream().filter(table -> !included.containsKey(table.name())).toList());
     UpgradedLeaves.confirm(included.values(), placements, session);
 
     gateKeeper.step(listed, placements::isRouted, this::mayBeJudged, this::firstNames);
@@ -166,14 +166,7 @@ public final class TableReconciler implements AutoCloseable {
     pending.removeIf(table -> sight.isBehind(table.lanes()));
     hear(inOrder(pending), binding, sight, betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
-    List<Mark> reclaims = returnedLeaves.marks(included.values(), nowMillis);
-    if (!reclaims.isEmpty()) {
-      session.mark(reclaims.stream().map(Mark::encode).toList());
-    }
-    for (TableName gone : droppedTableCleaner.step(listed, nowMillis)) {
-      markChooser.forget(gone);
-      awaitedKeys.forget(gone);
-    }
+    droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
   }
 
   /** The relay comes first, as it knows the parents that a table was made with. */
@@ -218,6 +211,10 @@ public final class TableReconciler implements AutoCloseable {
     MovePlanner planner = new MovePlanner(config, shards, families, progress, existing);
     moves.plan(included.values(), planner, seqBase);
     decisionWriter.publish(moves.finish(cooldowns), nowMillis);
+  }
+
+  private TopicKeys topicKeys() {
+    return new TopicKeys(config, catalog.keyedTopics(), placements.records(), progress);
   }
 
   private Families families() {
@@ -271,10 +268,6 @@ public final class TableReconciler implements AutoCloseable {
     return pendingTables;
   }
 
-  private List<LaneProgress> lanesOf(TableName table) {
-    return Optional.ofNullable(placements.of(table)).map(progress::lanes).orElse(List.of());
-  }
-
   private Retirements retirements() {
     return new Retirements(config, existing, listedAfter);
   }
@@ -285,20 +278,14 @@ public final class TableReconciler implements AutoCloseable {
     Retirements retirements = retirements();
     for (Placement placement : placements.all()) {
       TableName name = placement.table();
-      if (included.containsKey(name)
-          || cooldowns.held(placement)
-          || departures.holds(placement)
-          || Retirements.awaitALane(placement, progress)) {
+      if (included.containsKey(name) || cooldowns.held(placement) || departures.holds(placement)) {
         continue;
       }
       List<LaneProgress> lanes = progress.lanes(placement);
       TableRecord record = placements.record(name);
-      if (RequiredAction.isStranded(placement, progress)) {
-        decisions.add(new Decision(placement, new Mark.Resnapshot(placement), LIST_MILLIS));
-      } else if (record != null && !moves.holds(name, lanes)) {
+      if (record != null && !moves.holds(name, lanes)) {
         retirements
             .choose(record, lanes)
-            .or(() -> retirements.ofReturned(lanes, this::lanesOf))
             .ifPresent(mark -> {
               decisions.add(new Decision(placement, mark, LIST_MILLIS));
               if (!config.includes(name)) {
@@ -352,7 +339,7 @@ public final class TableReconciler implements AutoCloseable {
       }
       List<PendingTable> batch = pendingTables.subList(from, Math.min(pendingTables.size(), to));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
-      decisionWriter.file(choose(batch, sight, binding.get(), nowMillis), nowMillis);
+      decisionWriter.file(choose(batch, sight, binding.get()), nowMillis);
       if (from == 0) {
         decisionWriter.finish(nowMillis);
       }
@@ -361,18 +348,22 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   private List<Decision> choose(
-      List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding, long nowMillis) {
+      List<PendingTable> batch, CatalogSight sight, Catalog.Binding binding) {
     ToldShapes told = new ToldShapes(topics);
     Dealings dealings =
-        new Dealings(config, placements, session, told, binding.history().seqBase() > 0, batch);
-    LostKeys lostKeys = new LostKeys(placements, told);
+        new Dealings(
+            config, placements, session, told, topicKeys(), binding.history().seqBase() > 0, batch);
+
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
 
     Families families = families();
     FamilyBarrier barrier =
         new FamilyBarrier(placements, families, departures, progress, sightings, sight);
-    return dealings.record(descriptions).stream()
+    List<PendingTable> steady = dealings.record(descriptions);
+    TopicKeys keys = topicKeys();
+    LeftRows leftRows = new LeftRows(placements, progress);
+    return steady.stream()
         .map(table -> {
           Description description =
               gateKeeper.review(
@@ -381,12 +372,10 @@ public final class TableReconciler implements AutoCloseable {
           Decision decision =
               markChooser.choose(
                   table,
-                  families.review(table, description),
+                  leftRows.review(table, keys.review(table, families.review(table, description))),
                   binding,
-                  capture -> lostKeys.keep(table, capture),
                   () -> names);
-          return barrier.review(
-              table, awaitedKeys.review(table, decision, lostKeys, sight.token(), nowMillis));
+          return barrier.review(table, decision);
         })
         .toList();
   }

@@ -3,14 +3,8 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.output.Lane;
-import dev.tidemark.output.SchemaJson;
 import dev.tidemark.source.Session.Listing;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,20 +20,8 @@ public interface TableTopics {
   /** Begins to create the topics that are missing, after those asked for earlier. */
   CompletableFuture<Void> create(List<Placement> placements);
 
-  /** Each table's columns and key, as consumers were last told. It may take long. */
-  default Map<TableName, Shape> lastShapes() {
-    return Map.of();
-  }
-
   /** Visits the values in the schemas topic, each shard's in order. */
   default void readSchemas(Consumer<Slice> visitor) {}
-
-  /** The lanes as they were at each last report, each shard's in order. It may take long. */
-  default List<Lane> endedLanes() {
-    List<Lane> lanes = new ArrayList<>();
-    readSchemas(value -> SchemaJson.ended(value).ifPresent(lanes::add));
-    return lanes;
-  }
 
   /** Why the table's topic could not be made, or must not be written to, when it was last seen. */
   default Optional<String> refusal(Placement table) {

@@ -1,28 +1,27 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.model.table.Dealing;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.ToldDealings;
-import java.util.Map;
+import dev.tidemark.output.ToldKeys;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the schemas topic says of each table, for one batch. It is read only when needed. */
 final class ToldShapes {
   private final TableTopics topics;
-  private @Nullable Map<TableName, Shape> shapes;
+  private @Nullable ToldKeys keys;
   private @Nullable ToldDealings dealings;
 
   ToldShapes(TableTopics topics) {
     this.topics = topics;
   }
 
-  Optional<Shape> of(TableName table) {
-    if (shapes == null) {
-      shapes = topics.lastShapes();
+  ToldKeys keys() {
+    if (keys == null) {
+      keys = new ToldKeys();
+      topics.readSchemas(keys::add);
     }
-    return Optional.ofNullable(shapes.get(table));
+    return keys;
   }
 
   /** How the records of its name in its topic were dealt out, also those of an earlier table. */

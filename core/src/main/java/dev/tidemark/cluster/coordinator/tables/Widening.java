@@ -64,9 +64,7 @@ public final class Widening {
             .anyMatch(lane -> lane.settings() != null && !lane.settings().format().hasTruncate())) {
       return Optional.of("a sink that goes by key could lose the rows that change partition");
     }
-    return Retirements.keeps(config, table, lanes)
-        ? Optional.of("a drop during the new copy would lose rows that are to be kept")
-        : Optional.empty();
+    return Optional.empty();
   }
 
   /** Empty until the shards that the config asks for are there. */

@@ -1,10 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
@@ -16,20 +13,13 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.output.Change;
-import dev.tidemark.output.CopiedRows;
 import dev.tidemark.output.Lane;
-import dev.tidemark.output.RecordFlags;
-import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
-import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DealingsTest {
   private static final int LANES = 4;
   private static final int LOOKS = 5;
-  private static final int LOOKS_IN_A_MINUTE = 12;
+
   private static final TableName TABLE = new TableName("public", "t");
   private static final String NARROW = "1 id integer";
   private static final String WIDE = "1 id integer, 2 depot integer";
@@ -70,128 +60,10 @@ class DealingsTest {
   }
 
   @Test
-  void alsoIfTheTableHasNoKeyInBetween() {
+  void rowsKeepTheirLanesThoughTheTableHasNoKeyInBetween() {
     List<Integer> before = lanes(define(NARROW), "#");
-    assertThat(withoutAKey(2 * LOOKS_IN_A_MINUTE)).hasSize(1);
-
+    assertThat(define(new Listing(TABLE, 7, 1, 1, 0), NARROW, 0)).isInstanceOf(Mark.Refuse.class);
     assertThat(lanes(define(WIDE), "#,7")).isEqualTo(before);
-  }
-
-  @Test
-  void noCopyComesBetweenTwoKeys() {
-    define(NARROW);
-
-    assertThat(withoutAKey(LOOKS_IN_A_MINUTE)).isEmpty();
-    assertThat(((Mark.Start) define(NARROW)).capture().shape().key()).containsExactly(0);
-    assertThat(withoutAKey(LOOKS_IN_A_MINUTE)).isEmpty();
-  }
-
-  @Test
-  void norWhileTheSecondIsBeingBuilt() {
-    define(NARROW);
-    assertThat(withoutAKey(2)).isEmpty();
-    world.openTransactions.add(world.token().end() - 1);
-
-    assertThat(withoutAKey(5 * LOOKS_IN_A_MINUTE)).isEmpty();
-
-    world.openTransactions.clear();
-    assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
-  }
-
-  @Test
-  void ifTheSecondComesLateItsRecordsKeepTheFirst() {
-    Mark keyed = define(NARROW);
-
-    assertSameKeys(withoutAKey(5 * LOOKS_IN_A_MINUTE).getFirst(), keyed);
-  }
-
-  @Test
-  void eachRecordHasTheKeyAndSaysWhileItIsAFormerOne() {
-    // The change of key is a delete and an insert.
-    List<String> keys = Stream.of(1, 2, 2, 2, 3, 3).map(id -> "{\"id\":" + id + "}").toList();
-
-    assertRecords(define(NARROW), keys, null);
-    assertRecords(withoutAKey(2 * LOOKS_IN_A_MINUTE).getFirst(), keys, 1L);
-    assertRecords(define(NARROW), keys, null);
-  }
-
-  @Test
-  void soDoThoseOfAPartitionedTableAndOfItsNewLeaves() {
-    reconciler = coordinator("output.topic = 'n.{root}'");
-    Mark keyed = define(leaf("old", 7), NARROW, 1);
-
-    changeTheRoot(false);
-    world.lanes.clear();
-
-    assertSameKeys(define(leaf("old", 7), NARROW, 0), keyed);
-    assertSameKeys(define(leaf("new", 8), NARROW, 0), keyed);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"'1 id integer, 2 depot integer', false", "'2 depot integer, 3 zone integer', true"})
-  void aLeafThatGetsTheNextKeyBeforeItsRootIsNamedInItOnlyIfItMustBe(String key, boolean named) {
-    reconciler = coordinator("output.topic = 'n.{root}'\ntables.'public.old'.partitions = 1");
-    define(leaf("old", 7), NARROW, 1);
-
-    changeTheRoot(false);
-
-    assertThat(((Mark.Start) define(leaf("old", 7), key, 2)).capture().qualifiesKeys())
-        .isEqualTo(named);
-  }
-
-  @Test
-  void norIsANewLeafThatHasItsRootsFormerKey() {
-    reconciler = coordinator("output.topic = 'n.{root}'");
-    Mark keyed = define(leaf("old", 7), NARROW, 1);
-    changeTheRoot(false);
-    world.lanes.clear();
-    define(leaf("old", 7), NARROW, 0);
-
-    assertSameKeys(define(leaf("new", 8), NARROW, 1), keyed);
-  }
-
-  @Test
-  void alsoIfAnEarlierReleaseBeganIt() {
-    reconciler = coordinator("output.topic = 'n.{root}'");
-    Mark keyed = define(leaf("old", 7), NARROW, 1);
-    revise(record -> record.withDealing(null).withSinkKey(null));
-    reconciler = coordinator("output.topic = 'n.{root}'");
-    settle();
-
-    changeTheRoot(false);
-    world.lanes.clear();
-
-    assertSameKeys(define(leaf("old", 7), NARROW, 0), keyed);
-  }
-
-  @Test
-  @KnownIssue("a table that has lost its key's column too is copied with no Kafka key")
-  void aSinkAlsoOutlastsTheLossOfTheKeysColumn() {
-    define(new Listing(TABLE, 7, 1, 1, 0), WIDE, 1);
-
-    alter(new Listing(TABLE, 7, 1, 1, 0), "2 depot integer", 0);
-
-    assertThat(
-            IntStream.range(0, 5 * LOOKS_IN_A_MINUTE).mapToObj(_ -> look()).flatMap(List::stream))
-        .noneMatch(mark -> mark instanceof Mark.Start start && start.capture().sinkKey().isEmpty());
-  }
-
-  @Test
-  void aTableThatNeverHadAKeyHasNeitherKeyNorHeader() {
-    assertRecords(define(new Listing(TABLE, 7, 1, 1, 0), NARROW, 0), nCopies(5, ""), null);
-  }
-
-  @Test
-  void aGapDoesNotWaitForAKey() {
-    Mark keyed = define(NARROW);
-    assertThat(withoutAKey(2)).isEmpty();
-
-    world.lanes.computeIfPresent(
-        TABLE,
-        (_, lanes) ->
-            lanes.stream().map(lane -> lane.cutOff(1, TableState.PENDING, null, false)).toList());
-
-    assertThat(settle()).singleElement().satisfies(start -> assertSameKeys(start, keyed));
   }
 
   @Test
@@ -238,14 +110,6 @@ class DealingsTest {
         .isInstanceOfSatisfying(
             Mark.Start.class,
             start -> assertThat(start.capture().hashes().lane()).containsExactly(2));
-  }
-
-  @Test
-  void aTableThatStaysKeylessWaitsOnlyOnce() {
-    define(NARROW);
-
-    assertThat(withoutAKey(LOOKS_IN_A_MINUTE + 1)).singleElement().isInstanceOf(Mark.Start.class);
-    assertThat(define(new Listing(TABLE, 7, 1, 1, 0), WIDE, 0)).isInstanceOf(Mark.Start.class);
   }
 
   @Test
@@ -395,11 +259,6 @@ class DealingsTest {
     assertThat(define(NARROW)).isInstanceOf(Mark.Start.class);
   }
 
-  private List<Mark.ForTable> withoutAKey(int looks) {
-    alter(new Listing(TABLE, 7, 1, 1, 0), NARROW, 0);
-    return IntStream.range(0, looks).mapToObj(_ -> look()).flatMap(List::stream).toList();
-  }
-
   private void forgetTheDealing() {
     revise(record -> record.name().equals(TABLE) ? record.withDealing(null) : record);
   }
@@ -415,37 +274,6 @@ class DealingsTest {
         world.tables().values().stream()
             .map(record -> change.apply(record).withVersion(record.version() + 1))
             .toList());
-  }
-
-  private static void assertSameKeys(Mark start, Mark earlier) {
-    assertThat(kafkaKey(start)).isEqualTo(kafkaKey(earlier)).isEqualTo("{\"id\":5}");
-    assertThat(lanes(start, "#")).isEqualTo(lanes(earlier, "#"));
-  }
-
-  /** Of a copied row, an insert, an update, a change of key and a delete. */
-  private static void assertRecords(Mark start, List<String> keys, @Nullable Long formerKey) {
-    Recorder out = new Recorder(((Mark.Start) start).capture());
-    Slice two = Samples.image("2");
-    Slice three = Samples.image("3");
-    var copied = Samples.segments(1, List.of(Samples.image("1"))).getFirst();
-    out.splitter.rows(new CopiedRows(1, 1, 0, copied, false), RecordFlags.LAST);
-    Stream.of(
-            new Change(2, 2, null, two, 5, 5, null),
-            new Change(3, 3, two, two, 5, 5, null),
-            new Change(4, 4, two, three, 5, 5, null),
-            new Change(5, 5, three, null, 5, 5, null))
-        .forEach(change -> out.splitter.change(change, RecordFlags.LAST));
-
-    assertThat(out.records).map(Recorder.Written::key).isEqualTo(keys);
-    assertThat(out.records)
-        .allSatisfy(record -> assertThat(record.headers().get("former_key")).isEqualTo(formerKey));
-  }
-
-  private static String kafkaKey(Mark start) {
-    return new DebeziumCodec(((Mark.Start) start).capture())
-        .keys()
-        .apply(Samples.image("5"))
-        .text();
   }
 
   private Listing leaf(String name, long relation) {

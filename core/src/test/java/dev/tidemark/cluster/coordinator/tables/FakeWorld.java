@@ -20,6 +20,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -57,10 +58,11 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Map<TableName, Listing> tables = new TreeMap<>();
   final Map<TableName, String> refusals = new HashMap<>();
   final Map<TableName, Shape> shapes = new HashMap<>();
-  private final Map<TableName, Shape> told = new HashMap<>();
+
   final List<Slice> schemas = new ArrayList<>();
   final List<TableName> released = new ArrayList<>();
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
+  final List<LaneProgress> endedLanes = new ArrayList<>();
   final Set<String> forbiddenTopics = new HashSet<>();
   final List<Tombstone> buried = new ArrayList<>();
   final List<List<Mark>> transactions = new ArrayList<>();
@@ -120,11 +122,21 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
       }
       lanes.put(mark.placement().table(), states);
       if (mark instanceof Mark.Start start) {
-        told.put(start.capture().name(), start.capture().shape());
+
         tell(new Lane(start.capture(), 0));
       }
     }
     return marks;
+  }
+
+  /** Leaves the catalog with nothing but this. */
+  void restore(TableRecord only) {
+    records.restore(List.of(only), List.of());
+  }
+
+  @Override
+  public List<ShardProgress> endings() {
+    return List.of(Fixtures.report(0, 0, mergedPos, 0, 0, true, endedLanes));
   }
 
   void tell(Lane lane) {
@@ -136,11 +148,6 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   @Override
   public void readSchemas(Consumer<Slice> visitor) {
     schemas.forEach(visitor);
-  }
-
-  @Override
-  public Map<TableName, Shape> lastShapes() {
-    return told;
   }
 
   static LaneProgress lane(Capture capture, int lane, TableState state, long generation) {
@@ -338,6 +345,11 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
       columns(List.of(edit.relation())).forEach(table -> relay.define(table, edit));
     }
     var _ = relay.commit();
+  }
+
+  @Override
+  public Set<KeyedTopic> keyedTopics() {
+    return records.keyedTopics();
   }
 
   @Override

@@ -17,7 +17,6 @@ import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -43,9 +42,6 @@ class FamilyBarrierTest {
   private static final Attachment REST = new Attachment(100, "a", true, true);
   private static final Attachment NEW = new Attachment(100, "b", false, true);
 
-  private static final Settings KEPT =
-      new Settings(
-          Format.DEBEZIUM, false, false, false, false, false, true, "n", false, false, null);
   private static final Config CONFIG =
       Config.parse(
           """
@@ -87,25 +83,10 @@ class FamilyBarrierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void itWaitsForADetachedLeafUnlessThatAsksWhetherItsRowsStay(
-      boolean answered, @TempDir Path spills) {
-    Capture older = new Capture(leaf("older").shape(), leaf("older").placement(), KEPT, List.of());
-    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
-    shard.mark(shard.startOf(older));
-    shard.cover();
-    shard.commit(new Entry.Row(1, 7, older.shape().layout(), null, Samples.image("1", "a", "t")));
-    shard.mark(new Mark.Resnapshot(older.placement()));
-    shard.mark(Mark.Retire.ofMove(older.placement(), true, false));
-    if (answered) {
-      shard.mark(new Mark.Resnapshot(older.placement(), false));
-    }
-
-    assertThat(starts(older, List.of(), Attachment.NONE, shard.lane(), NEW, 7, List.of()))
-        .isEqualTo(!answered);
-    assertThat(starts(older, List.of(), Attachment.NONE, shard.lane(), NEW, 8, List.of()))
-        .as("it is that leaf itself, renamed")
-        .isFalse();
+  @CsvSource({"PENDING, false", "FAILED, false", "RETIRED, true"})
+  void aNewLeafWaitsUntilADetachedOneWithRowsHasRetired(TableState state, boolean starts) {
+    assertThat(starts(leaf("older"), List.of(), Attachment.NONE, state, 3, NEW, 7, List.of()))
+        .isEqualTo(starts);
   }
 
   @ParameterizedTest
@@ -113,8 +94,7 @@ class FamilyBarrierTest {
   void oneWithADebtWaitsOnlyForThatOfItsFormerName(boolean renamed, @TempDir Path spills) {
     List<LaneProgress> lanes =
         Stream.of("older", "orders_1")
-            .map(name ->
-                new Debt(leaf(name).keepingOnDrop(), null, new Abandoned(1, null, false, 0)))
+            .map(name -> new Debt(leaf(name), null, new Abandoned(1, null, false, 0)))
             .map(debt -> MergerState.blank(0, false, List.of(debt), 1000))
             .map(state -> new ScriptedMerger(spills, state).lane())
             .toList();
@@ -129,20 +109,6 @@ class FamilyBarrierTest {
                 renamed ? 8 : 7,
                 List.of(lanes.getLast())))
         .isEqualTo(!renamed);
-  }
-
-  /** The leaf that has left waits for that swap, which no lane plans until the next start. */
-  @Test
-  void norIfItsOtherLaneIsInTheMiddleOfASwap(@TempDir Path spills) {
-    Capture newer = leaf("orders_1").keepingOnDrop();
-    Debt debt = new Debt(newer, null, new Abandoned(1, null, false, 0));
-    LaneProgress blank =
-        new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 1000)).lane();
-    List<LaneProgress> own = List.of(blank, FakeWorld.lane(newer, 0, TableState.REPAIRING, 1));
-
-    assertThat(
-            starts(leaf("older"), List.of(), Attachment.NONE, TableState.REPAIRING, 3, NEW, 7, own))
-        .isTrue();
   }
 
   @Test
@@ -204,10 +170,10 @@ class FamilyBarrierTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void onlyADropThatTheLogLacksExposesAKeptCatchAll(boolean logged, @TempDir Path spills) {
+  void onlyADropThatTheLogLacksExposesAFrozenCatchAll(boolean logged, @TempDir Path spills) {
 
-    Capture gone = new Capture(leaf("gone").shape(), leaf("gone").placement(), KEPT, List.of());
-    Capture rest = leaf("rest").keepingOnDrop();
+    Capture gone = leaf("gone");
+    Capture rest = leaf("rest");
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.mark(shard.startOf(gone));
     shard.cover();
@@ -220,7 +186,8 @@ class FamilyBarrierTest {
     FakeWorld world = new FakeWorld();
     world.write(List.of(admitted(gone, OLD), admitted(rest, REST)));
     world.lanes.put(gone.name(), List.of(shard.lane()));
-    world.lanes.put(rest.name(), List.of(FakeWorld.lane(rest, 0, TableState.LIVE, 1)));
+    LaneProgress live = FakeWorld.lane(rest, 0, TableState.LIVE, 1);
+    world.lanes.put(rest.name(), List.of(FakeWorld.with(live, TableState.PENDING, 3, 0)));
     List<Listing> listed =
         List.of(
             new Listing(gone.name(), 8, 1, 1, 0),

@@ -83,9 +83,7 @@ class FormerKeysTest {
     Description description = new Description.Usable(capture.shape());
 
     // A difference counts at the second look.
-    chooser.choose(table, description, Fixtures.binding("", "", 1), same -> same, List::of);
-    return chooser
-        .choose(table, description, Fixtures.binding("", "", 1), same -> same, List::of)
-        .mark();
+    chooser.choose(table, description, Fixtures.binding("", "", 1), List::of);
+    return chooser.choose(table, description, Fixtures.binding("", "", 1), List::of).mark();
   }
 }

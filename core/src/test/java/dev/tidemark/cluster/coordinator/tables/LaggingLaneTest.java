@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.config.Config;
-import dev.tidemark.merge.merger.MergerState;
-import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
@@ -15,13 +13,10 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A table's two lanes disagree, and a new coordinator must tell whether one is only behind. */
 class LaggingLaneTest implements ProgressView {
@@ -124,24 +119,6 @@ class LaggingLaneTest implements ProgressView {
 
     reportedEpoch = 2;
     assertThat(marksOfANewCoordinator()).singleElement().isInstanceOf(Mark.Start.class);
-  }
-
-  /** The gap may have hidden from one of them a rename that takes the rows of both. */
-  @Test
-  void aKeptTableIsRetiredAfterAGapOnlyOnceEachShardHasMetThat(@TempDir Path spills) {
-    TableName name = world.create("t", 1);
-    Capture capture = ((Mark.Start) marksOfANewCoordinator().getFirst()).capture();
-    ScriptedMerger first = new ScriptedMerger(spills, MergerState.EMPTY);
-    first.mark(first.startOf(capture.keepingOnDrop()));
-    first.gapTo(102);
-    IntStream.range(0, 102).forEach(_ -> world.heartbeat());
-    world.lanes.put(name, List.of(first.lane()));
-    world.tables.remove(name);
-
-    stalledShard = 1;
-    assertThat(marksOfANewCoordinator()).isEmpty();
-    stalledShard = -1;
-    assertThat(marksOfANewCoordinator()).first().isInstanceOf(Mark.Retire.class);
   }
 
   private List<Mark.ForTable> marksOfANewCoordinator() {

@@ -91,7 +91,7 @@ class MovePlannerTest {
   }
 
   @Test
-  void aNewEpochSendsNoneOfThemBackToATopicThatItHasAbandoned() {
+  void theConfigSendsNoLeafBackToATopicThatItHasAbandoned() {
     Placement now = leaf("one", 1).inFamily(List.of(1), null);
     TableRecord first = TableRecord.of(now.withTopic("fresh"), false).withRelation(7);
     TableRecord one =
@@ -100,18 +100,14 @@ class MovePlannerTest {
             .arrived()
             .with(new Admission(7, ATTACHED, List.of()));
     TableRecord other = started(leaf("other", 2).inFamily(List.of(2), null));
-    FakeWorld world = new FakeWorld();
-    world.write(List.of(one.withVersion(1), other.withVersion(1)));
+    records.add(one);
 
-    new ForgottenMoves(config(NEW_TOPIC), world, world, SHARDS)
-        .record(List.of(listing(one), listing(other)), 0);
-
-    assertThat(world.tables().get(one.name()).placement().topic()).isEqualTo(TOPIC);
-    assertThat(world.tables().get(other.name()).placement().topic()).isEqualTo("fresh");
+    assertThat(destination(NEW_TOPIC, one)).isEmpty();
+    assertThat(destination(NEW_TOPIC, other).orElseThrow().topic()).isEqualTo("fresh");
   }
 
   @Test
-  void soDoesATableWhoseEqualNumbersAreInDifferentLanes() {
+  void aTableWhoseEqualNumbersAreInDifferentLanesMayGetAnotherTopic() {
     LaneKey key = new LaneKey(List.of("id"), List.of("id"), true);
     TableRecord table = started(leaf("rates", 1).inFamily(List.of(1), key));
     assertThat(families("").misfit(table.placement())).isPresent();
@@ -125,7 +121,7 @@ class MovePlannerTest {
         started(leaf("one", 1).inFamily(List.of(1), null))
             .with(new Admission(7, null, List.of(), true));
     Listing keyless = listing(leaf, leaf.parents(), new Attachment(100, "a", false, false));
-    MovePlanner planner = planner("tables.'public.orders'.on_drop = 'keep'");
+    MovePlanner planner = planner("");
 
     Placement again = planner.destination(leaf, keyless, false).orElseThrow();
 
@@ -153,11 +149,11 @@ class MovePlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"archive, 200, KEEP", "renamed, 100, DELETE", "orders, 100, DELETE"})
-  void rowsAreKeptOnlyOfALeafThatHasLeftItsRoot(String root, long relation, Leaving expected) {
+  @CsvSource({"archive, 200, DROP", "renamed, 100, DELETE", "orders, 100, DELETE"})
+  void rowsGoAsAtADropOnlyIfTheirLeafHasLeftItsRoot(String root, long relation, Leaving expected) {
     TableRecord leaf = started(leaf("one", 1).inFamily(List.of(1), null));
     Listing now = listing(leaf, List.of(name(root)), new Attachment(relation, "b", false, true));
-    MovePlanner planner = planner("tables.'public.orders'.on_drop = 'keep'");
+    MovePlanner planner = planner("");
     TableRecord moved =
         planner.moved(leaf, now, planner.destination(leaf, now, false).orElseThrow(), 0);
     assertThat(moved.leaving()).isEqualTo(expected);
@@ -165,8 +161,8 @@ class MovePlannerTest {
   }
 
   @Test
-  void aPlainTableThatIsAttachedKeepsNoneInItsOwnTopic() {
-    MovePlanner planner = planner("tables.'public.*'.on_drop = 'keep'");
+  void aPlainTableThatIsAttachedDoesNotCountAsDropped() {
+    MovePlanner planner = planner("");
     TableRecord plain =
         started(families("").place(name("one"), List.of(), List.of(1)))
             .with(new Admission(7, Attachment.NONE, List.of()));
@@ -177,7 +173,7 @@ class MovePlannerTest {
     assertThat(Retirements.hasGone(plain, now)).isFalse();
     assertThat(planner.moved(plain.with((Admission) null), now, next, 0).leaving())
         .as("those of a namesake")
-        .isEqualTo(Leaving.ABANDON);
+        .isEqualTo(Leaving.DROP);
   }
 
   @Test

@@ -49,7 +49,7 @@ class MovesTest {
     Placement old = Samples.placement("p", "t", 0);
     TableRecord record =
         TableRecord.of(old, false)
-            .movedTo(old.withTopic("p.own"), TableRecord.Leaving.KEEP, 20_000_000_000L)
+            .movedTo(old.withTopic("p.own"), TableRecord.Leaving.DROP, 20_000_000_000L)
             .withRelation(7);
     FakeWorld world = new FakeWorld();
     world.write(List.of(record.withVersion(1)));

@@ -329,21 +329,6 @@ class TableReconcilerTest {
   }
 
   @Test
-  void aTableThatIsGoneObeysADeleteThatNoStartHasBrought() {
-    world.tables.remove(undoKeep());
-
-    assertThat(only(Mark.Retire.class).empties()).isTrue();
-  }
-
-  @Test
-  void soDoesOneThatIsReplaced() {
-    undoKeep();
-    world.create("t", 1);
-
-    assertThat(only(Mark.Start.class).capture().settings().keepOnDrop()).isFalse();
-  }
-
-  @Test
   void aMoveThatANewEpochHasCutShortGetsItsRouteWithItsLanes() {
     TableName name = world.create("t", 1);
     Mark.Start first = only(Mark.Start.class);
@@ -360,14 +345,6 @@ class TableReconcilerTest {
 
     assertThat(world.tables().get(name).leaving()).isNotNull();
     assertThat(world.tables().get(name).relations()).contains(first.relation());
-  }
-
-  private TableName undoKeep() {
-    TableName name = world.create("t", 1);
-    keeper = keeper("[tables.'public.t']\non_drop = 'keep'");
-    settle();
-    keeper = keeper("[tables.'public.t']\non_drop = 'delete'");
-    return name;
   }
 
   @Test

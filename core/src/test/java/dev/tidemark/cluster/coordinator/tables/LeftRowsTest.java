@@ -1,0 +1,148 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Session.Listing;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A debezium partition has retired from its root's topic, and comes back there. */
+class LeftRowsTest {
+  private static final TableName OLD = new TableName("public", "old");
+  private static final TableName RENAMED = new TableName("public", "renamed");
+
+  private final FakeWorld world = new FakeWorld();
+  private TableReconciler reconciler = coordinator("");
+  private long nowMillis;
+
+  @BeforeEach
+  void start() {
+    world.reports = true;
+    list(OLD);
+    assertThat(looks()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void aLeftOutPartitionThatIsRenamedAndIncludedStops() {
+    leaveOut(3);
+    list(RENAMED);
+    assertStops();
+  }
+
+  @Test
+  void aLeftOutPartitionThatIsRenamedAfterANewEpochStops() {
+    leaveOut(3);
+    world.endedLanes.addAll(world.lanes.remove(OLD));
+    TableRecord record = world.tables().get(OLD);
+    world.write(List.of(record.withoutRelations().withVersion(record.version() + 1)));
+    looks();
+    list(RENAMED);
+    assertStops();
+  }
+
+  @Test
+  void aLeftOutPartitionWithNoRowsMayBeRenamed() {
+    leaveOut(0);
+    list(RENAMED);
+    assertThat(looks()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void theRemedyStartsThePartitionUnderItsFormerName() {
+    leaveOut(3);
+    list(RENAMED);
+    assertStops();
+    list(OLD);
+    reconciler = coordinator("");
+    assertThat(looks())
+        .filteredOn(Mark.Start.class::isInstance)
+        .map(mark -> mark.placement().table())
+        .containsExactly(OLD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aNameThatMovesBackCountsTheRowsThatItHasLeft(int rows) {
+    LaneProgress ended = retired(rows);
+    world.endedLanes.add(ended);
+    TableRecord away =
+        world
+            .tables()
+            .get(OLD)
+            .movedTo(ended.placement().withTopic("n.own"), TableRecord.Leaving.DROP, 1000)
+            .arrived();
+
+    Tombstone base =
+        new LeftRows(new Placements(world, 1), world)
+            .inherit(away, away.movedTo(ended.placement(), TableRecord.Leaving.DELETE, 2000))
+            .tombstone();
+
+    assertThat(base.kept())
+        .isEqualTo(rows == 0 ? List.of() : List.of(new Tombstone.Kept(0, 1, 2000, ended.digest())));
+  }
+
+  private void assertStops() {
+    assertThat(looks())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Mark.Refuse.class,
+            mark -> assertThat(mark.reason()).contains("left rows in n.public.root as public.old"));
+  }
+
+  private void leaveOut(int rows) {
+    reconciler = coordinator("source.exclude = ['public.old']");
+    world.lanes.put(OLD, List.of(retired(rows)));
+    assertThat(looks()).isEmpty();
+  }
+
+  private LaneProgress retired(int rows) {
+    return FakeWorld.with(world.lanes.get(OLD).getFirst(), TableState.RETIRED, rows, 0);
+  }
+
+  private void list(TableName name) {
+    Attachment attached = new Attachment(100, "a", false, true);
+    List<TableName> parents = List.of(new TableName("public", "root"));
+    var columns = List.of(Samples.column("id", "integer").withId(1));
+    world.tables.clear();
+    world.tables.put(name, new Listing(name, 7, 1, 1, 0, false, parents, attached));
+    world.shapes.put(
+        name, new Shape(name, 7, 1, columns, List.of(0), List.of()).withAttachment(attached));
+  }
+
+  private List<Mark.ForTable> looks() {
+    return IntStream.range(0, 6)
+        .mapToObj(_ -> {
+          reconciler.step(nowMillis += 5000);
+          world.heartbeat();
+          return world.merge();
+        })
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private TableReconciler coordinator(String more) {
+    String config =
+        """
+        name = 'n'
+        kafka.bootstrap = 'k:1'
+        source.url = 'store://s:1'
+        output.format = 'debezium'
+        output.topic = 'n.{root}'
+        """;
+    return new TableReconciler(world, Config.parse(config + more), 1, world, world, world);
+  }
+}
