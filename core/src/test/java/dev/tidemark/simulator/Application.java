@@ -191,6 +191,18 @@ final class Application {
     commitDdl(List.of(altered(relation, false)), relation.name);
   }
 
+  /** Numbers the rows of a keyless table anew and gives it a key, unless a writer holds it. */
+  void addKey(TableName name) {
+    Relation relation = database.find(name).filter(table -> !table.keyed).orElse(null);
+    if (relation != null && world.now() >= database.downUntil && lock(relation)) {
+      world.count("key given back");
+      relation.keyed = true;
+      relation.logged.replaceAll((id, _) -> randomRow(relation, id));
+      relation.visible.putAll(relation.logged);
+      commitDdl(List.of(altered(relation, true)), name);
+    }
+  }
+
   /** Gives a table the other name or has it refused, unless a writer holds it. */
   void renameOrRefuse(TableName one, TableName other) {
     database

@@ -54,6 +54,7 @@ final class Operator {
           recover();
         } else {
           copyFailedTables();
+          giveKeysBack();
         }
       } catch (SourceException
           | GatesChangedException
@@ -105,6 +106,15 @@ final class Operator {
       database.log(txid, List.of(log -> log.mark(mark)));
       database.running.remove(txid);
     }
+  }
+
+  private void giveKeysBack() {
+    broker.shards.stream()
+        .flatMap(shard -> shard.lanes.values().stream())
+        .filter(lane -> String.valueOf(lane.error()).contains("give it a primary key"))
+        .map(lane -> lane.placement().table())
+        .toList()
+        .forEach(simulation.application::addKey);
   }
 
   private Mark remedy(Placement table, long reportedPos, List<LaneProgress> lanes) {
