@@ -4,5 +4,11 @@ package dev.tidemark.recovery;
 public enum KafkaFate {
   UNSAID,
   INTACT,
-  RESTORED
+  RESTORED,
+  /** As that, and every debezium sink has been emptied or moved aside. */
+  RESTORED_AND_EMPTIED;
+
+  boolean isRestored() {
+    return this == RESTORED || this == RESTORED_AND_EMPTIED;
+  }
 }

@@ -6,45 +6,32 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Dealing;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.SinkKey;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/**
- * Gives a catalog that has lost them the dealings and former keys which the last reports still
- * show.
- */
+/** Gives a catalog that has lost them the dealings which the last reports still show. */
 final class LostDealings {
   private LostDealings() {}
 
   /** {@code shapes} are those of the topics' latest records. */
   static void restore(Catalog catalog, List<LaneProgress> lanes, Map<TableName, Shape> shapes) {
     Map<TableName, Dealing> found = new TreeMap<>();
-    Map<TableName, SinkKey> formerKeys = new TreeMap<>();
     for (LaneProgress lane : lanes) {
       LaneProgress.Intake intake = lane.intake();
       Settings settings = lane.settings();
       Shape shape = shapes.get(lane.placement().table());
-      if (settings != null && settings.formerKey() != null) {
-        formerKeys.put(lane.placement().table(), settings.formerKey());
-      }
       if (intake != null
           && shape != null
           && settings != null
           && !settings.format().hasTruncate()
           && lane.placement().lanes() > 1
-          && !lane.replacing()
           && (lane.state() == TableState.LIVE || lane.state().hasCopy())) {
         Dealing.of(shape, 0, intake.cells()).ifPresent(one -> found.put(shape.name(), one));
       }
     }
-    catalog.update(
-        formerKeys.keySet(),
-        (name, last) ->
-            last == null || last.sinkKey() != null ? last : last.withSinkKey(formerKeys.get(name)));
     catalog.update(
         found.keySet(),
         (name, last) ->

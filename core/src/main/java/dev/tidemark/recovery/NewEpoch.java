@@ -2,7 +2,6 @@ package dev.tidemark.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Binding;
@@ -11,7 +10,6 @@ import dev.tidemark.follow.journal.History;
 import dev.tidemark.follow.journal.Shards;
 import dev.tidemark.follow.relay.WrongSourceException;
 import dev.tidemark.merge.merger.Debt;
-import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.merge.shard.BlankShard;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
@@ -19,20 +17,15 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
-import dev.tidemark.model.table.TableRecord.Question;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.output.Lane;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -87,11 +80,11 @@ public final class NewEpoch {
 
   /** Does what was shown, unless the pipeline's halt has changed since. */
   public void begin(Prospect shown) {
-    if (shown.asksAboutKafka()) {
-      throw new IllegalStateException(Prospect.KAFKA_QUESTION);
+    if (shown.question().isPresent()) {
+      throw new IllegalStateException(shown.question().get());
     }
     Optional<Binding> last = bindingOf(shown);
-    Doubts doubts = survey.doubts();
+    LeftRowRules leftRows = survey.leftRows();
     boolean whole = shown.shards().isEmpty();
     Binding halted =
         whole
@@ -108,9 +101,7 @@ public final class NewEpoch {
             .map(Shards::merged)
             .orElseGet(remains::shards);
     List<Integer> shards = whole ? IntStream.range(0, count).boxed().toList() : shown.shards();
-    List<ShardProgress> fenced = shards.stream().map(this::fence).toList();
-    Undone undone = survey.undone(doubts);
-    List<ShardProgress> reports = fenced.stream().map(undone::in).toList();
+    List<ShardProgress> reports = shards.stream().map(this::fence).toList();
     List<LaneProgress> lanes = reports.stream().flatMap(one -> one.lanes().stream()).toList();
     History history = halted.history();
     long stored =
@@ -122,18 +113,12 @@ public final class NewEpoch {
 
     Map<TableName, Shape> shapes = remains.lastShapes();
     Map<TableName, Session.Listing> included = survey.included();
-    if (whole && fenced.stream().anyMatch(report -> report.epoch() == 0)) {
+    if (whole && reports.stream().anyMatch(report -> report.epoch() == 0)) {
       exhumeUnended(turn, included.keySet());
-    }
-    if (shown.wentBack() && whole) {
-      placeForgotten(turn);
-    }
-    if (whole && !doubts.hasItsSource()) {
-      exhume(turn, included.keySet(), Set.copyOf(undone.tables()));
     }
     Debts debts =
         new Debts(
-            survey.config(), catalog.tables(), included.keySet(), shapes, shown.wentBack(), doubts);
+            survey.config(), catalog.tables(), included.keySet(), shapes, shown.sinks(), leftRows);
     List<ShardProgress> forgotten = catalog.endings();
     List<Debt> owed =
         reports.stream().flatMap(report -> debts.of(report, forgotten).stream()).toList();
@@ -141,9 +126,11 @@ public final class NewEpoch {
     owed.forEach(debt -> present.add(debt.capture().name()));
     // A rebuilt catalog takes any table with a last report for buried.
     turn.add(owed.stream().map(debt -> new Catalog.Route(0, debt.capture().placement())).toList());
-    recordQuestions(turn, owed, seqBase);
     LostDealings.restore(turn, lanes, shapes);
-    Endings endings = new Endings(shards, present, shapes, owed);
+    Set<TableName> goingOn = new HashSet<>(debts.present());
+    shown.closed().forEach(goingOn::remove);
+    owed.forEach(debt -> goingOn.add(debt.capture().name()));
+    Endings endings = new Endings(shards, goingOn, shapes, owed);
     turn.confirm();
     if (!shown.absent().isEmpty()) {
       var _ = session.release(shown.absent());
@@ -154,27 +141,21 @@ public final class NewEpoch {
             .filter(table -> present.contains(table.table()) && shards.containsAll(table.shards()))
             .toList());
     turn.bury(endings.tombstones(catalog.tables().values(), lanes));
-    Leftovers leftovers =
-        new Leftovers(
-            doubts, last.map(Binding::epoch).orElse(fenced.getFirst().epoch()), catalog.tables());
+    recognize(
+        turn,
+        leftRows.renamedAmong(
+            Stream.concat(forgotten.stream().flatMap(one -> one.lanes().stream()), lanes.stream())
+                .toList()));
     for (ShardProgress report : reports) {
-      List<Lane> ended = endings.lastReports(report);
-      List<ShardProgress> past =
-          Stream.concat(
-                  forgotten.stream().filter(one -> one.shard() == report.shard()),
-                  ended.stream().map(lane -> requireNonNull(lane.lastReport())))
-              .toList();
       try (ShardLog log = remains.openShard(report.shard(), OWNER)) {
         turn.confirm();
-        log.keepParked(Leftovers.keptTracks(past, report));
         BlankShard.commit(
             report,
             log,
             based,
             () -> whole ? 0 : session.heartbeat(),
-            ended,
-            debts.of(report, forgotten),
-            leftovers.among(past, owed));
+            endings.lastReports(report),
+            debts.of(report, forgotten));
       }
     }
     // A Kafka that has this write also has each checkpoint that is found after it.
@@ -201,30 +182,6 @@ public final class NewEpoch {
   }
 
   /**
-   * A sink may hold keys of a table that Kafka has wholly forgotten, so that needs a debt too. One
-   * that is left out now may have been captured then, if it is still fit for that.
-   */
-  private void placeForgotten(Turn turn) {
-    Config config = survey.config();
-    List<Session.Listing> keyed =
-        session.list().stream()
-            .filter(table -> !config.table(table.name()).format().hasTruncate())
-            .toList();
-    List<Long> leftOut =
-        keyed.stream()
-            .filter(table -> !config.includes(table.name()))
-            .map(Session.Listing::relation)
-            .toList();
-    Set<TableName> fit =
-        session.shapes(leftOut).stream().map(Shape::name).collect(Collectors.toSet());
-    new NewTablePlacer(config, turn, remains.shards())
-        .place(
-            keyed.stream()
-                .filter(table -> config.includes(table.name()) || fit.contains(table.name()))
-                .toList());
-  }
-
-  /**
    * A rebuilt catalog buries a table for any last report, even one of an earlier epoch or table.
    * Without the shards' reports, only the schemas tell that consumers hold later rows.
    */
@@ -244,39 +201,21 @@ public final class NewEpoch {
             .toList());
   }
 
-  /** A restore can undo a kept table, or bring back one whose rows no truncate would take away. */
-  private void exhume(Turn turn, Set<TableName> present, Set<TableName> undone) {
-    turn.add(
-        catalog.allTombstones().values().stream()
-            .filter(dead -> {
-              TableName name = dead.placement().table();
-              return undone.contains(name)
-                  || (dead.leavesRows()
-                      && present.contains(name)
-                      && !survey.config().table(name).format().hasTruncate());
-            })
-            .map(dead -> new Catalog.Route(0, dead.placement()))
-            .toList());
-  }
-
-  private static void recordQuestions(Turn turn, List<Debt> owed, long seqBase) {
-    Map<TableName, List<Question>> questions = new TreeMap<>();
-    for (Debt debt : owed) {
-      if (debt.verdict() == Verdict.VANISHED || debt.verdict() == Verdict.REPLACED) {
-        questions
-            .computeIfAbsent(debt.capture().name(), _ -> new ArrayList<>())
-            .add(
-                new Question(
-                    debt.capture().placement(), seqBase, debt.verdict() == Verdict.REPLACED));
-      }
-    }
+  /**
+   * A new epoch forgets every relation. The coordinator needs these, to stop a table whose copy
+   * would be added to the rows that it has left under its former name.
+   */
+  private static void recognize(Turn turn, Map<TableName, LaneProgress> renamed) {
     turn.update(
-        questions.keySet(),
-        (name, last) ->
-            last == null
-                ? null
-                : requireNonNull(questions.get(name)).stream()
-                    .reduce(last, TableRecord::asking, (_, later) -> later));
+        renamed.keySet(),
+        (name, record) -> {
+          LaneProgress lane = requireNonNull(renamed.get(name));
+          return record == null || !record.placement().id().equals(lane.placement().id())
+              ? record
+              : record
+                  .withRelation(lane.relation())
+                  .with(new TableRecord.Admission(lane.relation(), null, record.laneColumns()));
+        });
   }
 
   private Optional<Binding> bindingOf(Prospect shown) {

@@ -11,35 +11,48 @@ import java.util.Optional;
  * @param halt empty if the pipeline is running
  * @param shards those that would start blank; empty if all would, and the epoch would rise
  * @param dropped those that are gone, and are emptied downstream
- * @param replaced those of the {@code copied} that keep their rows at a drop, and may have had one
- * @param undecided those that are gone and kept, and stop until an operator says if their rows stay
- * @param absent those that are kept or no longer included, whose topics stay as they are
+ * @param absent those whose rows stay as they are: no longer included, or gone under {@code on_drop
+ *     = "ignore"}
+ * @param closed those that stop, as an earlier table of their name has left rows
  * @param reshaped those of the {@code copied} that are to stop at a change of schema, and have one
- * @param parked the kept tables whose topics have yet to take some records
- * @param wentBack whether Kafka may have, so that sinks can hold keys which no topic shows
- * @param asksAboutKafka whether only an operator can tell that, and a table's sinks depend on it
+ * @param question what an operator must say or do before it can begin
  */
 public record Prospect(
     Optional<Halt> halt,
-    boolean wentBack,
-    boolean asksAboutKafka,
+    Sinks sinks,
+    Optional<String> question,
     List<Integer> shards,
     List<TableName> copied,
     List<TableName> dropped,
-    List<TableName> replaced,
-    List<TableName> undecided,
     List<TableName> absent,
-    List<TableName> reshaped,
-    List<TableName> parked) {
-  public static final String KAFKA_QUESTION =
+    List<TableName> closed,
+    List<TableName> reshaped) {
+  static final String KAFKA_QUESTION =
       "both Kafka and the source may have restarted, so nothing shows whether Kafka has lost records that debezium sinks have read; add --kafka-restored if it may have, or else --kafka-intact";
+  static final String SINKS_QUESTION =
+      "Kafka may have lost records that debezium sinks have read, and even which topics they were in; empty the tables of every such sink, or move them aside, and then add --kafka-restored --emptied";
+
+  /** What sinks may hold, beside the rows of the records that Kafka has. */
+  public enum Sinks {
+    /** Nothing. */
+    IN_STEP,
+    /** Rows of records that Kafka has lost. */
+    AHEAD,
+    /** Kafka has lost records, and an operator has emptied every debezium sink since. */
+    EMPTIED
+  }
+
+  /** Whether Kafka may have. */
+  public boolean wentBack() {
+    return sinks != Sinks.IN_STEP;
+  }
 
   /**
    * Whether only an operator may begin it. A database that is empty or half restored looks as if
    * its tables had been dropped, and a table that is to stop has an owner who lets new columns in.
    */
   boolean needsOperator() {
-    return asksAboutKafka || !dropped.isEmpty() || !replaced.isEmpty() || !reshaped.isEmpty();
+    return question.isPresent() || !dropped.isEmpty() || !reshaped.isEmpty();
   }
 
   /** Throws unless a gap would do instead. */

@@ -13,6 +13,7 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.recovery.Prospect.Sinks;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
@@ -28,8 +29,7 @@ public record Survey(Config config, Remains remains, Session session) {
 
   public Prospect prospect(KafkaFate fate) {
     Optional<Halt> halt = halt();
-    List<Integer> shards =
-        halt.filter(_ -> fate != KafkaFate.RESTORED).map(_ -> scope()).orElse(List.of());
+    List<Integer> shards = halt.filter(_ -> !fate.isRestored()).map(_ -> scope()).orElse(List.of());
     Map<TableName, Listing> included = included();
     Map<TableName, List<LaneProgress>> lanes = new TreeMap<>();
     Map<TableName, TableRecord> records =
@@ -44,83 +44,79 @@ public record Survey(Config config, Remains remains, Session session) {
         .flatMap(report -> report.lanes().stream())
         .forEach(lane ->
             lanes.computeIfAbsent(lane.placement().table(), _ -> new ArrayList<>()).add(lane));
-    lanes
-        .values()
-        .removeIf(own ->
-            !own.isEmpty() && own.stream().allMatch(lane -> lane.state() == TableState.RETIRED));
+    LeftRowRules leftRows = leftRows();
     List<TableName> dropped = new ArrayList<>();
-    List<TableName> replaced = new ArrayList<>();
-    List<TableName> undecided = new ArrayList<>();
-    Doubts doubts = doubts();
     List<TableName> absent = new ArrayList<>();
+    List<TableName> closed = new ArrayList<>();
+    List<TableName> restarted = new ArrayList<>();
     lanes.forEach((name, own) -> {
-      Listing now = included.get(name);
-      TableRecord record = records.get(name);
-      if (now == null) {
-        TableRecord known =
-            record == null ? TableRecord.of(own.getFirst().placement(), false) : record;
-        if (Debts.goWithTheirTable(config, name, known.parents(), own)) {
-          dropped.add(name);
-        } else {
-          (config.includes(name) && doubts.askAboutAbsent(known, own) ? undecided : absent)
-              .add(name);
-        }
-      } else if (!config.table(name).format().hasTruncate()
-          && own.stream().anyMatch(doubts::isOrphaned)) {
-        undecided.add(name);
-      } else if (own.stream()
-          .anyMatch(lane ->
-              lane.keepsOnDrop()
-                  && lane.digest().rows() > 0
-                  && lane.relation() != 0
-                  && lane.relation() != now.relation())) {
-        replaced.add(name);
+      List<TableName> parents =
+          Optional.ofNullable(records.get(name))
+              .map(TableRecord::parents)
+              .orElseGet(() -> own.getFirst().placement().parents());
+      boolean stay =
+          own.isEmpty()
+              ? leftRows.stay(name, parents, null)
+              : own.stream().anyMatch(lane -> leftRows.stay(name, parents, lane));
+      if (included.containsKey(name)) {
+        (stay && own.stream().anyMatch(LaneProgress::hasRowsInKeyedSinks) ? closed : restarted)
+            .add(name);
+      } else if (own.isEmpty()
+          || own.stream().anyMatch(lane -> lane.state() != TableState.RETIRED)) {
+        (stay || !config.includes(name) ? absent : dropped).add(name);
       }
     });
-    undone(doubts).tables().stream()
-        .filter(name -> !undecided.contains(name))
-        .forEach(undecided::add);
     List<TableName> copied =
         shards.isEmpty()
-            ? List.copyOf(included.keySet())
-            : lanes.keySet().stream().filter(included::containsKey).toList();
-    // With no halt, the operator knows of a loss that no node has seen.
-    boolean wentBack =
-        halt.map(one -> one.reason().equals(Halt.WENT_BACK)).orElse(true)
-            || (fate != KafkaFate.INTACT
-                && halt.filter(one -> one.reason().equals(Halt.MAY_HAVE_GONE_BACK)).isPresent())
-            || remains.hasCatalogGoneBack()
-            || fate == KafkaFate.RESTORED;
-    boolean hasKeyedSinks =
-        Stream.concat(
-                Stream.concat(copied.stream(), lanes.keySet().stream())
-                    .map(name -> config.table(name).format()),
-                lanes.values().stream()
-                    .flatMap(List::stream)
-                    .flatMap(lane -> Stream.ofNullable(lane.settings()))
-                    .map(Settings::format))
-            .anyMatch(format -> !format.hasTruncate());
+            ? included.keySet().stream().filter(name -> !closed.contains(name)).toList()
+            : restarted;
+    Sinks sinks = sinks(halt, fate);
+    Optional<String> question = Optional.empty();
+    if (sinks == Sinks.AHEAD && shards.isEmpty() && mayHaveDebeziumSinks()) {
+      question = Optional.of(Prospect.SINKS_QUESTION);
+    } else if (sinks == Sinks.IN_STEP
+        && fate == KafkaFate.UNSAID
+        && mayHaveDebeziumSinks()
+        && !leftRows.hasItsSource()
+        && remains.mayHaveRestarted()) {
+      question = Optional.of(Prospect.KAFKA_QUESTION);
+    }
     return new Prospect(
         halt,
-        wentBack,
-        fate == KafkaFate.UNSAID
-            && !wentBack
-            && hasKeyedSinks
-            && !doubts.hasItsSource()
-            && remains.mayHaveRestarted(),
+        sinks,
+        question,
         shards,
         copied,
         dropped,
-        replaced,
-        undecided,
         absent,
-        reshaped(copied.stream().map(included::get).toList()),
-        lanes.values().stream()
-            .flatMap(List::stream)
-            .filter(lane -> lane.keepsOnDrop() && lane.parked() != null)
-            .map(lane -> lane.placement().table())
-            .distinct()
-            .toList());
+        closed,
+        reshaped(copied.stream().map(included::get).toList()));
+  }
+
+  private Sinks sinks(Optional<Halt> halt, KafkaFate fate) {
+    if (fate == KafkaFate.RESTORED_AND_EMPTIED) {
+      return Sinks.EMPTIED;
+    }
+    // With no halt, the operator knows of a loss that no node has seen.
+    String reason = halt.map(Halt::reason).orElse(Halt.MAY_HAVE_GONE_BACK);
+    return fate == KafkaFate.RESTORED
+            || reason.equals(Halt.WENT_BACK)
+            || (reason.equals(Halt.MAY_HAVE_GONE_BACK) && fate != KafkaFate.INTACT)
+            || remains.hasCatalogGoneBack()
+        ? Sinks.AHEAD
+        : Sinks.IN_STEP;
+  }
+
+  /** The config counts by itself, as Kafka may have forgotten every table that it was meant for. */
+  private boolean mayHaveDebeziumSinks() {
+    return Stream.concat(
+            Stream.concat(Stream.of(config.defaults()), config.tables().values().stream())
+                .map(Config.Table::format),
+            reports().stream()
+                .flatMap(report -> report.lanes().stream())
+                .flatMap(lane -> Stream.ofNullable(lane.settings()))
+                .map(Settings::format))
+        .anyMatch(format -> !format.hasTruncate());
   }
 
   Optional<Halt> halt() {
@@ -139,35 +135,11 @@ public record Survey(Config config, Remains remains, Session session) {
   }
 
   /** Only until the epoch has been raised. */
-  Doubts doubts() {
-    // Such a run has told the source of its epoch, perhaps before it recorded its questions.
-    boolean isCutShort = unfinished().isPresent();
-    boolean hasItsSource = hasItsSource();
-    Map<Long, TableName> names =
-        session.list().stream().collect(toMap(Listing::relation, Listing::name));
-    List<ShardProgress> reports = reports();
-    // Only the last report before an earlier loss says whose rows an unpaid debt has.
-    boolean hasDebts =
-        reports.stream()
-            .flatMap(report -> report.lanes().stream())
-            .anyMatch(LaneProgress::inherited);
-    Stream<ShardProgress> earlier =
-        hasDebts ? remains.catalog().endings().stream() : Stream.empty();
-    return new Doubts(
-        hasItsSource,
-        names,
-        isCutShort ? Session.Relayed.NOTHING : session.relayed(),
-        Doubts.disputedAmong(reports, hasItsSource),
-        Doubts.orphanedAmong(
-            Stream.concat(earlier, reports.stream()).toList(), hasItsSource, names));
-  }
-
-  Undone undone(Doubts doubts) {
-    List<ShardProgress> all =
-        doubts.hasItsSource()
-            ? List.of()
-            : Stream.concat(remains.catalog().endings().stream(), reports().stream()).toList();
-    return Undone.among(all, config, included().keySet(), doubts);
+  LeftRowRules leftRows() {
+    return new LeftRowRules(
+        config,
+        session.list().stream().collect(toMap(Listing::relation, Listing::name)),
+        hasItsSource());
   }
 
   /** Whether a relay has accepted this very run of the source, so that no restore has followed. */

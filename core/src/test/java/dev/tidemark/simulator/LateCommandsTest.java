@@ -241,7 +241,7 @@ class LateCommandsTest {
         () -> {
           Session session = new SimulatedSource(database, host).connect(host.name);
           NewEpoch epoch = new NewEpoch(keyed, remains, session, "simulated", world::wallMillis);
-          assertThat(epoch.prospect().asksAboutKafka()).isTrue();
+          assertThat(epoch.prospect().question().orElseThrow()).contains("--kafka-intact");
           new Restarter(keyed).step(epoch, 0);
         });
     world.runUntil(() -> false, 10_000);

@@ -40,6 +40,12 @@ final class NewEpochCommand implements Runnable {
   private boolean restored;
 
   @Option(
+      names = "--emptied",
+      description =
+          "With --kafka-restored: confirms that every debezium sink has been emptied or moved aside.")
+  private boolean emptied;
+
+  @Option(
       names = "--kafka-intact",
       description = "Says that Kafka has lost none, if the command asks.")
   private boolean intact;
@@ -49,6 +55,9 @@ final class NewEpochCommand implements Runnable {
     if (restored && (intact || acceptsGap)) {
       throw new ConfigException(
           "--kafka-restored goes with neither --kafka-intact nor --accept-gap");
+    }
+    if (emptied && !restored) {
+      throw new ConfigException("--emptied goes only with --kafka-restored");
     }
     Config config = configOption.loadRunning();
     try (Pipeline pipeline = Pipeline.open(config)) {
@@ -97,9 +106,7 @@ final class NewEpochCommand implements Runnable {
   }
 
   private void run(NewEpoch epoch) {
-    Prospect prospect =
-        epoch.prospect(
-            restored ? KafkaFate.RESTORED : intact ? KafkaFate.INTACT : KafkaFate.UNSAID);
+    Prospect prospect = epoch.prospect(kafkaFate());
     if (acceptsGap) {
       var _ = prospect.unproved();
       terminal.say("Every table gets a gap, and is repaired.");
@@ -118,6 +125,13 @@ final class NewEpochCommand implements Runnable {
     terminal.say("Done. To see the tables go live, run tidemark status --wait-live.");
   }
 
+  private KafkaFate kafkaFate() {
+    if (restored) {
+      return emptied ? KafkaFate.RESTORED_AND_EMPTIED : KafkaFate.RESTORED;
+    }
+    return intact ? KafkaFate.INTACT : KafkaFate.UNSAID;
+  }
+
   /** Only names cross an epoch, so the operator must see that they still mean what they did. */
   private void describeRestricted(Config config, Session session, Pipeline pipeline) {
     Gates gates =
@@ -134,23 +148,21 @@ final class NewEpochCommand implements Runnable {
     if (!prospect.shards().isEmpty()) {
       terminal.say("Only the tables of the shards " + prospect.shards() + " are concerned.");
     }
-    if (prospect.wentBack()) {
+    if (prospect.wentBack() && !prospect.shards().isEmpty()) {
       terminal.say(
-          "Sinks may hold keys that Kafka has lost. So each debezium table gets a truncate event, or stops until its sinks are emptied.");
+          "Sinks may hold keys that Kafka has lost. So each of those tables that is in the debezium format stops until its sinks are emptied, unless it gets truncate events.");
     }
-    if (prospect.asksAboutKafka() && !confirmed) {
-      terminal.say("It needs an answer, as " + Prospect.KAFKA_QUESTION + ".");
+    if (!confirmed) {
+      prospect.question().ifPresent(why -> terminal.say("It needs an answer, as " + why + "."));
     }
     list("Emptied downstream, and copied again:", prospect.copied());
     list("Gone from the source, and emptied downstream:", prospect.dropped());
     list(
-        "Set to keep their rows, and emptied although another table may have taken the name:",
-        prospect.replaced());
+        "No longer included, or gone under on_drop = \"ignore\", and left as they are:",
+        prospect.absent());
     list(
-        "Set to keep their rows, and stopped until resnapshot --keep-rows or --delete-rows:",
-        prospect.undecided());
-    list("Kept or no longer included, and left as they are:", prospect.absent());
-    list("Kept, with parked records that follow once their topics take them:", prospect.parked());
+        "Stopped until resnapshot --fresh deletes the rows that an earlier table of the name has left:",
+        prospect.closed());
     list("Set to stop at a change of schema, and copied with other columns:", prospect.reshaped());
   }
 

@@ -6,7 +6,6 @@ import dev.tidemark.control.Remedy;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.Units;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,26 +27,15 @@ final class ResnapshotCommand implements Runnable {
       description = "With --fresh: confirms that every sink has been emptied of the tables.")
   private boolean emptied;
 
-  @Option(
-      names = "--keep-rows",
-      description = "Leaves the rows of a dropped table whose name another has taken.")
-  private boolean keepRows;
-
-  @Option(names = "--delete-rows", description = "Deletes those rows, as after a swap.")
-  private boolean deleteRows;
-
   @Override
   public void run() {
     if (all != request.tables().isEmpty()) {
       throw new ConfigException("give either the tables' names or --all");
     }
-    if ((emptied && !fresh)
-        || Stream.of(fresh, keepRows, deleteRows).filter(given -> given).count() > 1) {
-      throw new ConfigException(
-          "give at most one of --fresh [--emptied], --keep-rows and --delete-rows");
+    if (emptied && !fresh) {
+      throw new ConfigException("--emptied goes only with --fresh");
     }
-    Remedy repair = keepRows ? Remedy.KEEP_ROWS : deleteRows ? Remedy.DELETE_ROWS : Remedy.REPAIR;
-    Remedy remedy = emptied ? Remedy.EMPTIED : fresh ? Remedy.FRESH : repair;
+    Remedy remedy = emptied ? Remedy.EMPTIED : fresh ? Remedy.FRESH : Remedy.REPAIR;
     try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());
       control.resnapshot(tables, remedy, request.timeout());

@@ -352,11 +352,6 @@ public final class PurgePlan {
               .formatted(
                   table.table(),
                   awaited.isEmpty() ? "its excluded columns" : String.join(", ", awaited)));
-    } else if (below != 0 && lanes.stream().anyMatch(LaneProgress::replacing)) {
-      exposed.add(table.table());
-      obstacles.add(
-          "%s keeps its old rows until its new copy is stored; purge again once it is live"
-              .formatted(table.table()));
     } else if (below != 0) {
       includeEarly(table, below);
       purgedNames.add(table.table().toString());
@@ -380,10 +375,7 @@ public final class PurgePlan {
     return lane.keepsOnDrop() && !requireNonNull(lane.settings()).format().hasTruncate();
   }
 
-  /**
-   * A lane that has passed the edit goes on only in the gate's shape, from its first seq on, once
-   * it has finished a stored copy.
-   */
+  /** A lane that has passed the edit goes on only in the gate's shape, from its first seq on. */
   private boolean isCopiedAfter(List<LaneProgress> lanes, long pos) {
     Placement table = lanes.getFirst().placement();
     if (table.shards().stream().anyMatch(shard -> pipeline.progress().pos(shard) < pos)) {
@@ -391,18 +383,14 @@ public final class PurgePlan {
     }
     List<LaneProgress> now = pipeline.progress().lanes(table);
     return now.size() == table.lanes()
-        && stages(now).equals(stages(lanes))
+        && firstSeqs(now).equals(firstSeqs(lanes))
         && now.stream()
-            .allMatch(lane ->
-                !lane.retracting()
-                    && !lane.finishing()
-                    && (isCopying(lane) || lane.state() == TableState.LIVE));
+            .allMatch(
+                lane -> !lane.retracting() && (isCopying(lane) || lane.state() == TableState.LIVE));
   }
 
-  private record Stage(long firstSeq, boolean replacing) {}
-
-  private static List<Stage> stages(List<LaneProgress> lanes) {
-    return lanes.stream().map(lane -> new Stage(lane.firstSeq(), lane.replacing())).toList();
+  private static List<Long> firstSeqs(List<LaneProgress> lanes) {
+    return lanes.stream().map(LaneProgress::firstSeq).toList();
   }
 
   private void includeEarly(Placement table, long upToPos) {

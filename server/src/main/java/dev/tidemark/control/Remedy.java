@@ -13,10 +13,6 @@ import java.util.List;
 public enum Remedy {
   /** Emits any difference. */
   REPAIR,
-  /** As that, but the rows of an earlier table of its name stay. */
-  KEEP_ROWS,
-  /** As that, and they are deleted. */
-  DELETE_ROWS,
   /** Emits every row again. */
   FRESH,
   /** As that, for sinks that hold none of its rows. */
@@ -30,14 +26,6 @@ public enum Remedy {
   Mark mark(Placement table, ProgressView progress, long seqBase) {
     long reportedPos = progress.pos(table);
     List<LaneProgress> lanes = progress.lanes(table);
-    if (Ask.KEEP_ROWS.isMadeBy(lanes)) {
-      if (this != KEEP_ROWS && this != DELETE_ROWS) {
-        throw new IllegalStateException(
-            table.table() + " has the rows of an earlier table; give --keep-rows or --delete-rows");
-      }
-      long askedAt = lanes.stream().mapToLong(LaneProgress::generation).max().orElseThrow();
-      return new Mark.Resnapshot(table, this == KEEP_ROWS, askedAt);
-    }
     if (this != EMPTIED && Ask.EMPTIED.isMadeBy(lanes)) {
       throw new IllegalStateException(
           table.table()

@@ -32,8 +32,6 @@ public record SinkAudit(Access access) {
       "its Kafka keys give a decimal no precision, so a JDBC sink that made its own table rounds them to tens; give that column the source's type in the sink, remove this table's rows there, and run tidemark resnapshot --fresh";
   private static final String ONCE_ROUNDED =
       "the keys of its oldest records give a decimal no precision, so make its table by hand in a new JDBC sink";
-  private static final String KEY_LOST =
-      "it has lost its primary key, so a sink that goes by the former one can lack rows until it has another";
 
   /**
    * All that it needs from outside.
@@ -81,8 +79,6 @@ public record SinkAudit(Access access) {
             flaws.computeIfAbsent(found.getKey(), _ -> new ArrayList<>()).addAll(found.getValue()));
     Map<TableName, List<String>> notes = new HashMap<>();
     once.forEach(table -> notes.computeIfAbsent(table, _ -> new ArrayList<>()).add(ONCE_ROUNDED));
-    tables(lanes, lane -> requireNonNull(lane.settings()).formerKey() != null)
-        .forEach(table -> notes.computeIfAbsent(table, _ -> new ArrayList<>()).add(KEY_LOST));
     return findings.stream()
         .map(finding ->
             finding instanceof Finding.Exact table

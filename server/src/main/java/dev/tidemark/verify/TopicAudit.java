@@ -101,10 +101,8 @@ final class TopicAudit {
                 }
                 return true;
               });
-      Stream<String> byKey =
-          replay.flaws(new Reported(named, lanesIn(partition))).stream()
-              .map(flaw -> "a sink that reads %s by key %s".formatted(topic, flaw.sentence()));
-      return Stream.concat(byKey, tables.values().stream().flatMap(one -> one.doubled().stream()))
+      return replay.flaws(new Reported(named, lanesIn(partition))).stream()
+          .map(flaw -> "a sink that reads %s by key %s".formatted(topic, flaw.sentence()))
           .toList();
     }
   }
@@ -128,9 +126,7 @@ final class TopicAudit {
         lanes,
         live,
         isFamily && lanes.stream().allMatch(TopicAudit::isTied),
-        access.keeps().test(track.table(), topic),
-        new LeftRows(
-            Stream.concat(access.history().lastReports(track).stream(), live.stream()).toList()));
+        access.keeps().test(track.table(), topic));
   }
 
   /** A plain table is, if the pattern of a family's leaves has given it their topic. */
@@ -144,21 +140,11 @@ final class TopicAudit {
       List<LaneProgress> lanes,
       Optional<LaneProgress> live,
       boolean isLeaf,
-      boolean keeps,
-      LeftRows left) {
+      boolean keeps) {
     void accept(TopicReader.Stored record, Optional<MovedRows> moved) {
-      left.accept(record);
       if (isLeaf || live.filter(lane -> lane.placement().lanes() > 1).isPresent()) {
         moved.ifPresent(rows -> rows.accept(track, record, live, isLeaf));
       }
-    }
-
-    Optional<String> doubled() {
-      return Optional.of(left.doubled())
-          .filter(rows -> rows > 0)
-          .map(rows ->
-              "a consumer that adds up %s still has former rows of %s (%d); remove all its rows from every sink, and then run tidemark resnapshot --fresh --emptied %2$s"
-                  .formatted(track.topic(), track.table(), rows));
     }
   }
 
@@ -182,8 +168,8 @@ final class TopicAudit {
     public boolean mayStand(String name, long seq) {
       Table table = before.apply(name);
       return lanes(name).anyMatch(lane -> seq >= lane.firstSeq() || lane.disowned())
-          || ((table.keeps() || lanes(name).anyMatch(LaneProgress::keepsOnDrop))
-              && !table.left().isReplaced(seq));
+          || table.keeps()
+          || lanes(name).anyMatch(LaneProgress::keepsOnDrop);
     }
 
     private Stream<LaneProgress> lanes(String table) {

@@ -3,7 +3,6 @@ package dev.tidemark.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -41,52 +40,6 @@ class SinkAuditTest {
   private final List<LaneProgress> lanes = new ArrayList<>();
   private final TopicHistory history = new TopicHistory();
   private boolean keyPrecision = true;
-
-  @ParameterizedTest
-  @CsvSource({
-    "0, 7, false, 1",
-    "1, 7, false, 1",
-    "0, 6, false, 0",
-    "1, 6, false, 0",
-    "0, 7, true, 0",
-    "1, 7, true, 0"
-  })
-  void keptRowsMayStandOnlyIfTheyAreOfAnotherTable(
-      int keyColumns, long kept, boolean deleted, int flaws) {
-    Capture table = table(OWN, "id integer", keyColumns);
-    write(table, 0, 1, null, "1");
-    history.ended(report(table, 0, TableState.RETIRED, kept, 1, 1));
-    if (deleted) {
-      write(table, 0, 99, "1", null);
-    }
-    copy(table, 0, 100, "2");
-
-    assertThat(flaws())
-        .hasSize(flaws)
-        .allMatch(flaw -> flaw.contains("former rows of public.t (1"));
-  }
-
-  @Test
-  @KnownIssue("a restore from a dump gives a table another id, as a namesake has")
-  void rowsThatWereDoubledAcrossARestoreFromADumpAreFound() {
-    Capture table = table(OWN, "id integer", 0);
-    write(table, 0, 1, null, "1");
-    history.ended(report(table, 0, TableState.RETIRED, 6, 1, 1));
-    copy(table, 0, 100, "1");
-
-    assertThat(flaws()).isNotEmpty();
-  }
-
-  @Test
-  void aKeylessTableIsMendedOnceItsSinksHaveBeenEmptied() {
-    Capture table = table(OWN, "id integer", 0);
-    write(table, 0, 1, null, "1");
-    history.ended(report(table, 0, TableState.RETIRED, 7, 1, 1));
-    write(table, 0, 100, null, "1");
-    copy(table, 0, 200, "1");
-
-    assertThat(flaws()).isEmpty();
-  }
 
   @ParameterizedTest
   @CsvSource(

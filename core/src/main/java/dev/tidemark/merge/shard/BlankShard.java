@@ -7,7 +7,6 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.merger.Debt;
-import dev.tidemark.merge.merger.LeftRows;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -51,8 +50,7 @@ public final class BlankShard {
       Catalog.Binding binding,
       LongSupplier present,
       List<Lane> ended,
-      List<Debt> debts,
-      List<LeftRows> left) {
+      List<Debt> debts) {
     // The journal's end comes first, so that no batch below it has anything above the position.
     long offset = log.takeOver(List.of()).journalEnd();
     long pos = present.getAsLong();
@@ -60,7 +58,6 @@ public final class BlankShard {
     JournalPosition at = new JournalPosition(offset, binding.epoch(), boot, Cursor.after(pos));
     MergerState state =
         MergerState.blank(binding.epoch(), last.paused(), debts, binding.history().seqBase())
-            .with(left)
             .pausing(pausedTables(last));
     List<LaneProgress> lanes = new ArrayList<>();
     for (Lane lane : ended) {

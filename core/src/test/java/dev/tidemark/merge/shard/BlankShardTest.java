@@ -50,7 +50,7 @@ class BlankShardTest {
 
   @Test
   void soDoesOneThatBeginsAgainAfterALoss() {
-    BlankShard.commit(report, shard, BINDING, () -> 0, List.of(), List.of(), List.of());
+    BlankShard.commit(report, shard, BINDING, () -> 0, List.of(), List.of());
 
     assertThat(pausedTables()).containsExactly(PAUSED.table());
     assertThat(shard.lastReport().orElseThrow().pausedTables()).containsExactly(PAUSED.table());

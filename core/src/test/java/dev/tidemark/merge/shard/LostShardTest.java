@@ -173,7 +173,6 @@ class LostShardTest {
         new Binding("address", "identity", run.epoch(), 1, 0, "", run.boot(), 0, history),
         () -> shard.cursor.pos(),
         List.of(),
-        List.of(),
         List.of());
     takeOver();
   }

@@ -1,0 +1,81 @@
+package dev.tidemark.recovery;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says whose rows a new epoch leaves in their topic. Such a lane gets no debt, so nothing can
+ * delete them unasked, and its tombstone closes the name to a later debezium table.
+ *
+ * @param names of all the source's tables, by relation
+ * @param hasItsSource whether the source is known not to have been restored. If it may have been,
+ *     an id can be another table's, and counts only together with its name.
+ */
+record LeftRowRules(
+    Config config, Map<Long, TableName> names, boolean hasItsSource, Set<TableName> listed) {
+  LeftRowRules(Config config, Map<Long, TableName> names, boolean hasItsSource) {
+    this(config, names, hasItsSource, Set.copyOf(names.values()));
+  }
+
+  /** {@code last} is the lane's latest report, if any is left. */
+  boolean stay(TableName table, List<TableName> parents, @Nullable LaneProgress last) {
+    if (last != null && last.state() == TableState.RETIRED && !last.inherited()) {
+      return last.digest().rows() != 0 && (last.keepsOnDrop() || !hasItsName(last));
+    }
+    if (last == null || last.relation() == 0) {
+      boolean isDeleting = last != null && last.disowned() && !last.inherited();
+      return !isDeleting && !listed.contains(table) && ignoresDrops(table, parents, last);
+    }
+    // The log has shown a truncate or a rename, after which the rows go in any case.
+    return !last.disowned()
+        && !hasItsName(last)
+        && (!config.includes(table) || (ignoresDrops(table, parents, last) && !isRenamed(last)));
+  }
+
+  /**
+   * The lanes that have left rows in a root's topic, and whose table has another name now.
+   *
+   * @param lanes the last reports of all lanes that have ever ended, the latest last
+   */
+  Map<TableName, LaneProgress> renamedAmong(List<LaneProgress> lanes) {
+    Map<Placement.Slot, LaneProgress> latest = new TreeMap<>();
+    lanes.stream()
+        .filter(lane -> lane.relation() != 0)
+        .forEach(lane -> latest.put(lane.slot(), lane));
+    Map<TableName, LaneProgress> renamed = new TreeMap<>();
+    for (LaneProgress lane : latest.values()) {
+      Placement table = lane.placement();
+      if (table.tie() != null
+          && lane.digest().rows() != 0
+          && names.containsKey(lane.relation())
+          && !listed.contains(table.table())
+          && stay(table.table(), table.parents(), lane)) {
+        renamed.put(table.table(), lane);
+      }
+    }
+    return renamed;
+  }
+
+  private boolean hasItsName(LaneProgress lane) {
+    return lane.placement().table().equals(names.get(lane.relation()));
+  }
+
+  private boolean isRenamed(LaneProgress lane) {
+    return hasItsSource && names.containsKey(lane.relation());
+  }
+
+  /** A pattern yields to a parent that only the lane knew of. */
+  private boolean ignoresDrops(
+      TableName table, List<TableName> parents, @Nullable LaneProgress last) {
+    return config.keepsOnDrop(table, parents, List.of())
+        || (last != null && last.keepsOnDrop() && !config.namesOnDrop(table));
+  }
+}
