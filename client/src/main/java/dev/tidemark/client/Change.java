@@ -38,7 +38,12 @@ public record Change(
     UPDATE,
     DELETE,
     /** Remove every row that came with this change's table and lane. */
-    TRUNCATE
+    TRUNCATE,
+    /**
+     * Only in a {@linkplain SubscriptionBuilder#history history}, and with no row. The table with
+     * this {@link Schema#identity} has a whole copy, so the rows that were held for it can go.
+     */
+    LIVE
   }
 
   /** Why the record exists. */
@@ -47,7 +52,7 @@ public record Change(
     SOURCE,
     /** The half of a change that lies in the copied part of the table. */
     BOUNDARY,
-    /** A correction. Releases before 0.8.0 also gave it to the truncates that have those below. */
+    /** A correction, or a truncate of a release before 0.8.0 that the source did not make. */
     REPAIR,
     /** A truncate: the table was dropped or detached while live, and these were its rows. */
     DROPPED,
@@ -59,7 +64,15 @@ public record Change(
 
   /** One that stands in for records which are not delivered. */
   static Change truncate(Schema schema, int lane, long seq, long pos) {
-    return new Change(schema, lane, seq, pos, Op.TRUNCATE, 1, null, null, 0, 0, Origin.REPAIR);
+    return truncate(schema, lane, seq, pos, Origin.REPAIR);
+  }
+
+  static Change truncate(Schema schema, int lane, long seq, long pos, Origin origin) {
+    return new Change(schema, lane, seq, pos, Op.TRUNCATE, 1, null, null, 0, 0, origin);
+  }
+
+  static Change live(Schema schema, long pos) {
+    return new Change(schema, 0, 0, pos, Op.LIVE, 0, null, null, 0, 0, Origin.RECOPY);
   }
 
   /** As {@code schema.table}. */

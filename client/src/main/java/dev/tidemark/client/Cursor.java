@@ -44,6 +44,8 @@ final class Cursor {
   private final Schemas schemas;
   private final boolean wantsAllTables;
   private final boolean wantsEvents;
+  private final boolean wantsEveryRecord;
+  private final @Nullable History history;
   private long seq;
   private long earlySeq;
   private long jumpPos;
@@ -52,7 +54,7 @@ final class Cursor {
   private Rows rows;
 
   /** The rest of a record that has been delivered in part. */
-  private Iterator<Change> opened = Collections.emptyIterator();
+  private Iterator<LaneRecord.Row> opened = Collections.emptyIterator();
 
   private long openedLastSeq;
 
@@ -66,19 +68,19 @@ final class Cursor {
 
   LaneReport laneReport;
 
-  /** Whether its table has later lanes, in place of which it is read. */
-  boolean standsIn;
-
   Cursor(
       LaneReport laneReport,
       Saved saved,
       Schemas schemas,
       Selection selection,
-      Supplier<List<Cursor>> lanes) {
+      Supplier<List<Cursor>> lanes,
+      @Nullable History history) {
+    this.history = history;
     this.lanes = lanes;
     this.laneReport = laneReport;
     this.schemas = schemas;
     wantsEvents = selection.wantsEvents();
+    wantsEveryRecord = selection.wantsEveryRecord();
     wantsAllTables = selection.tables().isEmpty();
     seq = saved.seq;
     earlySeq = saved.earlySeq;
@@ -119,7 +121,8 @@ final class Cursor {
   /** Whether records before this one are missing, which no truncate makes up for. */
   boolean lacksRecordsBefore(LaneRecord laneRecord) {
     return laneRecord.seq() > seq + 1
-        && (laneRecord.seq() > laneReport.firstSeq() || (wantsEvents && !beginsCopy(laneRecord)));
+        && (laneRecord.seq() > laneReport.firstSeq()
+            || (wantsEveryRecord && !beginsCopy(laneRecord)));
   }
 
   /** Whether the lane has had no record between the last that was delivered and this one. */
@@ -132,7 +135,11 @@ final class Cursor {
     if (!schemas.isReadable(laneReport.id(), laneRecord.seq())) {
       return false;
     }
-    return laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq())).get(0).takesRowsBack();
+    return laneRecord
+        .open(schemas.of(laneReport.id(), laneRecord.seq()))
+        .get(0)
+        .change()
+        .takesRowsBack();
   }
 
   /** These records of a former epoch are due, though no report counts them. */
@@ -150,7 +157,7 @@ final class Cursor {
    */
   private void passUnusedSeqs() {
     long base = laneReport.seq();
-    if (!wantsEvents
+    if (!wantsEveryRecord
         && !laneReport.started()
         && laneReport.isIdle()
         && base - seq >= LOSS_SKIP
@@ -175,7 +182,9 @@ final class Cursor {
   /** Takes at least one change that is new, and none after that with a seq above {@code toSeq}. */
   void take(LaneRecord laneRecord, long toSeq, List<Change> changes) {
     boolean doubtful = doubtOffset > 0 && laneRecord.offset() >= doubtOffset;
-    if (!wantsEvents && laneRecord.seq() > seq + 1 && laneRecord.seq() <= laneReport.firstSeq()) {
+    if (!wantsEveryRecord
+        && laneRecord.seq() > seq + 1
+        && laneRecord.seq() <= laneReport.firstSeq()) {
       startOver(laneRecord.pos(), changes);
     } else if (laneRecord.seq() > seq + 1 && mayGoWithout()) {
       goWithout(laneRecord.pos(), changes);
@@ -198,23 +207,26 @@ final class Cursor {
       // Every lane of a table may have such a record open at once.
       opened =
           toSeq < laneRecord.lastSeq()
-              ? laneRecord.changes(schema)
+              ? laneRecord.rows(schema)
               : laneRecord.open(schema).iterator();
       openedLastSeq = laneRecord.lastSeq();
     }
     do {
-      Change change = opened.next();
-      while (change.seq() <= seq) {
-        change = opened.next();
+      LaneRecord.Row row = opened.next();
+      while (row.change().seq() <= seq) {
+        row = opened.next();
       }
+      Change change = row.change();
       if (change.seq() > seq + 1) {
         jump(change, doubtful);
       }
-      seq = change.seq();
-      rows = Rows.OWED;
-      if (!wantsEvents || change.isBusinessEvent()) {
+      if (history != null) {
+        history.add(this, row, changes);
+      } else if (!wantsEvents || change.isBusinessEvent()) {
         changes.add(change);
       }
+      seq = change.seq();
+      rows = Rows.OWED;
     } while (opened.hasNext() && seq < toSeq);
     opened = opened.hasNext() ? opened : Collections.emptyIterator();
   }
@@ -223,7 +235,7 @@ final class Cursor {
     if (laneRecord.seq() > earlySeq + 1) {
       jumpEarly(laneRecord.seq() - 1, laneRecord.pos());
     }
-    changes.addAll(laneRecord.open(schemas.ofEarly(laneRecord, seq)));
+    laneRecord.open(schemas.ofEarly(laneRecord, seq)).forEach(row -> changes.add(row.change()));
     earlySeq = laneRecord.seq();
     earlyMayJump = false;
   }
@@ -232,7 +244,7 @@ final class Cursor {
   void finish(long targetPos, List<Change> changes) {
     boolean reportIsDue = laneReport.sincePos() <= targetPos;
     long dueSeq = reportIsDue ? laneReport.seq() : laneReport.settledSeq();
-    if (!wantsEvents && seq < dueSeq && seq + 1 < laneReport.firstSeq()) {
+    if (!wantsEveryRecord && seq < dueSeq && seq + 1 < laneReport.firstSeq()) {
       startOver(targetPos, changes);
     }
     if (seq < dueSeq && dueSeq == laneReport.seq()) {
@@ -246,7 +258,7 @@ final class Cursor {
           .filter(lane -> lane.rows != Rows.FORGONE)
           .forEach(lane -> lane.forgo(targetPos, changes));
     }
-    if (wantsEvents && doubtOffset == 0 && jumpsTo(seq, dueSeq)) {
+    if (wantsEveryRecord && doubtOffset == 0 && jumpsTo(seq, dueSeq)) {
       seq = dueSeq;
       jumpPos = targetPos;
     }
@@ -319,13 +331,13 @@ final class Cursor {
   }
 
   private boolean mayGoWithout() {
-    return rows == Rows.OPTIONAL && (wantsAllTables || standsIn) && laneReport.rowsAreRetired();
+    return rows == Rows.OPTIONAL && wantsAllTables && laneReport.rowsAreRetired();
   }
 
   /** A namesake's start would have given a lane with such records a truncate. */
   private boolean isLeftEmpty() {
     return rows == Rows.FORGONE
-        && (wantsAllTables || standsIn)
+        && wantsAllTables
         && laneReport.rowsAreRetired()
         && seq == reported(false)
         && seq >= laneReport.firstSeq();
@@ -352,7 +364,7 @@ final class Cursor {
     rows = Rows.FORGONE;
   }
 
-  /** A truncate makes up for lost rows, but not for events that Kafka deleted. */
+  /** A truncate makes up for lost rows, but not for events or history that Kafka deleted. */
   private void jump(Change change, boolean doubtful) {
     long skipped = change.seq() - seq - 1;
     boolean truncates = change.op() == Change.Op.TRUNCATE;
@@ -360,7 +372,7 @@ final class Cursor {
     if (repairs && skipped == FRESH_COPY_SKIP) {
       return;
     }
-    if (wantsEvents ? !repairs || doubtful || skipped < LOSS_SKIP : !truncates) {
+    if (wantsEveryRecord ? !repairs || doubtful || skipped < LOSS_SKIP : !truncates) {
       throw missing(false, change.seq() - 1);
     }
     jumpPos = change.pos();
@@ -407,6 +419,9 @@ final class Cursor {
   private String remedy(String table) {
     if (wantsEvents) {
       return "To go on without those events, open with eventsFromNow() and no bookmark.";
+    }
+    if (history != null) {
+      return "To go on without that history, read rows up to a cut, and give history() that bookmark.";
     }
     return laneReport.isRetired()
         ? "It is no longer captured, so name only the other tables with tables(), and open again."

@@ -2,7 +2,6 @@ package dev.tidemark.client;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * A feed's records that were not to be delivered yet, and made way for those behind them. Only each
@@ -14,7 +13,6 @@ final class Deferrals {
   private final Map<LaneId, First> firsts = new HashMap<>();
   private final Map<LaneId, Cursor> cursors;
   private final boolean early;
-  private Set<LaneId> expected = Set.of();
 
   /** {@code cursors} is the feed's own map. */
   Deferrals(Map<LaneId, Cursor> cursors, boolean early) {
@@ -22,16 +20,15 @@ final class Deferrals {
     this.early = early;
   }
 
-  /** Takes the lanes that have no cursor and may get one, when the others have new reports. */
-  void expect(Set<LaneId> lanes) {
-    expected = lanes;
+  /** Call it when the lanes have new reports. */
+  void forgetEndedLanes() {
     firsts.keySet().removeIf(lane -> !mayBeOwed(lane));
   }
 
   /** Remembers it, unless no report will count it. */
   void add(LaneRecord record) {
     Cursor cursor = cursors.get(record.lane());
-    if (cursor == null ? expected.contains(record.lane()) : !cursor.disowns(record, early)) {
+    if (cursor != null && !cursor.disowns(record, early)) {
       firsts.putIfAbsent(record.lane(), new First(record.offset(), record.seq()));
     }
   }
@@ -60,8 +57,6 @@ final class Deferrals {
 
   private boolean mayBeOwed(LaneId lane) {
     Cursor cursor = cursors.get(lane);
-    return cursor == null
-        ? expected.contains(lane)
-        : cursor.owes(early) || !cursor.laneReport.isRetired();
+    return cursor != null && (cursor.owes(early) || !cursor.laneReport.isRetired());
   }
 }

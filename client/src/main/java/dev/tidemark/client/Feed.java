@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +100,7 @@ final class Feed {
    *
    * @param floor the records up to here are taken, and give no change
    */
-  void aim(Target next, SourcePosition floor, Set<LaneId> expected) {
+  void aim(Target next, SourcePosition floor) {
     target = next.place();
     unnamedEpoch = next.unnamedEpoch();
     this.floor = floor;
@@ -110,7 +109,7 @@ final class Feed {
     movedTo = 0;
     countTails();
     passedOver.keySet().removeIf(cursor -> !cursor.owes(early));
-    deferrals.expect(expected);
+    deferrals.forgetEndedLanes();
   }
 
   /** If deferred records are owed now, it forgets its queue, and returns where to fetch from. */

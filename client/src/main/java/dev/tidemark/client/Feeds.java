@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +40,7 @@ final class Feeds {
   private final Set<TopicPartition> cutShort = new HashSet<>();
 
   private final Set<LaneId> left = new LinkedHashSet<>();
+  private final @Nullable History history;
   private SourcePosition deliveredTo;
   private long spareBytes;
 
@@ -71,7 +71,9 @@ final class Feeds {
     savedLanes = new HashMap<>(bookmark == null ? Map.of() : bookmark.lanes);
     isNew = deliveredTo.equals(SourcePosition.START) || !hasSameTables(bookmark);
     // A table that was not selected before may have records below the offsets. Seqs sort them out.
-    savedOffsets = bookmark != null && hasSameTables(bookmark) ? bookmark.offsets : Map.of();
+    savedOffsets =
+        new HashMap<>(bookmark != null && hasSameTables(bookmark) ? bookmark.offsets : Map.of());
+    history = selection.wantsHistory() ? new History(schemas, cursors.values()) : null;
   }
 
   private boolean hasSameTables(@Nullable Bookmark bookmark) {
@@ -89,16 +91,6 @@ final class Feeds {
     return floor;
   }
 
-  /** Call at a cut, which no record below the floor can follow. */
-  void dropFloor() {
-    floor = SourcePosition.START;
-  }
-
-  /** Whether the consumer has begun to read the lane, and has not left it. */
-  boolean holds(LaneId lane) {
-    return (cursors.containsKey(lane) || savedLanes.containsKey(lane)) && !left.contains(lane);
-  }
-
   /**
    * Gives each lane its report, and returns the feeds that have records to deliver. The reports
    * must have been fetched after the last trim was.
@@ -111,38 +103,24 @@ final class Feeds {
             laneReport.id().table() + " has the debezium format; this client reads json and arrow");
       }
     }
+    target.laneReports().stream()
+        .filter(this::mayBePassedOver)
+        .map(LaneReport::partition)
+        .forEach(savedOffsets::remove);
+    if (!selection.wantsEveryRecord()) {
+      leaveFormerPlacements(target);
+    }
     if (!selection.wantsEvents()) {
-      leaveOtherPlacements(target);
       target.laneReports().forEach(this::leaveLostLanes);
     }
-    Set<String> moving =
-        target.unread().stream().map(lane -> lane.id().table()).collect(Collectors.toSet());
-    Set<TopicPartition> returnedTo = new HashSet<>();
     for (LaneReport laneReport : target.laneReports()) {
-      boolean standsIn = moving.contains(laneReport.id().table());
-      if (standsIn && !holds(laneReport.id())) {
-        returnedTo.add(laneReport.partition());
-      }
-      Cursor cursor =
-          cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport, standsIn));
-      cursor.laneReport = laneReport;
-      cursor.standsIn = standsIn;
+      cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport)).laneReport =
+          laneReport;
     }
     openFeeds(target, opened);
     isNew = false;
-    for (TopicPartition partition : returnedTo) {
-      if (feeds.containsKey(partition)) {
-        of(partition).rewind(SourcePosition.START);
-        opened.put(partition, 0L);
-      }
-    }
-    Set<LaneId> expected =
-        target.unread().stream()
-            .filter(lane -> !lane.isRetired())
-            .map(LaneReport::id)
-            .collect(Collectors.toSet());
     for (Feed feed : feeds.values()) {
-      feed.aim(target, floor, expected);
+      feed.aim(target, floor);
       feed.takeUpDeferred().ifPresent(offset -> opened.put(feed.partition, offset));
       // Asking for the head drops resends, which would otherwise keep an idle feed full.
       feed.head();
@@ -152,6 +130,19 @@ final class Feeds {
       topics.read(opened);
     }
     return feeds.values().stream().filter(feed -> feed.owes() || feed.awaitsTails()).toList();
+  }
+
+  /**
+   * The client of 0.7.0 stayed on a moved table's kept rows, and read past its later lanes once
+   * they had retired.
+   */
+  private boolean mayBePassedOver(LaneReport lane) {
+    return lane.id().placement() > 0
+        && lane.rowsAreRetired()
+        && lane.seq() >= (selection.wantsHistory() ? lane.baseSeq() + 1 : lane.firstSeq())
+        && !selection.wantsEvents()
+        && !savedLanes.containsKey(lane.id())
+        && !feeds.containsKey(lane.partition());
   }
 
   /** One of the partitions in which a lane writes. */
@@ -195,17 +186,12 @@ final class Feeds {
     }
   }
 
-  /** Stops reading the other lanes of moved tables. They stay in the bookmark until emptied. */
-  private void leaveOtherPlacements(Target target) {
-    Map<String, Integer> read = new HashMap<>();
-    target.laneReports().forEach(lane -> read.put(lane.id().table(), lane.id().placement()));
-    Set<LaneId> unread = target.unread().stream().map(LaneReport::id).collect(Collectors.toSet());
-    Map<String, Integer> awaited = LaneReport.latestPlacements(target.unread());
-    Predicate<LaneId> liesBetween =
-        lane -> lane.isBefore(awaited) && lane.placement() > read.getOrDefault(lane.table(), 0);
+  /** Stops reading the former lanes of moved tables. They stay in the bookmark until emptied. */
+  private void leaveFormerPlacements(Target target) {
+    Map<String, Integer> latest = Placements.latest(target.laneReports());
     List<LaneId> others =
         Stream.concat(cursors.keySet().stream(), savedLanes.keySet().stream())
-            .filter(lane -> lane.isBefore(read) || unread.contains(lane) || liesBetween.test(lane))
+            .filter(lane -> lane.isBefore(latest))
             .toList();
     others.forEach(this::leave);
     left.addAll(others);
@@ -245,8 +231,11 @@ final class Feeds {
       schemas
           .find(lane, seq, Long.MAX_VALUE)
           .or(() -> firstLanesSchema(lane))
-          .ifPresent(
-              schema -> changes.add(Change.truncate(schema, lane.lane(), seq, deliveredTo.pos())));
+          .map(schema ->
+              history == null
+                  ? Change.truncate(schema, lane.lane(), seq, deliveredTo.pos())
+                  : history.takeBackLostLane(schema, lane.lane(), seq, deliveredTo.pos()))
+          .ifPresent(changes::add);
     }
     left.clear();
   }
@@ -284,6 +273,14 @@ final class Feeds {
       scout(feed, late.get(), SourcePosition.END);
     }
     return late.isEmpty();
+  }
+
+  /** Adds what a history learns from the cut. No record below the floor can follow a cut. */
+  void reach(Cut cut, List<Change> changes) {
+    floor = SourcePosition.START;
+    if (history != null) {
+      history.reach(cut, changes);
+    }
   }
 
   void delivering(SourcePosition place) {
@@ -364,15 +361,15 @@ final class Feeds {
     return lanes;
   }
 
-  private Cursor newCursor(LaneReport laneReport, boolean standsIn) {
+  private Cursor newCursor(LaneReport laneReport) {
     boolean optional =
-        (isNew || standsIn)
-            && !selection.wantsEvents()
+        isNew
+            && !selection.wantsEveryRecord()
             && laneReport.rowsAreRetired()
             && laneReport.seq() >= laneReport.firstSeq();
     Cursor.Saved start =
         Cursor.Saved.at(
-            selection.wantsEvents() ? laneReport.baseSeq() : laneReport.firstSeq() - 1,
+            selection.wantsEveryRecord() ? laneReport.baseSeq() : laneReport.firstSeq() - 1,
             laneReport.baseSeq(),
             optional ? Cursor.Rows.OPTIONAL : Cursor.Rows.OWED);
     return new Cursor(
@@ -380,7 +377,8 @@ final class Feeds {
         savedLanes.getOrDefault(laneReport.id(), start),
         schemas,
         selection,
-        lanesOf(laneReport));
+        lanesOf(laneReport),
+        history);
   }
 
   private Supplier<List<Cursor>> lanesOf(LaneReport laneReport) {

@@ -13,7 +13,7 @@ record LaneId(String table, int placement, int lane) {
     this(table, 0, lane);
   }
 
-  /** Whether its table has moved on, by {@link LaneReport#latestPlacements}. */
+  /** Whether its table has moved on, by {@link Placements#latest}. */
   boolean isBefore(Map<String, Integer> latestPlacements) {
     return placement < latestPlacements.getOrDefault(table, 0);
   }

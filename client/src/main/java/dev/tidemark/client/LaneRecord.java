@@ -35,6 +35,9 @@ record LaneRecord(
 
   private static final int OVERHEAD_BYTES = 128;
 
+  /** {@code exact} says that the lane equals the source after this change. */
+  record Row(Change change, boolean exact) {}
+
   /**
    * Empty for another program's record. It is no lane's, and hides no loss, as that shows in the
    * seqs. A record that names no epoch counts as one of {@code unnamedEpoch}.
@@ -101,14 +104,14 @@ record LaneRecord(
     return (int) Math.max(0, Math.min(deliveredSeq + 1 - seq, numbers.length - 1));
   }
 
-  List<Change> open(Schema schema) {
-    List<Change> changes = new ArrayList<>();
-    changes(schema).forEachRemaining(changes::add);
-    return changes;
+  List<Row> open(Schema schema) {
+    List<Row> rows = new ArrayList<>();
+    rows(schema).forEachRemaining(rows::add);
+    return rows;
   }
 
   /** Decodes each row only when it is asked for. As changes, they take many times the memory. */
-  Iterator<Change> changes(Schema schema) {
+  Iterator<Row> rows(Schema schema) {
     String what = "record " + seq + " of " + lane.table();
     Iterator<Json> rows =
         value.length > 0 && value[0] == '{'
@@ -127,14 +130,14 @@ record LaneRecord(
       }
 
       @Override
-      public Change next() {
+      public Row next() {
         Json row = rows.next();
         Change change = change(schema, row);
         boolean jumps = next > seq && change.op() == Change.Op.TRUNCATE && change.seq() > next;
         row.require((change.seq() == next || jumps) && row.number("pos") == pos());
         row.require(rows.hasNext() ? change.seq() < lastSeq : change.seq() == lastSeq);
         next = change.seq() + 1;
-        return change;
+        return new Row(change, row.flag("exact"));
       }
     };
   }

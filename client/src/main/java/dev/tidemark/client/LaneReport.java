@@ -1,8 +1,6 @@
 package dev.tidemark.client;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +16,9 @@ import org.jspecify.annotations.Nullable;
  *     before a restore, so their positions say nothing.
  * @param gapPos zero if there has been no gap
  * @param rowsAreRetired whether all its records are of tables that are no longer captured
- * @param hasRows whether its records add up to any row that this client can read
  * @param started whether its present table has had a start, without which it writes no row
  * @param parked whether it has records that wait for their topic. It then counts none since.
  * @param eventsTo changes above this position may have no events, and no gap covers them yet
- * @param root the topmost table that it was placed as a partition of; empty if there was none
- * @param rootId the source's id of the root under which it was last live; or zero
- * @param rowsWereLive whether it has been live with the table whose rows it counts
- * @param wasWhole whether it has been live or has retired with no error, perhaps before a namesake
  */
 record LaneReport(
     LaneId id,
@@ -44,16 +37,10 @@ record LaneReport(
     long gapPos,
     boolean readable,
     boolean rowsAreRetired,
-    boolean hasRows,
     boolean started,
     boolean parked,
     long eventsTo,
-    Optional<String> error,
-    List<String> root,
-    long rootId,
-    boolean keepsOnDrop,
-    boolean rowsWereLive,
-    boolean wasWhole) {
+    Optional<String> error) {
   private static final long EVERY_EVENT = Long.MAX_VALUE;
 
   /** {@code earlier} is the lane's last report in this epoch. */
@@ -65,8 +52,6 @@ record LaneReport(
     long base = lane.has("base_seq") ? lane.number("base_seq") : 0;
     long seq = Math.max(base, lane.number("seq"));
     long earlySeq = Math.max(base, lane.number("early_seq"));
-    Optional<Json> live =
-        lane.has("was_live") ? Optional.of(lane.object("was_live")) : Optional.empty();
     return new LaneReport(
         id,
         new TopicPartition(lane.text("topic"), (int) lane.number("partition")),
@@ -88,26 +73,10 @@ record LaneReport(
         lane.has("gap") ? lane.object("gap").number("to") : 0,
         state == TablePosition.State.RETIRED || isReadable(lane),
         state == TablePosition.State.RETIRED,
-        lane.has("rows") && lane.number("rows") > 0 && isReadable(lane),
         lane.has("format"),
         lane.has("parked"),
         eventsTo(lane, pos, lane.has("format") || Math.max(seq, earlySeq) > base),
-        lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty(),
-        root(lane),
-        live.filter(then -> then.has("root")).map(then -> then.number("root")).orElse(0L),
-        lane.has("keep_on_drop") && lane.flag("keep_on_drop"),
-        live.filter(then -> then.number("relation") == lane.number("relation")).isPresent(),
-        live.isPresent()
-            || state == TablePosition.State.LIVE
-            || (state == TablePosition.State.RETIRED && lane.has("format") && !lane.has("error")));
-  }
-
-  private static List<String> root(Json lane) {
-    List<Json> parents = lane.has("parents") ? lane.objects("parents") : List.of();
-    return parents.stream()
-        .reduce((nearer, higher) -> higher)
-        .map(root -> List.of(root.text("schema"), root.text("name")))
-        .orElse(List.of());
+        lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty());
   }
 
   /**
@@ -148,16 +117,10 @@ record LaneReport(
         Math.max(gapPos, ended.gapPos),
         later.readable,
         later.rowsAreRetired || sameRows,
-        sameRows ? hasRows || ended.hasRows : later.hasRows,
         later.started,
         parked,
         eventsTo,
-        sameRows ? later.error.or(this::error).or(ended::error) : later.error,
-        root,
-        later.rootId != 0 ? later.rootId : Math.max(rootId, ended.rootId),
-        keepsOnDrop || ended.keepsOnDrop,
-        sameRows ? rowsWereLive || ended.rowsWereLive : later.rowsWereLive,
-        wasWhole || ended.wasWhole);
+        sameRows ? later.error.or(this::error).or(ended::error) : later.error);
   }
 
   /** For a last report, after which only its shard's gaps can take events from the name. */
@@ -179,21 +142,10 @@ record LaneReport(
         pos,
         readable,
         rowsAreRetired,
-        hasRows,
         started,
         parked,
         EVERY_EVENT,
-        error,
-        root,
-        rootId,
-        keepsOnDrop,
-        rowsWereLive,
-        wasWhole);
-  }
-
-  /** Either may have been renamed, and a restore may have given it another id. */
-  boolean hasRootOf(LaneReport other) {
-    return root.equals(other.root) || (rootId != 0 && rootId == other.rootId);
+        error);
   }
 
   /** A lane that a new epoch has cut off is idle, with counts that may lack its last records. */
@@ -223,17 +175,6 @@ record LaneReport(
   /** A table that has not started claims none of its lane's records, or else all of them. */
   private boolean countsRowsBetterThan(LaneReport other) {
     return firstSeq <= seq && (other.firstSeq > seq || firstSeq >= other.firstSeq);
-  }
-
-  /** By name, for the tables that have moved. */
-  static Map<String, Integer> latestPlacements(List<LaneReport> lanes) {
-    Map<String, Integer> latest = new HashMap<>();
-    for (LaneReport lane : lanes) {
-      if (lane.id.placement() > 0) {
-        latest.merge(lane.id.table(), lane.id.placement(), Math::max);
-      }
-    }
-    return latest;
   }
 
   /** Takes a lane's report or its schema. */

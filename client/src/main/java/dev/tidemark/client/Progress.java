@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -205,21 +204,12 @@ final class Progress {
         .toList();
   }
 
-  /**
-   * The furthest place that all the selected tables have reached, if there is one.
-   *
-   * @param isHeld as for {@link Placements#choose}
-   */
-  Optional<Target> target(Predicate<LaneId> isHeld) {
+  /** The furthest place that all the selected tables have reached, if there is one. */
+  Optional<Target> target(Placements placements) {
     if (selection.wantsEvents() && !awaitedLanes().isEmpty()) {
       return Optional.empty();
     }
-    Placements placements =
-        selection.wantsEvents()
-            ? new Placements(laneReports(), List.of())
-            : Placements.choose(laneReports(), isHeld);
-    List<LaneReport> laneReports =
-        Stream.concat(placements.read().stream(), placements.unread().stream()).toList();
+    List<LaneReport> laneReports = placements.read(laneReports());
     Set<Integer> needed = neededShards(laneReports);
     List<Shard> counted = needed.stream().map(shards::get).toList();
     Shard last = Collections.min(counted, Comparator.comparingLong(shard -> shard.pos));
@@ -250,8 +240,7 @@ final class Progress {
             unnamedEpoch,
             micros,
             needed,
-            placements.read(),
-            placements.unread(),
+            laneReports,
             unsure,
             gapPos));
   }

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -199,7 +198,7 @@ final class Round {
     if (!selection.wantsEvents()) {
       return false;
     }
-    Map<String, Integer> latest = LaneReport.latestPlacements(target.laneReports());
+    Map<String, Integer> latest = Placements.latest(target.laneReports());
     Set<String> undecided = new HashSet<>();
     Set<String> lacking = new HashSet<>();
     for (LaneReport lane : target.laneReports()) {
@@ -370,27 +369,21 @@ final class Round {
   private TablePosition position(String table, List<Cursor> ever, Map<Cursor, LaneRecord> next) {
     long pos = target.place().pos();
     boolean unsure = target.unsure().contains(table);
-    List<LaneReport> unread =
-        target.unread().stream().filter(lane -> lane.id().table().equals(table)).toList();
     Map<String, Integer> latest =
-        LaneReport.latestPlacements(ever.stream().map(lane -> lane.laneReport).toList());
+        Placements.latest(ever.stream().map(lane -> lane.laneReport).toList());
     List<Cursor> lanes =
         ever.stream().filter(lane -> !lane.laneReport.id().isBefore(latest)).toList();
     boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).laneReport.shards().size();
     TablePosition.State state =
-        Stream.concat(
-                lanes.stream().map(lane -> lane.laneReport.stateAt(pos)),
-                unread.stream().map(lane -> unreadState(lane, pos)))
+        lanes.stream()
+            .map(lane -> lane.laneReport.stateAt(pos))
             .min(Comparator.naturalOrder())
             .orElse(TablePosition.State.ABSENT);
     boolean unstarted = state == TablePosition.State.ABSENT || state == TablePosition.State.RETIRED;
     long openGapPos = lanes.stream().anyMatch(lane -> lane.laneReport.lacksEventsAt(pos)) ? pos : 0;
     return new TablePosition(
         pos,
-        !unsure
-            && unread.isEmpty()
-            && allLanes
-            && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
+        !unsure && allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
         unsure && unstarted ? TablePosition.State.PENDING : state,
         // A failed lane hears of no change of schema.
         lanes.stream()
@@ -401,15 +394,6 @@ final class Round {
             .mapToLong(lane -> Math.max(lane.gapPos(), openGapPos))
             .filter(gapPos -> gapPos > 0)
             .max(),
-        Stream.concat(unread.stream().map(LaneReport::error), lanes.stream().map(Cursor::error))
-            .flatMap(Optional::stream)
-            .findFirst());
-  }
-
-  /** A live lane is unread only while another has yet to be reported. */
-  private static TablePosition.State unreadState(LaneReport lane, long pos) {
-    return lane.state() == TablePosition.State.LIVE
-        ? TablePosition.State.COPYING
-        : lane.stateAt(pos);
+        lanes.stream().map(Cursor::error).flatMap(Optional::stream).findFirst());
   }
 }

@@ -9,6 +9,8 @@ import java.util.List;
  * @param key the primary key's columns; empty for a keyless table
  * @param lanes how many lanes the table has. With several, an update can come as a delete and an
  *     insert. One that moves a row between partitions always does.
+ * @param identity stays through a rename or a move, and differs for a later table of the same name.
+ *     It is the source's id for the table, or the name if a release before 0.8.0 described it.
  */
 public record Schema(
     String table,
@@ -17,7 +19,20 @@ public record Schema(
     long pos,
     List<Column> columns,
     List<String> key,
-    int lanes) {
+    int lanes,
+    String identity) {
+  /** For a table that is known only by its name. */
+  public Schema(
+      String table,
+      String schemaName,
+      String tableName,
+      long pos,
+      List<Column> columns,
+      List<String> key,
+      int lanes) {
+    this(table, schemaName, tableName, pos, columns, key, lanes, table);
+  }
+
   /** For a table with one lane. */
   public Schema(
       String table,
@@ -27,6 +42,10 @@ public record Schema(
       List<Column> columns,
       List<String> key) {
     this(table, schemaName, tableName, pos, columns, key, 1);
+  }
+
+  Schema knownByName() {
+    return new Schema(table, schemaName, tableName, pos, columns, key, lanes);
   }
 
   /** A column, with the source's name for its type. */

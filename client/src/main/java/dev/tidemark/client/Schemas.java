@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -40,9 +41,13 @@ final class Schemas {
     private static boolean isAlike(Schema one, Schema other) {
       return one.columns().equals(other.columns())
           && one.key().equals(other.key())
+          && one.identity().equals(other.identity())
           && one.lanes() == other.lanes();
     }
   }
+
+  /** By name, those of its tables in the order of their first descriptions. */
+  private final Map<String, Set<String>> identities = new HashMap<>();
 
   /** By lane, where its seqs have jumped to. */
   private final Map<LaneId, Set<Long>> bases = new HashMap<>();
@@ -76,6 +81,9 @@ final class Schemas {
 
   void add(Json json) {
     Schema schema = schema(json, json);
+    identities
+        .computeIfAbsent(schema.table(), unused -> new LinkedHashSet<>())
+        .add(schema.identity());
     Version version =
         new Version(
             json.number("seq"),
@@ -108,7 +116,8 @@ final class Schemas {
         json.number("pos"),
         distinctColumns.computeIfAbsent(columns, first -> first),
         shape.list("key", String.class),
-        json.has("lanes") ? (int) json.number("lanes") : 1);
+        json.has("lanes") ? (int) json.number("lanes") : 1,
+        json.has("relation") ? Long.toString(json.number("relation")) : json.text("table"));
   }
 
   /** The schema at a position, for a lane whose last record up to there has this seq. */
@@ -130,6 +139,16 @@ final class Schemas {
                     ? version.earlySeq <= early.seq()
                     : version.hasBegun(seq, early.pos()))
         .early;
+  }
+
+  /** Whether it is the first to be given an id, of a name that an earlier release gave none. */
+  boolean wasKnownByName(Schema schema) {
+    Set<String> all = identities.getOrDefault(schema.table(), Set.of());
+    return all.contains(schema.table())
+        && all.stream()
+            .filter(one -> !one.equals(schema.table()))
+            .limit(1)
+            .anyMatch(schema.identity()::equals);
   }
 
   boolean hasBaseFrom(LaneId lane, long seq) {

@@ -10,6 +10,7 @@ import java.util.Set;
 record Selection(Set<String> tables, Mode mode) {
   enum Mode {
     ROWS,
+    HISTORY,
     EVENTS,
     EVENTS_FROM_NOW
   }
@@ -19,6 +20,15 @@ record Selection(Set<String> tables, Mode mode) {
   }
 
   boolean wantsEvents() {
+    return mode == Mode.EVENTS || mode == Mode.EVENTS_FROM_NOW;
+  }
+
+  boolean wantsHistory() {
+    return mode == Mode.HISTORY;
+  }
+
+  /** Whether it also needs the records that add up to nothing. */
+  boolean wantsEveryRecord() {
     return mode != Mode.ROWS;
   }
 }

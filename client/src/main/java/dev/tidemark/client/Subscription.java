@@ -42,6 +42,7 @@ public final class Subscription implements AutoCloseable {
   private final Progress progress;
   private final Schemas schemas = new Schemas();
   private final List<SchemaTally> tallies = new ArrayList<>();
+  private final Placements placements;
   private final Feeds feeds;
   private final FinalEnds finalEnds;
   private final List<TopicPartition> progressPartitions = new ArrayList<>();
@@ -90,6 +91,7 @@ public final class Subscription implements AutoCloseable {
       bookmark.requireFit(identity.id(), selection);
     }
     progress = new Progress(identity.shards(), selection);
+    placements = new Placements(selection, bookmark == null ? List.of() : bookmark.lanes.keySet());
     feeds = new Feeds(pipeline, topics, selection, schemas, bookmark);
     reached = bookmark == null ? SourcePosition.START : bookmark.place;
     this.pipeline = pipeline;
@@ -238,7 +240,7 @@ public final class Subscription implements AutoCloseable {
 
   private Optional<Cut> advance(List<Change> changes) {
     if (round == null && hasReports()) {
-      progress.target(feeds::holds).ifPresent(this::offer);
+      progress.target(placements).ifPresent(this::offer);
     }
     if (!claims.isEmpty() && hasAwaited()) {
       confirmSchemas();
@@ -247,7 +249,7 @@ public final class Subscription implements AutoCloseable {
       return Optional.empty();
     }
     Optional<Cut> cut = round.advance(changes);
-    cut.ifPresent(unused -> feeds.dropFloor());
+    cut.ifPresent(end -> feeds.reach(end, changes));
     if (round.isOver()) {
       round = null;
       announced = true;

@@ -25,6 +25,17 @@ public final class SubscriptionBuilder {
   }
 
   /**
+   * Delivers the rows that tables have had, also those of tables that are long gone, so that a
+   * consumer can keep what the source drops. A truncate's {@link Change#origin} says what becomes
+   * of the lane's rows, and {@link Change.Op#LIVE} when a new copy has replaced them. From a
+   * bookmark of rows, the history begins there.
+   */
+  public SubscriptionBuilder history() {
+    mode = Selection.Mode.HISTORY;
+    return this;
+  }
+
+  /**
    * Delivers each change that the source made since its table's capture began, also during a copy.
    * Copied rows and corrections are left out, so the changes do not add up to the table.
    */

@@ -8,7 +8,6 @@ import java.util.Set;
  * A place that these shards have all reached, and their latest reports, which may lie beyond it.
  *
  * @param unnamedEpoch that of the records which name none
- * @param unread as in {@link Placements}
  * @param unsure selected tables for which the reports may not speak at that place
  */
 record Target(
@@ -17,6 +16,5 @@ record Target(
     long commitMicros,
     Set<Integer> shards,
     List<LaneReport> laneReports,
-    List<LaneReport> unread,
     Set<String> unsure,
     OptionalLong gapPos) {}

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A partition that is attached or detached goes on in new lanes. Its old topic may keep rows. */
+/** A partition that is attached or detached goes on in new lanes. */
 class MovedTableTest {
   private final Script script = new Script();
   private final Table before = script.table("s.t");
@@ -50,6 +50,37 @@ class MovedTableTest {
     script.drain();
     assertThat(script.values()).containsExactly(2L);
     assertThat(script.cuts.getLast().isExact()).isTrue();
+  }
+
+  @Test
+  void noRowOfTheNewCopyFollowsACutThatLiesBeyondIt() {
+    before.members = "'format':'json','rows':1,";
+    before.insert(1);
+    script.open(wanted());
+    catchUp();
+    Table after = before.move();
+    catchUp();
+    before.forget();
+    after.state = "copying";
+    after.members = before.members;
+    after.truncate(0);
+    after.insert(2);
+    catchUp();
+    List<Cut> cuts = List.copyOf(script.cuts);
+    int delivered = script.changes.size();
+    assertThat(script.values()).endsWith(0L, 2L);
+
+    after.state = "live";
+    catchUp();
+
+    assertThat(script.changes).hasSize(delivered);
+    assertThat(cuts.getLast().pos()).isEqualTo(script.changes.getLast().pos());
+    assertThat(script.position("s.t").exact()).isTrue();
+  }
+
+  private void catchUp() {
+    script.report();
+    script.drain();
   }
 
   @Test

@@ -47,6 +47,7 @@ final class Script {
     /** Further members of its reports, each with a comma after it. */
     String members = "";
 
+    private String described = "";
     private String parkedReport;
 
     private final int lane;
@@ -76,9 +77,15 @@ final class Script {
       topics.append(
           new TopicPartition("p.schemas", 0),
           json(
-              "{'version':1,'table':'%s','schema':'s','name':'t','placement':%d,'lane':%d,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
-              name, placement, lane, seq + 1, earlySeq + 1, pos, format, column),
+              "{%s'version':1,'table':'%s','schema':'s','name':'t','placement':%d,'lane':%d,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
+              described, name, placement, lane, seq + 1, earlySeq + 1, pos, format, column),
           FakeTopics.OWN);
+    }
+
+    /** Describes it with the source's id for it, which releases before 0.8.0 left out. */
+    void identify(long relation) {
+      described = json("'relation':%d,", relation);
+      describe("n", "json");
     }
 
     /** The table's topic keeps the column "n". */

@@ -140,7 +140,7 @@ class StoredFormatsTest {
             LaneRecord.UNORDERED,
             LaneRecord.UNNUMBERED,
             value)
-        .open(SCHEMA);
+        .open(SCHEMA).stream().map(LaneRecord.Row::change).toList();
   }
 
   static byte[] saved(String name) throws IOException {

@@ -51,6 +51,9 @@ public final class SchemaJson {
     if (capture.placement().version() > 0) {
       json.put("placement", capture.placement().version());
     }
+    if (capture.shape().relation() != 0) {
+      json.put("relation", capture.shape().relation());
+    }
     if (lane.earlySeq() > 0) {
       json.put("early_seq", lane.earlySeq());
     }

@@ -211,7 +211,7 @@ class FormatsTest {
         .containsExactly(
             """
             {"version":1,"table":"public.t","schema":"public","name":"t","topic":"p.public.t",\
-            "partition":1,"lane":1,"lanes":2,"seq":4,"pos":90,"format":"arrow","columns":[\
+            "partition":1,"lane":1,"lanes":2,"seq":4,"pos":90,"format":"arrow","relation":7,"columns":[\
             {"name":"id","type":"bigint","kind":"integer","nullable":true},\
             {"name":"note","type":"text","kind":"text","nullable":true},\
             {"name":"paid","type":"boolean","kind":"boolean","nullable":true}],"key":["id"]}\

@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,8 @@ import java.util.Set;
 /**
  * Keeps a copy of a pipeline's tables in another PostgreSQL database, duplicate rows included. It
  * commits only at cuts, so a query there never sees half of a source transaction. The table {@code
- * tidemark_mirror.tables} says which copies are whole, and at what position.
+ * tidemark_mirror.tables} says which copies are whole, and at what position. With {@code
+ * --keep-dropped}, the rows of dropped tables go to {@link MirrorHistory}.
  */
 public final class BillingMirror {
   private final Connection database;
@@ -40,9 +42,12 @@ public final class BillingMirror {
     this.database = database;
   }
 
-  public static void main(String[] arguments) throws SQLException {
+  public static void main(String[] given) throws SQLException {
+    boolean keepsDropped = given.length > 0 && given[0].equals("--keep-dropped");
+    String[] arguments = Arrays.copyOfRange(given, keepsDropped ? 1 : 0, given.length);
     if (arguments.length < 3) {
-      System.err.println("usage: BillingMirror BOOTSTRAP PIPELINE JDBC_URL [TABLE...]");
+      System.err.println(
+          "usage: BillingMirror [--keep-dropped] BOOTSTRAP PIPELINE JDBC_URL [TABLE...]");
       System.exit(2);
     }
     Map<String, String> kafka = Map.of("bootstrap.servers", arguments[0]);
@@ -51,12 +56,14 @@ public final class BillingMirror {
             .tables(List.of(arguments).subList(3, arguments.length));
     try (Connection database = DriverManager.getConnection(arguments[2]);
         Blobs blobs = Blobs.of(arguments[1], kafka)) {
-      new BillingMirror(database, blobs).run(wanted);
+      new BillingMirror(database, blobs)
+          .run(keepsDropped ? wanted.history() : wanted, keepsDropped);
     }
   }
 
-  private void run(SubscriptionBuilder wanted) throws SQLException {
+  private void run(SubscriptionBuilder wanted, boolean keepsDropped) throws SQLException {
     prepare();
+    MirrorHistory history = keepsDropped ? new MirrorHistory(database) : null;
     savedBookmark().ifPresent(wanted::resumeFrom);
     database.setAutoCommit(false);
     try (Subscription subscription = wanted.open()) {
@@ -69,7 +76,11 @@ public final class BillingMirror {
               System.err.println("the next commit waits for " + table + ": " + why));
         }
         for (Change change : batch.changes()) {
-          table(change.schema()).apply(change);
+          MirrorTable table = table(change.schema());
+          if (history != null) {
+            history.apply(change, table);
+          }
+          table.apply(change);
         }
         for (MirrorTable table : tables.values()) {
           table.flush();
