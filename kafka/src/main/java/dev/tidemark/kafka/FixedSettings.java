@@ -1,6 +1,7 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.cluster.coordinator.tables.Families;
+import dev.tidemark.cluster.coordinator.tables.TopicKeys;
 import dev.tidemark.cluster.coordinator.tables.Widening;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.LayoutDigest;
@@ -105,7 +106,7 @@ public final class FixedSettings {
         misfit.ifPresent(misfits::add);
       } else if (misfit.isEmpty()
           && !Widening.isAskedFor(config, table.placement())
-          && isCaptured(pipeline.progress().lanes(table.placement()))) {
+          && needsItsTopic(table.placement(), pipeline.progress().lanes(table.placement()))) {
         moved.add(conflict.get());
       }
     }
@@ -151,6 +152,10 @@ public final class FixedSettings {
                     .formatted(table.name(), placed.topic(), why),
                 "set another topic for it too, and have its consumers read that; or set partitions = %d"
                     .formatted(placed.lanes())));
+  }
+
+  private static boolean needsItsTopic(Placement table, List<LaneProgress> lanes) {
+    return isCaptured(lanes) && !TopicKeys.hasStopped(table, lanes);
   }
 
   private static boolean isCaptured(List<LaneProgress> lanes) {

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param earlier the placements that it has left, one for each topic; the latest last
  * @param leaving what becomes of the rows of the latest of those, while it may still have lanes
  * @param tombstone where the name's next lanes go on from
- * @param questions those that lost histories have raised, one for each placement
  * @param dealing null until the table has had a key and several lanes in this debezium topic
  * @param sinkKey that of its latest start in this topic; null if it had none, or it is not known
  * @param freshBase the highest seq to which a fresh copy may have made its lanes jump; or zero
@@ -39,20 +36,9 @@ public record TableRecord(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Placement> earlier,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Leaving leaving,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone tombstone,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Question> questions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Dealing dealing,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey sinkKey,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshBase) {
-
-  /**
-   * An operator must say whether a placement's kept rows stay. Its checkpoint has that too, but can
-   * be lost first.
-   *
-   * @param seqBase a lane that has reached this has had its answer
-   * @param ofEarlierTables whether it spares the rows of the last table of the name
-   */
-  public record Question(Placement placement, long seqBase, boolean ofEarlierTables) {}
 
   /**
    * The rows in the table's topic are of this relation, attached like this.
@@ -80,10 +66,6 @@ public record TableRecord(
     DELETE,
     /** They go as at a drop, since their table has been detached, or dropped for a namesake. */
     DROP,
-    /** They stay, and should equal the table at its detach. */
-    KEEP,
-    /** They may be the only copy, so an operator says whether they go before it is read again. */
-    ASK,
     /** They stay, as the config has given that topic up, or as an earlier release kept them. */
     ABANDON
   }
@@ -100,7 +82,6 @@ public record TableRecord(
         List.of(),
         null,
         null,
-        List.of(),
         null,
         null,
         0);
@@ -125,7 +106,6 @@ public record TableRecord(
               record.earlierAnd(record.placement),
               null,
               null,
-              List.of(),
               null,
               null,
               0);
@@ -176,46 +156,7 @@ public record TableRecord(
 
   /** The placements that may have lanes, the present one last. */
   public List<Placement> placements() {
-    return leaving == null
-        ? List.of(placement)
-        : Stream.concat(
-                questions.stream()
-                    .map(Question::placement)
-                    .filter(one ->
-                        one.version() < placement.version()
-                            && one.version() != earlier.getLast().version()),
-                Stream.of(earlier.getLast(), placement))
-            .toList();
-  }
-
-  public Optional<Question> questionOf(Placement table) {
-    return questions.stream().filter(one -> one.placement().id().equals(table.id())).findFirst();
-  }
-
-  /** If it is about a placement that the table has left, that move is unfinished again. */
-  public TableRecord asking(Question question) {
-    Placement asked = question.placement();
-    boolean reopens = leaving == null && asked.version() < placement.version();
-    List<Question> all =
-        Stream.concat(
-                questions.stream().filter(one -> !one.placement().id().equals(asked.id())),
-                Stream.of(question))
-            .sorted(Comparator.comparingInt(one -> one.placement().version()))
-            .toList();
-    return new TableRecord(
-        version,
-        placement,
-        relations,
-        parents,
-        first,
-        admission,
-        reopens ? earlierAnd(asked) : earlier,
-        reopens ? Leaving.KEEP : leaving,
-        tombstone,
-        all,
-        dealing,
-        sinkKey,
-        freshBase);
+    return leaving == null ? List.of(placement) : List.of(earlier.getLast(), placement);
   }
 
   private List<Placement> earlierAnd(Placement last) {
@@ -227,15 +168,15 @@ public record TableRecord(
   public TableRecord withVersion(int other) {
     return new TableRecord(
         other, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions, dealing, sinkKey, freshBase);
+        dealing, sinkKey, freshBase);
   }
 
   public TableRecord withTopic(String topic) {
     Placement other = placement.withTopic(topic);
     Tombstone dead = tombstone == null ? null : tombstone.in(other);
     return new TableRecord(
-        version, other, relations, parents, first, admission, earlier, leaving, dead, questions,
-        dealing, sinkKey, freshBase);
+        version, other, relations, parents, first, admission, earlier, leaving, dead, dealing,
+        sinkKey, freshBase);
   }
 
   /** Stored before the mark, so that a move is either on record by then or counts from above it. */
@@ -250,7 +191,6 @@ public record TableRecord(
         earlier,
         leaving,
         tombstone,
-        questions,
         dealing,
         sinkKey,
         Math.max(freshBase, seqBase));
@@ -263,13 +203,13 @@ public record TableRecord(
   public TableRecord withParents(List<TableName> latest) {
     return new TableRecord(
         version, placement, relations, latest, first, admission, earlier, leaving, tombstone,
-        questions, dealing, sinkKey, freshBase);
+        dealing, sinkKey, freshBase);
   }
 
   public TableRecord with(@Nullable Admission latest) {
     return new TableRecord(
-        version, placement, relations, parents, first, latest, earlier, leaving, tombstone,
-        questions, dealing, sinkKey, freshBase);
+        version, placement, relations, parents, first, latest, earlier, leaving, tombstone, dealing,
+        sinkKey, freshBase);
   }
 
   /** Whether only this record could tell a namesake how its topic's keys are dealt out. */
@@ -280,13 +220,13 @@ public record TableRecord(
   public TableRecord withDealing(Dealing latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions, latest, sinkKey, freshBase);
+        latest, sinkKey, freshBase);
   }
 
   public TableRecord withSinkKey(@Nullable SinkKey latest) {
     return new TableRecord(
         version, placement, relations, parents, first, admission, earlier, leaving, tombstone,
-        questions, dealing, latest, freshBase);
+        dealing, latest, freshBase);
   }
 
   /** For a start with this capture. */
@@ -328,7 +268,6 @@ public record TableRecord(
         earlier,
         leaving,
         (tombstone == null ? Tombstone.of(placement, List.of()) : tombstone).and(dead),
-        left.isEmpty() ? List.of() : questions,
         dealing,
         sinkKey,
         freshBase);
@@ -336,7 +275,7 @@ public record TableRecord(
 
   /**
    * In its next placement. The old lanes emit until a mark stops them, so the new ones count from a
-   * base that those cannot reach, as if they followed a namesake whose rows were kept.
+   * base that those cannot reach, as if they followed a namesake that has left rows.
    */
   public TableRecord movedTo(Placement wanted, Leaving rows, long seqBase) {
     Placement next = wanted.withVersion(placement.version() + 1, seqBase);
@@ -351,7 +290,6 @@ public record TableRecord(
         earlierAnd(placement),
         rows,
         Tombstone.base(next, seqBase),
-        questions,
         staysInTopic ? dealing : null,
         staysInTopic ? sinkKey : null,
         freshBase);
@@ -369,30 +307,19 @@ public record TableRecord(
   /** The lanes of the placement that it left are gone. */
   public TableRecord arrived() {
     return new TableRecord(
-        version,
-        placement,
-        relations,
-        parents,
-        first,
-        admission,
-        earlier,
-        null,
-        tombstone,
-        questionOf(placement).stream().toList(),
-        dealing,
-        sinkKey,
-        freshBase);
+        version, placement, relations, parents, first, admission, earlier, null, tombstone, dealing,
+        sinkKey, freshBase);
   }
 
   private TableRecord with(List<Long> others) {
     return new TableRecord(
-        version, placement, others, parents, first, admission, earlier, leaving, tombstone,
-        questions, dealing, sinkKey, freshBase);
+        version, placement, others, parents, first, admission, earlier, leaving, tombstone, dealing,
+        sinkKey, freshBase);
   }
 
   private TableRecord with(Tombstone dead) {
     return new TableRecord(
-        version, placement, relations, parents, first, admission, earlier, leaving, dead, questions,
-        dealing, sinkKey, freshBase);
+        version, placement, relations, parents, first, admission, earlier, leaving, dead, dealing,
+        sinkKey, freshBase);
   }
 }

@@ -124,8 +124,7 @@ final class Dealings {
    */
   private Optional<SinkKey> unrecordedKey(PendingTable table, Shape shape) {
     if (table.need() == RequiredAction.AUDIT) {
-      return SinkKey.of(shape, table.placement())
-          .filter(_ -> table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout()));
+      return SinkKey.of(shape, table.placement());
     }
     if (!shape.key().isEmpty() || TopicKeys.hasStopped(table.placement(), table.lanes())) {
       return Optional.empty();

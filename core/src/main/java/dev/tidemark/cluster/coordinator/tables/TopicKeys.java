@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * start deletes rows after DDL, so the table's rows stand until it has a key again or another
  * topic. An instance serves one batch.
  */
-record TopicKeys(
+public record TopicKeys(
     Config config, Set<KeyedTopic> keyed, Collection<TableRecord> records, ProgressView progress) {
 
   /** The poorest comes first. */
@@ -44,7 +44,7 @@ record TopicKeys(
   }
 
   /** Whether the table has failed for this refusal, so that the config may move it. */
-  static boolean hasStopped(Placement table, List<LaneProgress> lanes) {
+  public static boolean hasStopped(Placement table, List<LaneProgress> lanes) {
     return lanes.stream().anyMatch(lane -> lane.failsWith(reason(table)));
   }
 

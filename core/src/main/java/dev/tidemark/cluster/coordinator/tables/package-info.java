@@ -7,6 +7,9 @@
  *
  * <p>{@link dev.tidemark.cluster.coordinator.tables.TableReconciler} is the entry. A mark names the
  * generation that it was based on, so one that comes late or twice has no effect.
+ *
+ * <p>A table that goes takes its rows back, so nothing here remembers departed rows. Where a start
+ * would harm what a topic holds, it is refused: see {@code TopicKeys} and {@code LeftRows}.
  */
 @NullMarked
 package dev.tidemark.cluster.coordinator.tables;
