@@ -1,0 +1,15 @@
+# A left-out partition could return to its root's topic under another name
+
+**Found by** reading, while the code for kept rows was deleted. That code had also served exclusions.
+
+**Seen.** A partition is excluded, so its rows stay in its root's topic. It is renamed to a name that is included, and its copy is added to them.
+A sink that goes by key keeps the rows that were deleted meanwhile, and a consumer that adds up the topic has the others twice.
+
+**Fix.** `LeftRows` refuses the start while another name's latest start was of this relation, in this topic, and has retired with counted rows. The remedy is to include it under the former name first, as a rename then takes the rows back.
+A new epoch forgets every relation, so the coordinator records that of a left-out partition again from its list.
+
+A name that moves back into a topic where it has left `debezium` rows, as after an ignored detach, gets their count in its new lanes' tombstone. It then stops as a namesake does.
+
+**Turned down.** Emptying the retired name unasked. A retired lane gets no debt, so a shard that is lost with the mark would keep its rows.
+
+**Still open.** If the rename lies in the lost history or its halt, nothing links the two names.
