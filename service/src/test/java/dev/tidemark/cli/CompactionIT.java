@@ -159,8 +159,8 @@ class CompactionIT extends OnGuardedKafka {
         .contains(topic("keyless") + ": not compacted", "public.counted: not compacted");
 
     sql("ALTER TABLE unkeyed DROP CONSTRAINT unkeyed_pkey");
-    assertThat(await("unkeyed", "failed")).contains("is compacted", "cleanup.policy");
-    kafka.set(topic("unkeyed"), "cleanup.policy", "delete");
+    assertThat(await("unkeyed", "failed")).contains("give it a primary key");
+    sql("ALTER TABLE unkeyed ADD PRIMARY KEY (id)");
     await("unkeyed", "live");
 
     // A key's bytes now include its schema, so no new record would replace an old one.

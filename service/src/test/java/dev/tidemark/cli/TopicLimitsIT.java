@@ -82,7 +82,7 @@ class TopicLimitsIT extends OnGuardedKafka {
             config + "[tables.'public.people']\npartitions = 1",
             "partitions = 2, which cannot be lowered",
             config.replace("shards = 2", "shards = 3")
-                + "[tables.'public.people']\npartitions = 3\non_drop = 'keep'",
+                + "[tables.'public.people']\npartitions = 3\nformat = 'debezium'",
             "cannot get more partitions in the topic");
     for (Map.Entry<String, String> change : changes.entrySet()) {
       operator.configure(change.getKey());

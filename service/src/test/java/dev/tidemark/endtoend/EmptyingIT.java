@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Rows are taken back where that is hard: their records have expired, or they may be the last. */
+/** Rows are taken back where that is hard: their records have expired, or a gap hid the drop. */
 class EmptyingIT {
   @AutoClose
   private final Rig rig =
@@ -26,6 +26,7 @@ class EmptyingIT {
 
   @Test
   void expiredRowsGetATruncateOrElseStopTheirTableUntilTheSinksAreEmptied() {
+    rig.set("output.truncate_events", true);
     rig.set("kafka.properties.\"topic.retention.ms\"", "86400000");
     copy("whole", "split");
     assertThat(rig.run("check").out()).contains("public.split: once records have expired");
@@ -47,6 +48,19 @@ class EmptyingIT {
   }
 
   @Test
+  void expiredRowsGetNoTruncateEventUnlessTheConfigAllowsIt() {
+    copy("whole");
+    topics.empty("rig.public.whole");
+
+    execute("TRUNCATE whole", "INSERT INTO whole VALUES (1)");
+
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.whole", "--emptied");
+    rig.run("resnapshot", "--fresh", "--emptied", "whole").succeeded();
+    awaitExact();
+    assertThat(ops("whole")).containsExactly("r");
+  }
+
+  @Test
   void oneFreshCopyCuresADeletedTopicThatNoNodeHasMissed() {
     rig.set("tables.\"public.split\".format", "json");
     copy("split");
@@ -58,49 +72,38 @@ class EmptyingIT {
   }
 
   @Test
-  void keptRowsStayUntilTheirReplacementIsRead() {
+  void aTableThatIsDroppedBeforeItsNewCopyEndsEmpty() {
     List<String> tables = List.of("plain", "split", "dropped");
-    tables.forEach(table -> rig.set("tables.\"public.%s\".on_drop".formatted(table), "keep"));
     rig.set("tables.\"public.plain\".format", "json");
     copy("plain", "split", "dropped");
     rig.run("pause").succeeded();
     tables.forEach(table -> execute("ALTER TABLE " + table + " RENAME note TO remark"));
     assertThat(rig.run("status", "--wait-live=3").code()).isOne();
-    tables.forEach(table -> assertThat(ops(table)).hasSize(50));
 
     execute("DROP TABLE dropped");
     rig.run("resume").succeeded();
 
     awaitExact();
-    assertThat(ops("dropped")).hasSize(50).containsOnly("r");
+    assertThat(ops("dropped")).hasSize(100).filteredOn("d"::equals).hasSize(50);
     assertThat(ops("plain")).hasSize(101).containsOnlyOnce("truncate");
     assertThat(ops("split")).hasSize(150).filteredOn("d"::equals).hasSize(50);
+    assertThat(origins("split")).containsOnly("recopy");
   }
 
   @Test
-  void aKeptNameThatIsTakenInAGapAsksWhatBecomesOfItsRows() {
-    List<String> tables = List.of("dropped", "swapped");
-    tables.forEach(table -> rig.set("tables.\"public.%s\".on_drop".formatted(table), "keep"));
-    copy("dropped", "swapped");
+  void tablesThatAreDroppedOrReplacedInAGapLoseTheirRowsWithNoOperator() {
+    copy("dropped", "replaced");
     rig.nodes().getFirst().stop();
-    for (String table : tables) {
-      execute(
-          "DROP TABLE " + table,
-          "CREATE TABLE " + table + " (id int PRIMARY KEY, note text)",
-          "INSERT INTO " + table + " VALUES (51)");
-    }
+    execute(
+        "DROP TABLE dropped, replaced",
+        "CREATE TABLE replaced (id int PRIMARY KEY, note text)",
+        "INSERT INTO replaced VALUES (51)");
     ((TestPostgres) rig.source()).expireLog();
     rig.startNodes();
-    rig.watch()
-        .await("both ask", () -> rig.run("status").out().split("--keep-rows", -1).length == 3);
-
-    assertThat(rig.run("resnapshot", "--all").code()).isOne();
-    rig.run("resnapshot", "--keep-rows", "dropped").succeeded();
-    rig.run("resnapshot", "--delete-rows", "swapped").succeeded();
 
     awaitExact();
-    assertThat(ops("dropped")).hasSize(51).containsOnly("r");
-    assertThat(ops("swapped")).hasSize(101).filteredOn("d"::equals).hasSize(50);
+    assertThat(ops("replaced")).hasSize(101).filteredOn("d"::equals).hasSize(50);
+    assertThat(origins("dropped")).hasSize(50).containsOnly("incomplete");
   }
 
   private void copy(String... tables) {
@@ -126,6 +129,14 @@ class EmptyingIT {
   private List<String> ops(String table) {
     return topics.read("rig.public." + table).stream()
         .map(record -> record.get("op").asString())
+        .toList();
+  }
+
+  /** Of its deletes. */
+  private List<String> origins(String table) {
+    return topics.read("rig.public." + table).stream()
+        .filter(record -> record.get("op").asString().equals("d"))
+        .map(record -> record.at("/source/tidemark_origin").asString())
         .toList();
   }
 }

@@ -31,15 +31,16 @@ class FamiliesIT {
             .set("output.topic", "rig.{root}")
             .set("output.tombstones", true)
             .set("tables.\"public.split*\".partitions", 2)
-            .set("tables.\"public.kept\".on_drop", "keep")
-            .set("tables.\"public.old\".on_drop", "keep")
+            .set("tables.\"public.ignored\".on_drop", "ignore")
+            .set("tables.\"public.old\".on_drop", "ignore")
             .set("tables.\"public.old*\".on_drop", "delete")
             .build();
     server = ((TestPostgres) rig.source()).server();
     sinks = new RootSinks(rig);
     rig.startNodes();
     sinks.awaitLive();
-    for (String root : List.of("split", "heir", "late", "one", "other", "kept", "old", "bounds")) {
+    for (String root :
+        List.of("split", "heir", "late", "one", "other", "ignored", "old", "bounds")) {
       server.execute(
           """
           CREATE TABLE %1$s (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
@@ -130,15 +131,15 @@ class FamiliesIT {
   }
 
   @Test
-  void aPartitionThatIsDetachedConcurrentlyAndDroppedLeavesItsRowsIfTheyAreToBeKept() {
-    server.execute("ALTER TABLE kept DETACH PARTITION kept_a CONCURRENTLY");
-    sinks.assertHas("kept", "1kept", "2kept");
-    server.execute("DROP TABLE kept_a");
-    sinks.assertHas("kept", "1kept", "2kept");
+  void aPartitionThatIsDetachedConcurrentlyAndDroppedLeavesItsRowsIfDropsAreIgnored() {
+    server.execute("ALTER TABLE ignored DETACH PARTITION ignored_a CONCURRENTLY");
+    sinks.assertHas("ignored", "1ignored", "2ignored");
+    server.execute("DROP TABLE ignored_a");
+    sinks.assertHas("ignored", "1ignored", "2ignored");
   }
 
   @Test
-  void keptRowsStayAsTheyWereAtTheDetach() {
+  void rowsStayAsTheyWereAtAnIgnoredDetach() {
     server.execute(
         """
         ALTER TABLE old DETACH PARTITION old_a; DELETE FROM old_a WHERE id = 1;
@@ -152,10 +153,10 @@ class FamiliesIT {
   }
 
   @Test
-  void aTableThatIsAttachedAndDroppedAtOnceTakesItsParentsKeep() {
+  void aTableThatIsAttachedAndDroppedAtOnceLeavesNoRowInItsOwnTopic() {
     server.execute("ALTER TABLE old ATTACH PARTITION old_d FOR VALUES IN (5); DROP TABLE old_d");
 
-    sinks.assertHas("old_d", "5d");
+    sinks.assertHas("old_d");
   }
 
   @Test

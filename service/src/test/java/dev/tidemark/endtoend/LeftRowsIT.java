@@ -3,67 +3,142 @@ package dev.tidemark.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.PostgresServer;
-import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
-import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A partition that has left the reports still has a row in its root's topic. */
+/** A debezium partition leaves its rows in its root's topic, and it or a namesake comes there. */
 class LeftRowsIT {
-  private static final String TOPIC = "public.root";
-  private static final String CREATE_OLD = "CREATE TABLE old PARTITION OF root FOR VALUES IN ";
+  private static final String CLOSED = "resnapshot --fresh";
+  private static final String RENAMED = "give it that name again";
 
   @AutoClose
   private final Rig rig =
       Rig.on(Kind.POSTGRES)
           .nodes(1)
           .set("output.format", "debezium")
-          .set("output.topic", "{root}")
+          .set("output.topic", "rig.{root}")
           .build();
 
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
-  private final TopicAccess topics = new TopicAccess(rig);
+  private final RootSinks sinks = new RootSinks(rig);
 
   @Test
-  void aFreshCopyOfAnEmptyNamesakeDeletesIt() {
+  void anIgnoredDetachStopsThePartitionsReturnUntilAFreshCopy() {
+    rig.set("tables.\"public.root\".on_drop", "ignore");
+    start();
+    server.execute("ALTER TABLE root DETACH PARTITION root_a");
+    sinks.assertHas("root", "1a", "2a", "3b");
     server.execute(
-        "CREATE TABLE root (id int PRIMARY KEY) PARTITION BY LIST (id)",
-        CREATE_OLD + "(1); ALTER TABLE old REPLICA IDENTITY FULL",
-        "CREATE TABLE young PARTITION OF root FOR VALUES IN (2)",
-        "ALTER TABLE young REPLICA IDENTITY FULL; INSERT INTO root VALUES (1), (2)");
-    rig.startNodes();
-    rig.run("status", "--wait-live=120").succeeded();
-    server.execute("DROP TABLE old");
-    Programs.await(
-        "it is forgotten",
-        () -> topics.read("rig.schemas").stream().anyMatch(one -> one.has("last_report")));
-    ConsumerRecord<String, String> row = recordsOf(1).getFirst();
-    topics.send(
-        new ProducerRecord<>(TOPIC, row.partition(), row.key(), row.value(), row.headers()));
-    assertThat(rig.run("verify").out()).contains("still has former rows of public.old");
+        "DELETE FROM root_a WHERE id = 1",
+        "ALTER TABLE root ATTACH PARTITION root_a FOR VALUES IN (1, 2)");
 
-    server.execute(CREATE_OLD + "(-1)");
-    rig.run("status", "--wait-live=120").succeeded();
-    rig.run("resnapshot", "--fresh", "public.old").succeeded();
-    rig.run("status", "--wait-live=120").succeeded();
-    server.execute("DROP TABLE old");
-
-    rig.run("verify").succeeded();
-    assertThat(recordsOf(1).getLast().value()).contains("\"op\":\"d\"");
-    assertThat(recordsOf(2)).hasSize(1);
+    copyAfreshOnceClosed();
+    sinks.assertHas("root", "2a", "3b");
   }
 
-  private List<ConsumerRecord<String, String>> recordsOf(int id) {
-    List<ConsumerRecord<String, String>> records = new ArrayList<>();
-    topics.forEachRecord(TOPIC, records::add);
-    records.removeIf(record -> !record.key().equals("{\"id\":" + id + "}"));
-    return records;
+  @Test
+  void anIgnoredDropStopsANamesakeUntilAFreshCopy() {
+    rig.set("tables.\"public.root\".on_drop", "ignore");
+    start();
+    server.execute("DROP TABLE root_a");
+    awaitForgotten("root_a");
+    sinks.assertHas("root", "1a", "2a", "3b");
+    makeANamesake();
+
+    copyAfreshOnceClosed();
+    sinks.assertHas("root", "2new", "3b");
+  }
+
+  @Test
+  void aLeftOutPartitionThatIsDroppedStopsANamesakeUntilAFreshCopy() {
+    start();
+    exclude("public.root_a");
+    server.execute("DROP TABLE root_a");
+    awaitForgotten("root_a");
+    exclude();
+    makeANamesake();
+
+    copyAfreshOnceClosed();
+    sinks.assertHas("root", "2new", "3b");
+  }
+
+  @Test
+  void aLeftOutPartitionThatIsRenamedAndIncludedStopsUntilItHasItsNameAgain() {
+    start();
+    exclude("public.root_a");
+    renameAndTakeTheRemedy();
+  }
+
+  @Test
+  void aLeftOutPartitionThatIsRenamedAfterANewEpochStopsUntilItHasItsNameAgain() {
+    start();
+    exclude("public.root_a");
+    rig.killNodes();
+    new TopicAccess(rig).empty("rig._checkpoints");
+    rig.startNodes();
+    Recovery.awaitHalt(rig);
+    rig.run("new-epoch", "--yes").succeeded();
+    sinks.assertHas("root", "1a", "2a", "3b");
+    renameAndTakeTheRemedy();
+  }
+
+  private void renameAndTakeTheRemedy() {
+    server.execute("DELETE FROM root WHERE id = 1", "ALTER TABLE root_a RENAME TO renamed");
+    sinks.awaitInStatus(RENAMED, 1);
+    assertThat(sinks.records("root")).hasSize(3);
+
+    server.execute("ALTER TABLE renamed RENAME TO root_a");
+    sinks.awaitInStatus(RENAMED, 0);
+    exclude();
+    sinks.assertHas("root", "2a", "3b");
+    server.execute("ALTER TABLE root_a RENAME TO renamed");
+    sinks.assertHas("root", "2a", "3b");
+  }
+
+  private void copyAfreshOnceClosed() {
+    sinks.awaitInStatus(CLOSED, 1);
+    assertThat(sinks.records("root")).hasSize(3);
+    rig.run("resnapshot", "--fresh", "root_a").succeeded();
+  }
+
+  private void makeANamesake() {
+    server.execute(
+        "CREATE TABLE root_a PARTITION OF root FOR VALUES IN (1, 2)",
+        "INSERT INTO root VALUES (2, 'new')");
+  }
+
+  private void exclude(String... tables) {
+    rig.set("source.exclude", List.of(tables));
+    rig.restartNodesInTurn();
+    sinks.awaitLive();
+  }
+
+  private void awaitForgotten(String table) {
+    rig.watch()
+        .await(
+            table + " is forgotten",
+            () ->
+                rig.watch().shards().stream()
+                    .flatMap(shard -> shard.lanes().stream())
+                    .noneMatch(lane -> lane.placement().table().table().equals(table)));
+  }
+
+  private void start() {
+    rig.startNodes();
+    sinks.awaitLive();
+    server.execute(
+        """
+        CREATE TABLE root (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
+        CREATE TABLE root_a PARTITION OF root FOR VALUES IN (1, 2);
+        CREATE TABLE root_b PARTITION OF root FOR VALUES IN (3);
+        INSERT INTO root VALUES (1, 'a'), (2, 'a'), (3, 'b')
+        """);
+    sinks.awaitLive();
   }
 }

@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 /** The topics of dropped and forgotten debezium tables lose the deletes that emptied them. */
 class LostDeletesIT {
   private static final List<String> PARTITIONS =
-      List.of("rig.public.cards-0", "rig.public.notes-0", "rig.public.kept-0");
+      List.of("rig.public.cards-0", "rig.public.notes-0", "rig.public.former-0");
 
   @AutoClose
   private final Rig rig =
@@ -29,7 +29,8 @@ class LostDeletesIT {
           .nodes(1)
           .set("output.format", "debezium")
           .set("tables.\"public.cards\".partitions", 2)
-          .set("tables.\"public.kept\".on_drop", "keep")
+          .set("tables.\"public.notes\".partitions", 1)
+          .set("output.truncate_events", true)
           .build();
 
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
@@ -40,12 +41,12 @@ class LostDeletesIT {
   void rowsAreDeletedAgainAndThenTruncatedOrConfirmedAsEmptied() {
     create("cards", "PRIMARY KEY");
     create("notes", "");
-    create("kept", "PRIMARY KEY");
+    create("former", "PRIMARY KEY");
     rig.startNodes();
     rig.run("status", "--wait-live=120").succeeded();
     withBrokerDown(one -> Programs.copy(disk.resolve(one), rig.directory().resolve(one)));
-    server.execute("ALTER TABLE kept RENAME TO renamed");
-    Programs.await("its former name is emptied", () -> downstream("kept").isEmpty());
+    server.execute("ALTER TABLE former RENAME TO renamed");
+    Programs.await("its former name is emptied", () -> downstream("former").isEmpty());
     server.execute("DROP TABLE cards, notes, renamed");
     Programs.await("all are forgotten", () -> lastReports().size() == 4);
     assertThat(downstream("cards")).isEmpty();
@@ -59,23 +60,23 @@ class LostDeletesIT {
     assertThat(rig.run("status", "--wait-live=6").err())
         .contains("public.cards", "resnapshot --fresh");
     assertThat(downstream("cards")).isNotEmpty();
-    assertThat(downstream("kept")).hasSize(20);
+    assertThat(downstream("former")).hasSize(20);
 
-    rig.run("resnapshot", "--fresh", "public.cards", "public.notes", "public.kept").succeeded();
+    rig.run("resnapshot", "--fresh", "public.cards", "public.notes", "public.former").succeeded();
     Programs.await(
         "two ask for their sinks to be emptied",
         () -> rig.run("status").out().split("cannot be deleted").length == 3);
-    assertThat(downstream("kept")).isEmpty();
-    rig.run("resnapshot", "--fresh", "--emptied", "public.cards", "public.kept").succeeded();
+    assertThat(downstream("former")).isEmpty();
+    rig.run("resnapshot", "--fresh", "--emptied", "public.cards", "public.former").succeeded();
     Programs.await(
         "all are forgotten again",
         () -> lastReports().stream().filter(record -> record.has("fresh_seq")).count() >= 3);
-    assertThat(downstream("kept")).isEmpty();
+    assertThat(downstream("former")).isEmpty();
 
     assertThat(downstream("cards")).isEmpty();
     assertThat(lastReports().stream().filter(record -> record.has("fresh_seq")))
         .map(record -> record.get("name").asString())
-        .containsExactlyInAnyOrder("cards", "notes", "kept");
+        .containsExactlyInAnyOrder("cards", "notes", "former");
 
     assertThat(topics.read("rig.public.notes").getLast().get("op").asString()).isEqualTo("t");
     int inherited = topics.read("rig.public.notes").size();

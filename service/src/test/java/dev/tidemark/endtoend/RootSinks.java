@@ -22,6 +22,21 @@ record RootSinks(Rig rig) {
     rig.run("status", "--wait-live=120").succeeded();
   }
 
+  /** Waits until exactly so many tables have these words in their errors. */
+  void awaitInStatus(String words, int tables) {
+    rig.watch()
+        .await(
+            tables + " say " + words,
+            () ->
+                rig.watch().shards().stream()
+                        .flatMap(shard -> shard.lanes().stream())
+                        .filter(lane -> String.valueOf(lane.error()).contains(words))
+                        .map(lane -> lane.placement().table())
+                        .distinct()
+                        .count()
+                    == tables);
+  }
+
   /** No key may be in two Kafka partitions, so any order between those gives the same rows. */
   void assertHas(String topic, String... rows) {
     awaitLive();

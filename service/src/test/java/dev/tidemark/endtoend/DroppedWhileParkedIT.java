@@ -12,23 +12,17 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A kept table's parked records can be the only copy of its rows. */
-class KeptParkedRowsIT {
+/** A table is dropped while its topic refuses records, and its shard then loses its state. */
+class DroppedWhileParkedIT {
   private static final String TOPIC = "rig.public.gone";
 
-  @AutoClose
-  private final Rig rig =
-      Rig.on(Kind.POSTGRES)
-          .nodes(1)
-          .set("shards", 1)
-          .set("tables.\"public.gone\".on_drop", "keep")
-          .build();
+  @AutoClose private final Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("shards", 1).build();
 
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
   private final TopicAccess topics = new TopicAccess(rig);
 
   @Test
-  void thoseThatWereNotDeliveredOutlastTwoNewEpochs() {
+  void itsTopicIsEmptiedOnceItTakesRecordsAgain() {
     server.execute(
         "CREATE TABLE gone (id int); ALTER TABLE gone REPLICA IDENTITY FULL",
         "CREATE TABLE other (id int); ALTER TABLE other REPLICA IDENTITY FULL");
@@ -44,13 +38,14 @@ class KeptParkedRowsIT {
     rig.killNodes();
     server.execute("DROP TABLE gone");
     topics.empty("rig._checkpoints");
-    assertThat(rig.run("new-epoch", "--yes").succeeded().out()).contains("parked records");
+    rig.run("new-epoch", "--yes").succeeded();
     rig.run("new-epoch", "--yes").succeeded();
     rig.startNodes();
     topics.refuseWrites(TOPIC, false);
 
-    Programs.await("the last row has come", () -> ids().contains(2));
-    assertThat(ids()).containsExactly(1, 2);
+    Programs.await("the truncate has come", () -> ops().contains("truncate"));
+    rig.run("status", "--wait-live=120").succeeded();
+    assertThat(ops()).startsWith("insert").endsWith("truncate");
   }
 
   private void park(String table, int id, int tables) {
@@ -70,7 +65,7 @@ class KeptParkedRowsIT {
                 == tables);
   }
 
-  private List<Integer> ids() {
-    return topics.read(TOPIC).stream().map(record -> record.at("/after/id").asInt()).toList();
+  private List<String> ops() {
+    return topics.read(TOPIC).stream().map(record -> record.get("op").asString()).toList();
   }
 }
