@@ -251,7 +251,7 @@ public final class NewEpoch {
                 meanwhile,
                 Shards.of(remains.preparedShards()),
                 last.filter(bound -> bound.history().sized()).isPresent(),
-                null));
+                0));
     if (last.isPresent()) {
       new Turn(catalog, last.get()).bind(next);
     } else {

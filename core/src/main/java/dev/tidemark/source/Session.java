@@ -89,6 +89,11 @@ public interface Session extends AutoCloseable {
     return 0;
   }
 
+  /** Whether it still keeps the log from where the last tail confirmed it. */
+  default boolean hasLog() {
+    return true;
+  }
+
   /** How much of what was relayed this copy of the database is known to have. */
   default Relayed relayed() {
     return Relayed.NOTHING;

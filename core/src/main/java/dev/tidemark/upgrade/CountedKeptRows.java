@@ -1,7 +1,6 @@
 package dev.tidemark.upgrade;
 
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -51,16 +50,7 @@ final class CountedKeptRows implements Step {
     ObjectNode said = Trees.object().put("epoch", report.path("epoch").asInt());
     JsonNode last = report.at("/lanes/0");
     if (last.path("rows").asLong() != 0 && !last.path("format").asString().equals("debezium")) {
-      String digest = last.path("digest").asString();
-      said.putArray("kept")
-          .addObject()
-          .put("lane", last.path("lane").asInt())
-          .put("firstSeq", last.path("first_seq").asLong())
-          .put("seq", last.path("seq").asLong())
-          .putObject("digest")
-          .put("rows", last.path("rows").asLong())
-          .put("high", HexFormat.fromHexDigitsToLong(digest, 0, 16))
-          .put("low", HexFormat.fromHexDigitsToLong(digest, 16, 32));
+      said.putArray("kept").add(OldTombstones.rowsOf(last));
     }
     return said;
   }

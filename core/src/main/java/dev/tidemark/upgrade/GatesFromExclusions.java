@@ -1,13 +1,10 @@
 package dev.tidemark.upgrade;
 
-import dev.tidemark.config.Sources;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.Session;
-import dev.tidemark.source.Source;
 import dev.tidemark.source.gate.ColumnLists;
 import dev.tidemark.source.gate.TableColumns;
 import java.util.ArrayList;
@@ -18,26 +15,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Gives each table of a pipeline with exclusions the gate that its lanes' shape has passed. */
 final class GatesFromExclusions implements Step {
-  private final BiFunction<OldData, List<Long>, List<TableColumns>> columns;
+  private final PresentSource source;
 
-  /** {@code columns} gives those of the relations that the pipeline's source still has. */
-  GatesFromExclusions(BiFunction<OldData, List<Long>, List<TableColumns>> columns) {
-    this.columns = columns;
-  }
-
-  static List<TableColumns> askSource(OldData old, List<Long> relations) {
-    try (Session session = Sources.open(old.config()).connect(Source.COMMAND)) {
-      return session.identity().equals(old.catalog().at("/binding/identity").asString())
-          ? session.columns(relations)
-          : List.of();
-    }
+  GatesFromExclusions(PresentSource source) {
+    this.source = source;
   }
 
   @Override
@@ -103,9 +90,8 @@ final class GatesFromExclusions implements Step {
     ColumnLists lists = old.config().gates().lists();
     Map<Long, Set<TableName>> routed = routedNames(old);
     Map<Long, TableColumns> present = new HashMap<>();
-    columns
-        .apply(old, List.copyOf(routed.keySet()))
-        .forEach(one -> present.put(one.relation(), one));
+    PresentSource.Answer answer = source.about(old, List.copyOf(routed.keySet()));
+    answer.tables().forEach(one -> present.put(one.relation(), one));
     routed.forEach((relation, names) -> {
       TableColumns table = present.get(relation);
       Set<String> listed = new TreeSet<>();
@@ -121,6 +107,13 @@ final class GatesFromExclusions implements Step {
       }
       if (listed.isEmpty()) {
         return;
+      }
+      if (!answer.hasLog()) {
+        // Renames can give an excluded column a captured one's name, and leave all names as they
+        // were.
+        throw new RefusedException(
+            "the source has lost its log, which alone could show whether an excluded column of %s has been renamed; make sure that none has, %s"
+                .formatted(shape.name(), RefusedException.RUN_OLD_NODES));
       }
       Gate gate =
           table == null ? OldGates.unseen(shape, listed) : OldGates.listed(shape, table, listed);

@@ -31,8 +31,7 @@ final class NoPendingLoss {
       if (receipt.path("epoch").asInt() >= epoch
           && offset >= first
           && (record == null || checksum(record) != receipt.path("checksum").asLong())) {
-        throw new RefusedException(
-            "Kafka has lost records of the catalog; " + RefusedException.RUN_OLD_NODES);
+        throw RefusedException.ofCatalog();
       }
     }
   }

@@ -18,6 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Adds up the records of an earlier catalog, by the rules of 0.5.0, which read all before it. */
 final class OldCatalog {
+  /** Of the catalog and of checkpoints, in 0.5.0. */
+  static final int LAST_VERSION = 4;
+
   /** Epochs that differ by a multiple of this are of one history of the source. */
   private static final int HISTORIES = 1 << 16;
 
@@ -49,7 +52,7 @@ final class OldCatalog {
       long offset = stored.getKey();
       lost |= offset != next;
       next = offset + 1;
-      if (Envelope.version(stored.getValue()) > Trees.LAST_VERSION) {
+      if (Envelope.version(stored.getValue()) > LAST_VERSION) {
         continue;
       }
       ObjectNode record = Trees.open("the catalog", stored.getValue());
@@ -67,8 +70,7 @@ final class OldCatalog {
       lost &= !replaces && (folded.binding.equals(before) || !folded.isUnbound());
     }
     if (lost || folded.isUnbound()) {
-      throw new RefusedException(
-          "Kafka has lost records of the catalog; " + RefusedException.RUN_OLD_NODES);
+      throw RefusedException.ofCatalog();
     }
     return folded.tree();
   }

@@ -8,13 +8,24 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A shard's last checkpoint, and the place of its last commit. Steps change both in place. */
-record OldShard(int index, ObjectNode state, ObjectNode place) {
-  static OldShard of(int index, ShardLog.Saved saved) {
+/**
+ * A shard's last checkpoint, and the place of its last commit. Steps change both in place.
+ *
+ * @param reports those that its partition of progress still has, in order
+ */
+record OldShard(int index, ObjectNode state, ObjectNode place, OldReports reports) {
+  OldShard(int index, ObjectNode state, ObjectNode place) {
+    this(index, state, place, new OldReports(List.of()));
+  }
+
+  static OldShard of(int index, OldStore.Shard stored) {
+    ShardLog.Saved saved = stored.saved();
     return new OldShard(
         index,
         Trees.open("a checkpoint", saved.state()),
-        Envelope.openJson("a commit's place", Trees.LAST_VERSION, saved.place(), ObjectNode.class));
+        Envelope.openJson(
+            "a commit's place", StateVersion.PRESENT, saved.place(), ObjectNode.class),
+        new OldReports(stored.reports()));
   }
 
   ObjectNode merger() {

@@ -1,6 +1,7 @@
 package dev.tidemark.upgrade;
 
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,6 +47,21 @@ final class OldTombstones {
         .forEach(kept::add);
     both.putArray("kept").addAll(kept);
     return both;
+  }
+
+  /** The rows that a lane's last report counts, as a tombstone has them. */
+  static ObjectNode rowsOf(JsonNode report) {
+    String digest = report.path("digest").asString();
+    ObjectNode rows =
+        Trees.object()
+            .put("lane", report.path("lane").asInt())
+            .put("firstSeq", report.path("first_seq").asLong())
+            .put("seq", report.path("seq").asLong());
+    rows.putObject("digest")
+        .put("rows", report.path("rows").asLong())
+        .put("high", HexFormat.fromHexDigitsToLong(digest, 0, 16))
+        .put("low", HexFormat.fromHexDigitsToLong(digest, 16, 32));
+    return rows;
   }
 
   private static int lane(JsonNode rows) {

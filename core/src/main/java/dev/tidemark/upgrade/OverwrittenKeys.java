@@ -40,18 +40,18 @@ final class OverwrittenKeys implements Step {
   public void apply(OldData old) {
     Set<String> overwritten = new TreeSet<>();
     Set<String> expired = new TreeSet<>();
-    keyedLeaves(old.shards())
-        .forEach((partition, leaves) -> {
-          long budgetBytes = Runtime.getRuntime().maxMemory() / 4;
-          try (SinkReplay sink =
-              new SinkReplay(budgetBytes, old.config().node().spillDirectory())) {
-            old.outputKeys().read(partition.topic(), partition.index(), sink::accept);
-            sink.flaws(leaves).forEach(flaw -> overwritten.add(flaw.table()));
-          }
-          if (old.outputKeys().hasExpired(partition.topic(), partition.index())) {
-            expired.add(partition.topic());
-          }
-        });
+    Map<Partition, Leaves> families = keyedLeaves(old.shards());
+    addForgotten(old, families);
+    families.forEach((partition, leaves) -> {
+      long budgetBytes = Runtime.getRuntime().maxMemory() / 4;
+      try (SinkReplay sink = new SinkReplay(budgetBytes, old.config().node().spillDirectory())) {
+        old.outputKeys().read(partition.topic(), partition.index(), sink::accept);
+        sink.flaws(leaves).forEach(flaw -> overwritten.add(flaw.table()));
+      }
+      if (old.outputKeys().hasExpired(partition.topic(), partition.index())) {
+        expired.add(partition.topic());
+      }
+    });
     Set<String> kept = new TreeSet<>(overwritten);
     for (ObjectNode lane : old.lanes()) {
       String table = Trees.table(lane).toString();
@@ -74,6 +74,19 @@ final class OverwrittenKeys implements Step {
               + ".");
     }
     doubt(old, expired, "Records have expired from");
+  }
+
+  /** A topic has its kept rows even if none of its leaves has a lane any more. */
+  private static void addForgotten(OldData old, Map<Partition, Leaves> families) {
+    for (ObjectNode tombstone : old.every("tombstone")) {
+      Placement leaf = Trees.as(tombstone.get("placement"), Placement.class);
+      if (leaf.family() && tombstone.path("leavesRows").asBoolean(false)) {
+        for (int lane = 0; lane < leaf.lanes(); lane++) {
+          families.putIfAbsent(
+              new Partition(leaf.topic(), leaf.partition(lane)), new Leaves(Map.of()));
+        }
+      }
+    }
   }
 
   /** Its replay can add records that were not there to be searched. */

@@ -1,21 +1,33 @@
 package dev.tidemark.upgrade;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** The steps, in their order. Each finds the trees as those before it have left them. */
 final class Steps {
   private Steps() {}
 
-  static List<Step> all(long journaledPos) {
-    return List.of(
-        new GatesFromExclusions(GatesFromExclusions::askSource),
-        new CountedKeptRows(),
-        new DistinctKeys(),
-        new OneRecordEach(),
-        new RecordedLanes(),
-        new LaneMachines(),
-        new LatestDebuts(journaledPos),
-        new OverwrittenKeys(),
-        new UnannouncedTables());
+  /** From state of this version to the present one. */
+  static List<Step> from(int version, long journaledPos) {
+    List<Step> steps = new ArrayList<>();
+    if (version <= OldCatalog.LAST_VERSION) {
+      steps.addAll(
+          List.of(
+              new GatesFromExclusions(PresentSource::ask),
+              new CountedKeptRows(),
+              new DistinctKeys(),
+              new OneRecordEach(),
+              new RecordedLanes(),
+              new LaneMachines(),
+              new OverwrittenKeys(),
+              new UnannouncedTables(),
+              old ->
+                  old.shards()
+                      .forEach(shard -> shard.merger().put("numberedAbove", journaledPos))));
+    }
+    steps.add(new UnfinishedLanes());
+    steps.add(new GoneTables(PresentSource::ask));
+    steps.add(new ClosedNames());
+    return steps;
   }
 }

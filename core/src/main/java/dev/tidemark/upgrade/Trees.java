@@ -2,6 +2,7 @@ package dev.tidemark.upgrade;
 
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import tools.jackson.databind.DeserializationFeature;
@@ -11,9 +12,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Reads stored JSON as trees, and passes between trees and the present records. */
 final class Trees {
-  /** Of the catalog and of checkpoints, in 0.5.0. */
-  static final int LAST_VERSION = 4;
-
   private static final int FIRST_COMPRESSED = 3;
 
   private static final JsonMapper JSON =
@@ -27,8 +25,8 @@ final class Trees {
   /** A record of the catalog, or a checkpoint. */
   static ObjectNode open(String what, Slice sealed) {
     return Envelope.isIntact(sealed) && Envelope.version(sealed) >= FIRST_COMPRESSED
-        ? Envelope.openCompressedJson(what, LAST_VERSION, sealed, ObjectNode.class)
-        : Envelope.openJson(what, LAST_VERSION, sealed, ObjectNode.class);
+        ? Envelope.openCompressedJson(what, StateVersion.PRESENT, sealed, ObjectNode.class)
+        : Envelope.openJson(what, StateVersion.PRESENT, sealed, ObjectNode.class);
   }
 
   static ObjectNode object() {

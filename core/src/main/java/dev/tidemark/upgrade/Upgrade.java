@@ -24,22 +24,25 @@ public final class Upgrade {
   private final Map<Integer, OldStore.Shard> stored = new TreeMap<>();
   private final OldData old;
   private final SortedMap<Long, Slice> records;
+  private final int version;
   private final long journaledPos;
 
   /** Reads all and takes the steps, but writes nothing. No node may run. */
   public Upgrade(Config config, OldStore store) {
     this.store = store;
     records = store.catalog();
-    RefusedException.requireAlone(isNeeded(records));
-    ObjectNode catalog = OldCatalog.fold(records);
+    version = versionOf(records);
+    RefusedException.requireAlone(version < StateVersion.PRESENT);
+    ObjectNode catalog =
+        version == CatalogRecords.VERSION
+            ? CatalogRecords.fold(store::snapshot)
+            : OldCatalog.fold(records);
     for (int index = 0; index < store.shards(); index++) {
       int shard = index;
-      store.open(shard).ifPresent(found -> stored.put(shard, found));
+      store.open(shard, version).ifPresent(found -> stored.put(shard, found));
     }
     List<OldShard> shards =
-        stored.entrySet().stream()
-            .map(one -> OldShard.of(one.getKey(), one.getValue().saved()))
-            .toList();
+        stored.entrySet().stream().map(one -> OldShard.of(one.getKey(), one.getValue())).toList();
     List<ObjectNode> schemas =
         IntStream.range(0, store.shards())
             .boxed()
@@ -50,30 +53,31 @@ public final class Upgrade {
     NoPendingLoss.require(old, records, store.receipts());
 
     journaledPos = store.journaledPos();
-    Steps.all(journaledPos).forEach(step -> step.apply(old));
-    shards.forEach(shard -> shard.merger().put("numberedAbove", journaledPos));
+    Steps.from(version, journaledPos).forEach(step -> step.apply(old));
   }
 
   /** Whether the catalog has records of an earlier release that no snapshot has replaced. */
   public static boolean isNeeded(OldStore store) {
-    return isNeeded(store.catalog());
+    return versionOf(store.catalog()) < StateVersion.PRESENT;
   }
 
-  private static boolean isNeeded(SortedMap<Long, Slice> records) {
-    boolean needed = false;
+  /** The lowest among the records that no snapshot has replaced. All up to 0.5.0 count as one. */
+  private static int versionOf(SortedMap<Long, Slice> records) {
+    int lowest = StateVersion.PRESENT;
     for (Map.Entry<Long, Slice> record : records.entrySet()) {
-      if (StateVersion.isEarlier(record.getValue())) {
-        needed = true;
-      } else if (needed) {
-        ObjectNode tree =
-            Envelope.openCompressedJson(
-                "the catalog", StateVersion.PRESENT, record.getValue(), ObjectNode.class);
-        if (tree.hasNonNull("snapshot") && tree.path("basis").asLong() == record.getKey() - 1) {
-          return false;
+      if (Envelope.isIntact(record.getValue())) {
+        int own = Math.max(Envelope.version(record.getValue()), OldCatalog.LAST_VERSION);
+        if (own < lowest || (own > lowest && isSnapshot(record.getKey(), record.getValue()))) {
+          lowest = own;
         }
       }
     }
-    return needed;
+    return lowest;
+  }
+
+  private static boolean isSnapshot(long offset, Slice record) {
+    ObjectNode tree = Trees.open("the catalog", record);
+    return tree.hasNonNull("snapshot") && tree.path("basis").asLong() == offset - 1;
   }
 
   /** What the operator must make sure of first. */
@@ -87,9 +91,12 @@ public final class Upgrade {
 
   /** Throws if any shard cannot be upgraded. It writes nothing. */
   public void rehearse() {
-    for (OldShard shard : due()) {
+    for (OldShard shard : old.shards()) {
       try {
-        UnconfirmedLeaves.record(shard, old.config(), replay(shard, false));
+        long mergedPos = replay(shard, false);
+        if (version <= OldCatalog.LAST_VERSION) {
+          UnconfirmedLeaves.record(shard, mergedPos);
+        }
       } catch (RuntimeException e) {
         RefusedException refusal =
             new RefusedException(
@@ -110,7 +117,7 @@ public final class Upgrade {
     RefusedException.requireAlone(begun == records.lastKey() + 1);
     requireSameShards();
 
-    due().forEach(shard -> replay(shard, true));
+    old.shards().forEach(shard -> replay(shard, true));
     store.tune(old.catalog().path("claims").propertyNames());
     long offset = store.appendToCatalog(seal(old.catalog().put("basis", begun)));
     RefusedException.requireAlone(offset == begun + 1);
@@ -122,16 +129,12 @@ public final class Upgrade {
     for (int index = 0; index < store.shards(); index++) {
       int shard = index;
       Optional<OldStore.Shard> earlier = Optional.ofNullable(stored.get(shard));
-      Optional<OldStore.Shard> now = store.open(shard);
+      Optional<OldStore.Shard> now = store.open(shard, version);
       RefusedException.requireAlone(
           now.map(OldStore.Shard::saved).equals(earlier.map(OldStore.Shard::saved)));
       now.ifPresent(found -> stored.put(shard, found));
     }
     RefusedException.requireAlone(store.journaledPos() == journaledPos);
-  }
-
-  private List<OldShard> due() {
-    return old.shards().stream().filter(shard -> !storedOf(shard).isUpgraded()).toList();
   }
 
   /** Returns the position that the merger has come to. */
@@ -142,7 +145,7 @@ public final class Upgrade {
       }
       long pos = ShardReplay.run(shard.index(), replay, old.config().node().spillDirectory());
       if (writes) {
-        replay.commit();
+        replay.commit(shard.reports().correction());
       }
       return pos;
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Gate;
@@ -29,11 +30,30 @@ class GatesFromExclusionsTest {
   private static final TableName ASIDE = new TableName("public", "aside");
 
   private final OldShard shard = new OldShard(0, Trees.object(), Trees.object());
+  private boolean hasLog = true;
 
   @Test
   void aRenamedTableKeepsTheListOfItsFormerName() {
+    addLane(ASIDE);
+
+    assertThat(gates(List.of(CARDS, ASIDE)))
+        .singleElement()
+        .matches(gate -> gate.denied().equals(List.of("pan")) && !gate.shut());
+  }
+
+  @Test
+  void aSourceThatHasLostItsLogIsRefusedAsItCouldHideARename() {
+    addLane(CARDS);
+    hasLog = false;
+
+    assertThatThrownBy(() -> gates(List.of(CARDS)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContainingAll("lost its log", "public.cards");
+  }
+
+  private void addLane(TableName name) {
     Shape shape =
-        new Shape(ASIDE, 7, 1, List.of(Samples.column("id", "text")), List.of(), List.of());
+        new Shape(name, 7, 1, List.of(Samples.column("id", "text")), List.of(), List.of());
     shard
         .merger()
         .putArray("lanes")
@@ -41,10 +61,6 @@ class GatesFromExclusionsTest {
         .put("state", "LIVE")
         .putObject("capture")
         .set("shape", Trees.of(shape));
-
-    assertThat(gates(List.of(CARDS, ASIDE)))
-        .singleElement()
-        .matches(gate -> gate.denied().equals(List.of("pan")) && !gate.shut());
   }
 
   @Test
@@ -66,7 +82,7 @@ class GatesFromExclusionsTest {
     ObjectNode catalog = (ObjectNode) JsonMapper.shared().readTree(stored);
     shard.merger().putObject("transaction").put("pos", 100);
 
-    new GatesFromExclusions((_, _) -> List.of())
+    new GatesFromExclusions((_, _) -> new PresentSource.Answer(List.of(), true))
         .apply(new OldData(CONFIG, catalog, List.of(shard), List.of(), (_, _, _) -> {}));
 
     assertThat(catalog.at("/gates/0/purgeBelow").asLong()).isEqualTo(100);
@@ -87,7 +103,7 @@ class GatesFromExclusionsTest {
     TableColumns now =
         new TableColumns(7, names.getLast(), List.of(new Member(1, "id"), new Member(2, "pan")));
 
-    new GatesFromExclusions((_, _) -> List.of(now))
+    new GatesFromExclusions((_, _) -> new PresentSource.Answer(List.of(now), hasLog))
         .apply(new OldData(CONFIG, catalog, List.of(shard), List.of(), (_, _, _) -> {}));
 
     return catalog

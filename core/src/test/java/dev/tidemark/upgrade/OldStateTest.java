@@ -169,31 +169,6 @@ class OldStateTest {
     assertThat(old.risks()).hasSize(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"/output/capture, true, 900", "/table, true, 900", "/output/capture, false, 0"})
-  void aKeptTableBeganNoLaterThanTheJournalsEnd(String capture, boolean kept, long debutPos) {
-    ObjectNode lane = Trees.object();
-    lane.withObject(capture + "/settings").put("keepOnDrop", kept);
-
-    new LatestDebuts(900)
-        .apply(
-            new OldData(CONFIG, Trees.object(), List.of(shard(lane)), List.of(), (_, _, _) -> {}));
-
-    assertThat(lane.path("debutPos").asLong(0)).isEqualTo(debutPos);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, 900", "false, 0"})
-  void soDidAForgottenOneThatHasLeftRows(boolean leavesRows, long debutPos) {
-    ObjectNode catalog =
-        tree("{" + binding(2) + ",'tables':[{'tombstone':{'leavesRows':" + leavesRows + "}}]}");
-
-    new LatestDebuts(900)
-        .apply(new OldData(CONFIG, catalog, List.of(), List.of(), (_, _, _) -> {}));
-
-    assertThat(catalog.at("/binding/history/unrecorded/pos").asLong(0)).isEqualTo(debutPos);
-  }
-
   private static Capture capture(Settings settings, String type) {
     return Samples.capture(
         Samples.placement("p", "t", 0), settings, List.of(Samples.column("k", type)), List.of(0));

@@ -2,7 +2,6 @@ package dev.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Placement;
@@ -18,6 +17,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The leaf "heir" has the range that "former" had. */
 class OverwrittenKeysTest implements OutputKeys {
+  private static final Config CONFIG =
+      Config.parse("name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'");
+  private static final Placement HEIR =
+      new Placement(new TableName("public", "heir"), "p.root", true, List.of(0))
+          .inFamily(List.of(0), null);
+
   private final List<Stored> topic = new ArrayList<>();
   private boolean expired;
 
@@ -49,13 +54,21 @@ class OverwrittenKeysTest implements OutputKeys {
   }
 
   @Test
-  @KnownIssue("kept rows that a sibling's records have hit are not emitted again from the topic")
-  void orAreMendedFromTheirTopic() {
+  void keptRowsThatWereOverwrittenHoldTheUpgradeUpThoughNoLeafHasALane() {
     write("heir", "{}");
-    write("former", "{}");
-    write("heir", "null");
+    write("former", "null");
+    ObjectNode catalog = Trees.object();
+    catalog
+        .putArray("tables")
+        .addObject()
+        .putObject("tombstone")
+        .put("leavesRows", true)
+        .set("placement", Trees.of(HEIR));
+    OldData old = new OldData(CONFIG, catalog, List.of(), List.of(), this);
 
-    assertThat(upgrade().risks()).isEmpty();
+    new OverwrittenKeys().apply(old);
+
+    assertThat(old.risks()).singleElement().asString().contains("replaced rows of public.heir");
   }
 
   @Test
@@ -94,13 +107,11 @@ class OverwrittenKeysTest implements OutputKeys {
   }
 
   private OldData upgrade() {
-    Placement heir = new Placement(new TableName("public", "heir"), "p.root", true, List.of(0));
     OldShard shard = new OldShard(0, Trees.object(), Trees.object());
     ObjectNode lane = shard.merger().withArrayProperty("lanes").addObject();
-    lane.set("placement", Trees.of(heir.inFamily(List.of(0), null)));
+    lane.set("placement", Trees.of(HEIR));
     lane.withArray("/output/capture/shape/key").add(0);
-    Config config = Config.parse("name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'");
-    OldData old = new OldData(config, Trees.object(), List.of(shard), List.of(), this);
+    OldData old = new OldData(CONFIG, Trees.object(), List.of(shard), List.of(), this);
     new OverwrittenKeys().apply(old);
     return old;
   }

@@ -1,11 +1,14 @@
 package dev.tidemark.kafka;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.protocol.connection.Destinations;
+import dev.tidemark.merge.delivery.Offsets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -59,6 +62,26 @@ final class SavedRelease {
         rewriteOffsets(record.value());
       }
     }
+  }
+
+  /**
+   * Adds the journal that the release went on to write, as far as its marks that retire tables. It
+   * is as if its relay and coordinator had run again, and no merger.
+   */
+  SavedRelease withUnreadRetireMarks(String release) throws IOException {
+    Map<TopicPartition, List<Stored>> later = new HashMap<>();
+    for (Stored batch : read(release, "journal.gz")) {
+      List<Stored> journal = partitions.get(batch.partition());
+      if (batch.offset() > journal.getLast().offset()) {
+        List<Stored> waiting = later.computeIfAbsent(batch.partition(), _ -> new ArrayList<>());
+        waiting.add(batch);
+        if (new String(batch.value().toArray(), ISO_8859_1).contains("\"Retire\"")) {
+          journal.addAll(waiting);
+          waiting.clear();
+        }
+      }
+    }
+    return this;
   }
 
   static List<Stored> read(String release, String file) throws IOException {
@@ -128,6 +151,9 @@ final class SavedRelease {
         next.initTransactions();
       }
       all.stream().filter(this::isInTail).forEach(record -> send(plain, record, record.value()));
+      partitions.values().stream()
+          .filter(records -> records.getFirst().partition().topic().endsWith(".schemas"))
+          .forEach(records -> fillUp(plain, records));
       Map<TopicPartition, RecordsToDelete> starts = new HashMap<>();
       for (List<Stored> records : partitions.values()) {
         Stored first = records.getFirst();
@@ -146,6 +172,14 @@ final class SavedRelease {
     }
   }
 
+  /** A commit's place says how far the schemas reach, and their markers were not saved. */
+  private static void fillUp(KafkaProducer<byte[], byte[]> producer, List<Stored> records) {
+    var foreign = new Stored(records.getFirst().partition(), 0, null, Slice.utf8("{}"), List.of());
+    for (long offset = records.size(); offset <= records.getLast().offset(); offset++) {
+      send(producer, foreign, foreign.value());
+    }
+  }
+
   private boolean isInTail(Stored record) {
     return record.offset() >= savedEnds.getOrDefault(record.partition(), Long.MAX_VALUE);
   }
@@ -157,6 +191,8 @@ final class SavedRelease {
   private Slice withNewIds(Stored record) {
     if (record.key().text().equals("offsets")) {
       return rewriteOffsets(record.value());
+    } else if (!List.of("state", "place").contains(record.key().text())) {
+      return record.value();
     }
     Uuid journal = ids.get(PIPELINE + "._journal");
     ByteReader in = new ByteReader(Envelope.open("a checkpoint", 3, record.value()));
@@ -169,6 +205,19 @@ final class SavedRelease {
 
   /** Notes the saved ends, and returns the record with the present ids and ends. */
   private Slice rewriteOffsets(Slice sealed) {
+    if (Envelope.version(sealed) > 1) {
+      Offsets offsets = Offsets.decode(sealed);
+      offsets
+          .next()
+          .replaceAll((to, next) -> {
+            TopicPartition partition = Destinations.partition(to);
+            savedEnds.put(partition, next.offset());
+            return new Offsets.Next(
+                ids.getOrDefault(to.topic(), Uuid.ZERO_UUID).hashCode(),
+                ends.getOrDefault(partition, 0L));
+          });
+      return Slice.of(offsets.encode());
+    }
     ByteReader in = new ByteReader(Envelope.open("offsets", 1, sealed));
     ByteWriter out = new ByteWriter(256);
     long producers = in.readVarLong();

@@ -14,6 +14,7 @@ import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.SavedRelease.Stored;
+import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.upgrade.KafkaOldStore;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
@@ -22,9 +23,10 @@ import dev.tidemark.merge.shard.ShardRunner;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.table.Debut;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.testbed.Brokers;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.upgrade.OldStore;
@@ -35,6 +37,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,13 +128,101 @@ class UpgradeIT {
     Catalog.Binding binding = pipeline.catalog().binding().orElseThrow();
     assertThat(binding.history().sized()).isFalse();
     if (release.compareTo("0.4.0") >= 0) {
-      assertThat(pipeline.catalog().tombstones().get(new TableName("public", "kept")).keptIn(0))
-          .hasValueSatisfying(kept -> assertThat(kept.digest().rows()).isEqualTo(9));
-      assertThat(binding.history().unrecorded())
-          .isEqualTo(new Debut(binding.epoch(), Math.max(journalPos(0), journalPos(1))));
-    } else {
-      assertThat(binding.history().unrecorded()).isNull();
+      assertThat(keptRows("kept")).isEqualTo(9);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.6.0", "0.7.0"})
+  void rowsThatWereKeptStayAndNothingIsEmitted(String release) throws Exception {
+    new SavedRelease(release).restore(pipeline, admin);
+    assertThatThrownBy(pipeline::create).hasMessageContaining("run tidemark upgrade");
+    Map<String, Long> before = ends();
+    assertThat(upgrade(1)).contains("public.debezium_live", "public.json_stopped", "--yes");
+    assertThat(ends()).isEqualTo(before);
+
+    assertThat(upgrade(0, "--yes")).contains("Upgraded.");
+
+    before.keySet().removeIf(topic -> !topic.matches("saved\\.(public.*|early|schemas)"));
+    assertThat(ends()).containsAllEntriesOf(before);
+    assertThat(upgrade(0)).contains("needs no upgrade");
+    assertGoesOnLike(release);
+    assertThat(keptRows("kept")).isEqualTo(9);
+    assertThat(keptRows("json_dropped")).isEqualTo(3);
+    assertThat(keptRows("debezium_dropped")).as("the rows that close its name").isEqualTo(3);
+    assertThat(pipeline.catalog().keyedTopics())
+        .extracting(KeyedTopic::topic)
+        .containsAll(release.equals("0.7.0") ? List.of("saved.public.keyed") : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.6.0", "0.7.0"})
+  void anUnreadMarkThatKeepsRowsStillLeavesThem(String release) throws Exception {
+    new SavedRelease(release).withUnreadRetireMarks(release).restore(pipeline, admin);
+
+    upgrade(0, "--yes");
+
+    assertGoesOnLike(release);
+    assertThat(List.of(lane("json_stopped"), lane("debezium_stopped")))
+        .allMatch(lane -> lane.state() == TableState.RETIRED && lane.digest().rows() == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.6.0"})
+  void aLastCommitWithNoManifestIsRefusedIfKafkaHasAbortedRowsOfIt(String release)
+      throws Exception {
+    new SavedRelease(release).restore(pipeline, admin);
+    abortACopyOfTheLastRecord(PIPELINE + ".public.keyed");
+    Map<String, Long> before = ends();
+
+    assertThat(upgrade(1, "--yes")).contains("only in part, in saved.public.keyed");
+
+    assertThat(ends()).isEqualTo(before);
+  }
+
+  @Test
+  void aSchemaThatKafkaHasAbortedOfALastCommitWithNoManifestIsWrittenAgain() throws Exception {
+    new SavedRelease("0.6.0").restore(pipeline, admin);
+    String topic = PIPELINE + ".schemas";
+    byte[] aborted = abortACopyOfTheLastRecord(topic);
+    int before = Observe.committed(pipeline, topic, 0).size();
+
+    upgrade(0, "--yes");
+
+    assertThat(Observe.committed(pipeline, topic, 0))
+        .hasSize(before + 1)
+        .last()
+        .matches(record -> Arrays.equals(record.value(), aborted));
+  }
+
+  /** The partition then ends as it would if Kafka had aborted it alone. Returns the value. */
+  private byte[] abortACopyOfTheLastRecord(String topic) {
+    var last =
+        Observe.committed(pipeline, topic, 0).stream()
+            .filter(ForeignRecords::isOwn)
+            .toList()
+            .getLast();
+    Map<String, Object> properties = pipeline.clientProperties();
+    properties.put("transactional.id", "torn");
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(properties, bytes, bytes)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      var _ =
+          producer.send(new ProducerRecord<>(topic, 0, last.key(), last.value(), last.headers()));
+      producer.flush();
+      producer.abortTransaction();
+    }
+    // Kafka grants this only once the marker is written.
+    try (var next = new KafkaProducer<>(properties, bytes, bytes)) {
+      next.initTransactions();
+    }
+    return last.value();
+  }
+
+  private long keptRows(String table) {
+    Tombstone left = pipeline.catalog().tombstones().get(new TableName("public", table));
+    return left.keptIn(0).orElseThrow().digest().rows();
   }
 
   @Test
@@ -162,24 +253,26 @@ class UpgradeIT {
     return topics;
   }
 
-  @Test
-  void aRunThatDiesIsFinishedByTheNext() throws Exception {
-    SavedRelease saved = new SavedRelease("0.4.0");
-    assertThat(saved.tailRecords()).isPositive();
+  @ParameterizedTest
+  @CsvSource({"0.4.0, 4, true", "0.7.0, 5, false"})
+  void aRunThatDiesIsFinishedByTheNext(String release, int version, boolean hasTails)
+      throws Exception {
+    SavedRelease saved = new SavedRelease(release);
+    assertThat(saved.tailRecords() > 0).isEqualTo(hasTails);
     saved.restore(pipeline, admin);
     Config config = Config.load(configFile);
 
     try (KafkaOldStore store = new KafkaOldStore(config)) {
       assertThatThrownBy(() -> new Upgrade(config, diesAtItsLastWrite(store)).write())
           .hasMessage("killed");
-      assertThatThrownBy(() -> Envelope.open("it", 4, store.catalog().lastEntry().getValue()))
+      assertThatThrownBy(() -> Envelope.open("it", version, store.catalog().lastEntry().getValue()))
           .as("an old node's look at the catalog")
           .hasMessageContaining("upgrade Tidemark");
     }
     assertThatThrownBy(pipeline::create).hasMessageContaining("run tidemark upgrade");
 
     upgrade(0, "--yes");
-    assertGoesOnLike("0.4.0");
+    assertGoesOnLike(release);
   }
 
   @ParameterizedTest
@@ -189,6 +282,7 @@ class UpgradeIT {
     new SavedRelease("0.5.0").restore(pipeline, admin);
     Config config = Config.load(configFile);
     try (KafkaOldStore store = new KafkaOldStore(config)) {
+      int checkpoints = checkpoints();
       Runnable wake = () -> writeAnEarlierRecord(PIPELINE + "." + topic);
       Upgrade upgrade = new Upgrade(config, before("appendToCatalog", 1, wake, store));
       upgrade.rehearse();
@@ -197,7 +291,7 @@ class UpgradeIT {
       }
 
       assertThatThrownBy(upgrade::write).hasMessageContaining("meanwhile");
-      assertThat(store.open(0).orElseThrow().isUpgraded()).isFalse();
+      assertThat(checkpoints()).isEqualTo(checkpoints);
       assertThat(StateVersion.isEarlier(store.catalog().lastEntry().getValue()))
           .as("old nodes can still run")
           .isEqualTo(!atTheLastMoment);
@@ -224,6 +318,25 @@ class UpgradeIT {
     assertThat(checkpoints).hasValue(checkpoints());
     assertThat(upgrade(0)).contains("needs no upgrade");
     assertGoesOnLike("0.5.0");
+  }
+
+  @Test
+  void aLateRecordOfAnOldNodeTakesNoShardBack() throws Exception {
+    new SavedRelease("0.7.0").restore(pipeline, admin);
+    var catalog = Observe.committed(pipeline, PIPELINE + "._catalog", 0);
+    upgrade(0, "--yes");
+    assertGoesOnLike("0.7.0");
+    int checkpoints = checkpoints();
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
+      var _ =
+          producer.send(new ProducerRecord<>(PIPELINE + "._catalog", catalog.getLast().value()));
+    }
+
+    assertThat(upgrade(0)).contains("Upgraded.");
+
+    assertThat(checkpoints()).isEqualTo(checkpoints);
+    assertThat(keptRows("kept")).isEqualTo(9);
   }
 
   private int checkpoints() {

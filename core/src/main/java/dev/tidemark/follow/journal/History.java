@@ -3,7 +3,6 @@ package dev.tidemark.follow.journal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.tidemark.model.table.Debut;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param shards null while they are as many as the topics were made for
  * @param sized whether tables get partitions by their size. The consumers of a pipeline that began
  *     before 0.6.0 may count on one.
- * @param unrecorded no forgotten table whose ending lacks a debut came later than this; null if
- *     none has left rows
  * @param askedPos where the gap ends that an operator was last asked to accept; zero if none was.
  *     Once there is no halt, it has been accepted.
  */
@@ -25,41 +22,30 @@ public record History(
     @Nullable Halt halt,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shards shards,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean sized,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debut unrecorded,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         long askedPos) {
   public static final History UNBROKEN = new History(0, false, null, null);
 
   /** Of a pipeline that begins now. */
-  public static final History FIRST = new History(0, true, null, null, true, null);
+  public static final History FIRST = new History(0, true, null, null, true, 0);
 
   public History(long seqBase, boolean isNew, @Nullable Halt halt, @Nullable Shards shards) {
-    this(seqBase, isNew, halt, shards, false, null);
-  }
-
-  public History(
-      long seqBase,
-      boolean isNew,
-      @Nullable Halt halt,
-      @Nullable Shards shards,
-      boolean sized,
-      @Nullable Debut unrecorded) {
-    this(seqBase, isNew, halt, shards, sized, unrecorded, 0);
+    this(seqBase, isNew, halt, shards, false, 0);
   }
 
   public History askingAbout(long pos) {
-    return new History(seqBase, isNew, halt, shards, sized, unrecorded, pos);
+    return new History(seqBase, isNew, halt, shards, sized, pos);
   }
 
   public History with(@Nullable Halt other) {
-    return new History(seqBase, isNew, other, shards, sized, unrecorded, askedPos);
+    return new History(seqBase, isNew, other, shards, sized, askedPos);
   }
 
   public History with(long base, boolean isNewNow) {
-    return new History(base, isNewNow, halt, shards, sized, unrecorded, askedPos);
+    return new History(base, isNewNow, halt, shards, sized, askedPos);
   }
 
   public History withShards(Shards others) {
-    return new History(seqBase, isNew, halt, others, sized, unrecorded, askedPos);
+    return new History(seqBase, isNew, halt, others, sized, askedPos);
   }
 }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Finisher {
   /** A shard's partitions, for an owner that has just fenced all earlier ones. */
-  public interface Log {
+  public interface Reader {
     /** Leaves out those that are missing or denied. */
     Map<Destination, Offsets.Next> ends(Set<Destination> destinations);
 
@@ -33,7 +33,10 @@ public final class Finisher {
 
     /** Throws if Kafka lets this user read one of these no longer. */
     void requireReadable(Set<Destination> destinations);
+  }
 
+  /** The same partitions, for one that may also write to them. */
+  public interface Log extends Reader {
     /** The partition of parked records. */
     Destination parked();
 
@@ -46,14 +49,14 @@ public final class Finisher {
 
   private static final Logger LOG = LoggerFactory.getLogger(Finisher.class);
 
-  private final Log log;
+  private final Reader log;
   private final Attempt attempt;
   private final Manifest manifest;
   private final Map<Destination, Offsets.Next> ends;
   private final Map<Destination, PartScan> parts;
   private final Set<Destination> lacking;
 
-  private Finisher(Log log, Attempt attempt) {
+  private Finisher(Reader log, Attempt attempt) {
     this.log = log;
     this.attempt = attempt;
     manifest = attempt.manifest();
@@ -70,16 +73,23 @@ public final class Finisher {
    * @param attempts as {@link Attempt#addTo} leaves them
    */
   public static boolean run(Log log, List<Attempt> attempts) {
-    // A denial passes, and going on would lose what it hides. One may also have ended during a
-    // look.
-    Optional<Finisher> torn =
-        look(log, attempts).flatMap(_ -> look(log, attempts)).filter(Finisher::isTorn);
-    torn.ifPresent(Finisher::finish);
+    Optional<Finisher> torn = torn(log, attempts);
+    torn.ifPresent(found -> found.finish(log));
     return torn.isPresent();
   }
 
+  /** Whether {@link #run} would have one to finish. */
+  public static boolean findsATear(Reader log, List<Attempt> attempts) {
+    return torn(log, attempts).isPresent();
+  }
+
+  private static Optional<Finisher> torn(Reader log, List<Attempt> attempts) {
+    // A denial passes, and going on would lose what it hides. One may also end during a look.
+    return look(log, attempts).flatMap(_ -> look(log, attempts)).filter(Finisher::isTorn);
+  }
+
   /** Finds a commit that may be torn. Throws if a part that it may lack is denied. */
-  private static Optional<Finisher> look(Log log, List<Attempt> attempts) {
+  private static Optional<Finisher> look(Reader log, List<Attempt> attempts) {
     for (Attempt attempt : attempts.reversed()) {
       Finisher finisher = new Finisher(log, attempt);
       if (finisher.hasPart(Ending.OVERTAKEN)) {
@@ -123,7 +133,7 @@ public final class Finisher {
   }
 
   /** What can no longer be copied is left as a hole, for the {@link Takeover} to find. */
-  private void finish() {
+  private void finish(Log log) {
     lacking.retainAll(ends.keySet());
     LOG.warn(
         "Kafka committed only part of a transaction; finishing it in {} partitions",

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class CatalogReader {
   private final BrokerClientPool brokerClients;
   private final Topics topics;
   private final TopicPartition partition;
+  private final UnaryOperator<Slice> convert;
 
   /** Of the records that have been read since the snapshot, by offset. */
   private final Map<Long, Long> checksums = new HashMap<>();
@@ -48,6 +50,12 @@ final class CatalogReader {
   private boolean outdated;
 
   CatalogReader(BrokerClientPool brokerClients, Topics topics) {
+    this(brokerClients, topics, UnaryOperator.identity());
+  }
+
+  /** {@code convert} gives each stored record the form in which it is read. */
+  CatalogReader(BrokerClientPool brokerClients, Topics topics, UnaryOperator<Slice> convert) {
+    this.convert = convert;
     this.brokerClients = brokerClients;
     this.topics = topics;
     partition = topics.names().partition(Topic.CATALOG, 0);
@@ -101,7 +109,7 @@ final class CatalogReader {
         end = end();
       }
       for (Fetches.Fetched record : records) {
-        apply(record.value(), record.offset());
+        apply(convert.apply(record.value()), record.offset());
         checksums.put(record.offset(), CatalogReceipts.checksum(record.value()));
         last = record;
         offset = record.offset() + 1;

@@ -151,21 +151,25 @@ final class CatalogState {
    * Empty while that would save little.
    */
   Optional<CatalogRecord> snapshot(Set<Tombstone> forgotten, long basis) {
-    Map<TableName, TableRecord> kept = new LinkedHashMap<>(tables());
     List<TableName> idle =
-        kept.values().stream()
+        tables().values().stream()
             .filter(table -> table.isBuried() && table.leaving() == null)
             .filter(table -> table.tombstone() != null && forgotten.contains(table.tombstone()))
             .filter(table -> !holdsSharedTopic(table) && !table.hasOwnDealing())
             .map(TableRecord::name)
             .toList();
-    if (idle.size() < 2 * RECENT_TOMBSTONES) {
-      return Optional.empty();
-    }
+    return idle.size() < 2 * RECENT_TOMBSTONES
+        ? Optional.empty()
+        : Optional.of(without(idle.subList(0, idle.size() - RECENT_TOMBSTONES), basis));
+  }
+
+  /** This state as one record, with these tables moved to the archive. */
+  CatalogRecord without(List<TableName> buried, long basis) {
+    Map<TableName, TableRecord> kept = new LinkedHashMap<>(tables());
     Map<String, String> ids = new TreeMap<>();
     ownedTopics.forEach((topic, id) -> ids.put(topic, id.toString()));
     NameFilter names = new NameFilter(archived.save());
-    for (TableName name : idle.subList(0, idle.size() - RECENT_TOMBSTONES)) {
+    for (TableName name : buried) {
       names.add(name.toString());
       Placement placement = requireNonNull(kept.remove(name)).placement();
       if (!placement.shared()) {
@@ -177,18 +181,17 @@ final class CatalogState {
         keyedTopics().stream()
             .filter(one -> one.table() == null || kept.containsKey(one.table()))
             .toList();
-    return Optional.of(
-        new CatalogRecord(
-            binding,
-            List.copyOf(kept.values()),
-            ids,
-            basis,
-            new CatalogRecord.Snapshot(names.save(), formerNames(), keyed),
-            gates.gates(),
-            markKey,
-            null,
-            List.copyOf(configs),
-            comparedUnder));
+    return new CatalogRecord(
+        binding,
+        List.copyOf(kept.values()),
+        ids,
+        basis,
+        new CatalogRecord.Snapshot(names.save(), formerNames(), keyed),
+        gates.gates(),
+        markKey,
+        null,
+        List.copyOf(configs),
+        comparedUnder);
   }
 
   /** In another history of the source, a relation's id may be that of any other table. */

@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
+import dev.tidemark.kafka.topics.CatalogSnapshots;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.upgrade.OldStore;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import tools.jackson.databind.node.ObjectNode;
@@ -53,6 +55,11 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
           return true;
         });
     return records;
+  }
+
+  @Override
+  public Optional<Slice> snapshot(UnaryOperator<Slice> convert) {
+    return CatalogSnapshots.of(clients.brokerClients(), topics, convert);
   }
 
   @Override
@@ -96,19 +103,24 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
   }
 
   @Override
-  public Optional<Shard> open(int shard) {
+  public Optional<Shard> open(int shard, int version) {
     UpgradeWriter.fence(clients, topics.names().transactionalId(shard));
     TopicPartition checkpoints = topics.names().partition(Topic.CHECKPOINTS, shard);
-    Optional<OldCheckpoint> found =
-        topics.exists(checkpoints.topic())
-            ? OldCheckpoint.read(reads, checkpoints)
-            : Optional.empty();
+    Optional<OldCheckpoint> found = Optional.empty();
+    if (topics.exists(checkpoints.topic())) {
+      var stored = new OldCheckpoint.Reader(reads, checkpoints, version);
+      if (stored.isInUse()) {
+        return Optional.empty();
+      }
+      found = stored.found();
+    }
     if (found.isEmpty() && !schemas(shard).isEmpty()) {
       throw new RefusedException(
           "Kafka has lost the checkpoints of shard %d; %s"
               .formatted(shard, RefusedException.RUN_OLD_NODES));
     }
-    return found.map(checkpoint -> new KafkaOldShard(shard, checkpoint, clients, topics, reads));
+    return found.map(
+        checkpoint -> new KafkaOldShard(shard, version, checkpoint, clients, topics, reads));
   }
 
   /** The last batch may be a late repeat, so all are read. */

@@ -3,10 +3,11 @@ package dev.tidemark.kafka.upgrade;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.merge.shard.ShardLog;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
@@ -16,9 +17,10 @@ import org.apache.kafka.common.Uuid;
  * An earlier release's last commit in a shard's partition of checkpoints.
  *
  * @param journal the id of the topic that its offsets refer to; zero if they refer to two
- * @param isUpgraded whether a state of the present version follows it
+ * @param upgradedAt the offsets of the states that runs of the upgrade have stored after it
  */
-record OldCheckpoint(ShardLog.Saved saved, Uuid journal, OldOffsets offsets, boolean isUpgraded) {
+record OldCheckpoint(
+    ShardLog.Saved saved, Uuid journal, OldOffsets offsets, List<Long> upgradedAt) {
   /** Of the envelope around a place whose commit has offsets too, as from 0.4.0 on. */
   private static final int WITH_OFFSETS = 3;
 
@@ -29,22 +31,40 @@ record OldCheckpoint(ShardLog.Saved saved, Uuid journal, OldOffsets offsets, boo
     }
   }
 
-  static Optional<OldCheckpoint> read(CommittedReads reads, TopicPartition partition) {
-    Map<String, Slice> latest = new HashMap<>();
-    boolean[] upgraded = {false};
-    reads.committed(
-        partition,
-        0,
-        record -> {
-          String key = Slice.of(record.key()).text();
-          Slice value = Slice.of(record.value());
-          // The upgrade's own transaction begins with the state.
-          upgraded[0] = key.equals("state") && !StateVersion.isEarlier(Opened.of(value).body());
-          if (!upgraded[0]) {
-            latest.put(key, value);
-          }
-          return !upgraded[0];
-        });
+  /** What a shard's partition of checkpoints holds, apart from its states above a version. */
+  static final class Reader {
+    private final Map<String, Slice> latest = new HashMap<>();
+    private final List<Long> upgradedAt = new ArrayList<>();
+    private boolean isInUse;
+
+    Reader(CommittedReads reads, TopicPartition partition, int version) {
+      reads.all(
+          partition,
+          record -> {
+            String key = Slice.of(record.key()).text();
+            Slice value = Slice.of(record.value());
+            // The upgrade's own transaction begins with the state, and a node's with a claim.
+            if (key.equals("state") && Envelope.version(Opened.of(value).body()) > version) {
+              upgradedAt.add(record.offset());
+            } else if (upgradedAt.isEmpty()) {
+              latest.put(key, value);
+            } else {
+              isInUse |= key.equals("claim");
+            }
+          });
+    }
+
+    /** Whether a node has gone on from an upgraded state. */
+    boolean isInUse() {
+      return isInUse || (!upgradedAt.isEmpty() && !latest.containsKey("state"));
+    }
+
+    Optional<OldCheckpoint> found() {
+      return isInUse() ? Optional.empty() : of(latest, upgradedAt);
+    }
+  }
+
+  private static Optional<OldCheckpoint> of(Map<String, Slice> latest, List<Long> upgradedAt) {
     Slice sealedState = latest.get("state");
     Slice sealedPlace = latest.get("place");
     Slice offsets = latest.get("offsets");
@@ -62,6 +82,6 @@ record OldCheckpoint(ShardLog.Saved saved, Uuid journal, OldOffsets offsets, boo
             new ShardLog.Saved(state.body(), place.body()),
             state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID,
             hasOffsets && offsets != null ? OldOffsets.decode(offsets) : OldOffsets.NONE,
-            upgraded[0]));
+            upgradedAt));
   }
 }

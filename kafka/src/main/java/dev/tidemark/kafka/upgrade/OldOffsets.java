@@ -11,7 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Where the output of a commit of 0.4.0 or 0.5.0 ends.
+ * Where the output of a commit ends. Since 0.6.0 that is stored as {@link Offsets}, and in 0.4.0
+ * and 0.5.0 as:
  *
  * <pre>
  * body      = varint producers | varint producer id* | partition*
@@ -20,10 +21,19 @@ import java.util.TreeMap;
  *
  * @param plain whether its owner wrote records outside transactions
  */
-record OldOffsets(boolean plain, SortedMap<Destination, Offsets.Next> next) {
-  static final OldOffsets NONE = new OldOffsets(false, new TreeMap<>());
+record OldOffsets(boolean plain, Offsets ends) {
+  /** Of a release before 0.4.0, which saved none. */
+  static final OldOffsets NONE =
+      new OldOffsets(false, new Offsets(new TreeMap<>(), new TreeMap<>()));
+
+  SortedMap<Destination, Offsets.Next> next() {
+    return ends.next();
+  }
 
   static OldOffsets decode(Slice sealed) {
+    if (Envelope.version(sealed) > 1) {
+      return new OldOffsets(false, Offsets.decode(sealed));
+    }
     ByteReader in = new ByteReader(Envelope.open("a commit's offsets", 1, sealed));
     long producers = in.readVarLong();
     for (long left = producers; left > 0; left--) {
@@ -35,6 +45,6 @@ record OldOffsets(boolean plain, SortedMap<Destination, Offsets.Next> next) {
           new Destination(requireNonNull(in.readSized()).text(), (int) in.readVarLong()),
           new Offsets.Next(in.readInt(), in.readVarLong()));
     }
-    return new OldOffsets(producers > 0, next);
+    return new OldOffsets(producers > 0, new Offsets(next, new TreeMap<>()));
   }
 }

@@ -41,18 +41,18 @@ final class TailOutlet implements PendingBatches.Outlet, AutoCloseable {
       return;
     }
     for (PendingBatch batch : pendingBatches) {
-      TopicPartition to = batch.partition();
-      for (LooseRecord one : batch.records()) {
-        var record =
-            new ProducerRecord<>(to.topic(), to.partition(), bytes(one.key()), bytes(one.value()));
-        one.headers()
-            .forEach(
-                header -> record.headers().add(header.getKey().text(), bytes(header.getValue())));
-        if (tails.lacks(to, record.headers().toArray()) && writer != null) {
-          writer.write(record);
-          written.add(Destinations.of(to));
-        }
-      }
+      batch.records().forEach(record -> write(batch.partition(), record));
+    }
+  }
+
+  void write(TopicPartition to, LooseRecord one) {
+    var record =
+        new ProducerRecord<>(to.topic(), to.partition(), bytes(one.key()), bytes(one.value()));
+    one.headers()
+        .forEach(header -> record.headers().add(header.getKey().text(), bytes(header.getValue())));
+    if (tails.lacks(to, record.headers().toArray()) && writer != null) {
+      writer.write(record);
+      written.add(Destinations.of(to));
     }
   }
 

@@ -31,6 +31,7 @@ import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.read.WholeTables;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.Publication;
+import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.standby.StandbyReads;
 import java.util.Comparator;
@@ -235,6 +236,11 @@ final class PostgresSession implements Session {
   @Override
   public long noteCatalogReach(long reach) {
     return database.number(names.sql("SELECT @name@.catalog_reach(?)"), reach);
+  }
+
+  @Override
+  public boolean hasLog() {
+    return new ReplicationSlot(database, names).position().isPresent();
   }
 
   @Override

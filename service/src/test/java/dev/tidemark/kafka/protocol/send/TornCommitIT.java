@@ -20,6 +20,8 @@ import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.shard.KafkaShardLog;
+import dev.tidemark.kafka.shard.LastCommit;
+import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Findings;
@@ -55,6 +57,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes commit markers in some of a transaction's partitions, and has a fence abort the rest. */
@@ -276,25 +279,22 @@ class TornCommitIT {
     takeOverAt(1);
   }
 
-  @Test
-  @KnownIssue("a commit with no manifest, as of an earlier release, cannot be finished")
-  void soIsOneWithNoManifest() {
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true", "15, true", "16, true", "31, false"})
+  void anUpgradeFindsATearWithoutFinishingIt(int committedIn, boolean isTorn) {
     try (ShardLog log = open("owner")) {
       commitWhole(log, 1);
     }
-    try (var producer = beginByHand()) {
-      for (var one : Observe.committed(pipeline, names.of(Topic.CHECKPOINTS), 0)) {
-        if (!Slice.of(one.key()).text().equals("manifest")) {
-          var _ = producer.send(new ProducerRecord<>(one.topic(), 0, one.key(), one.value()));
-        }
-      }
-      var _ = producer.send(new ProducerRecord<>(names.of(Topic.SCHEMAS), new byte[1]));
-      producer.flush();
-      commitIn(0b00001);
-      takeOverAt(1);
-    }
+    tear(2, committedIn);
+    pipeline.openShard(0, "fence").close();
+    Topics topics = new Topics(options, clients);
+    TopicPartition checkpoints = partitions.getFirst();
+    long end = topics.extent(checkpoints).end();
 
-    assertThat(Observe.committed(pipeline, names.of(Topic.SCHEMAS), 0)).hasSize(1);
+    LastCommit last = LastCommit.read(brokerClient, topics, checkpoints, end).orElseThrow();
+
+    assertThat(last.isTorn()).isEqualTo(isTorn);
+    assertThat(topics.extent(checkpoints).end()).isEqualTo(end);
   }
 
   @Test
