@@ -146,6 +146,11 @@ public final class SchemaJson {
     return json.has(LAST_REPORT) ? Optional.empty() : Optional.of(shape(json));
   }
 
+  /** That of the table which it describes; zero if the release that wrote it gave none. */
+  public static long relation(Slice value) {
+    return JsonMapper.shared().readTree(value.toArray()).path("relation").asLong(0);
+  }
+
   /** The names in its early records, if those have a shape of their own. */
   public static List<String> earlyColumns(Slice value) {
     JsonNode columns = JsonMapper.shared().readTree(value.toArray()).path("early").path("columns");

@@ -10,9 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -32,6 +33,35 @@ final class OldRecords {
 
   /** The offset after the lane's last record below {@code firstSeq}, or zero if there is none. */
   long cut(Placement table, int lane, long firstSeq) {
+    return offsetAfter(table, lane, record -> isOld(record, firstSeq));
+  }
+
+  /**
+   * The seq of the lane's first row after this position that has none of these columns. Only
+   * deletes of earlier rows can come between. A seq below {@code seqBase} is of an earlier epoch.
+   */
+  OptionalLong firstRowAfter(
+      Placement table, int lane, long pos, long seqBase, Set<String> columns) {
+    if (!topics.exists(table.topic())) {
+      return OptionalLong.empty();
+    }
+    long from = offsetAfter(table, lane, record -> isUpTo(record, pos, seqBase));
+    return reads
+        .first(
+            new TopicPartition(table.topic(), table.partition(lane)),
+            from,
+            record ->
+                isOwn(record, table)
+                    && addsARow(record.value())
+                    && !hasAny(record.value(), columns))
+        .stream()
+        .mapToLong(record -> number(record, Headers.SEQ))
+        .findFirst();
+  }
+
+  /** The offset after the last of the lane's records that are {@code early}, or zero if none is. */
+  private long offsetAfter(
+      Placement table, int lane, Predicate<ConsumerRecord<byte[], byte[]>> early) {
     if (!topics.exists(table.topic())) {
       return 0;
     }
@@ -40,7 +70,7 @@ final class OldRecords {
     long low = extent.start();
     for (long high = extent.end(); low < high; ) {
       long middle = (low + high) / 2;
-      if (firstOwn(table, partition, middle).filter(one -> isOld(one, firstSeq)).isPresent()) {
+      if (reads.first(partition, middle, one -> isOwn(one, table)).filter(early).isPresent()) {
         low = middle + 1;
       } else {
         high = middle;
@@ -59,8 +89,7 @@ final class OldRecords {
         topics.names().partition(Topic.EARLY, shard),
         record -> {
           Long limit = upToPos.get(Headers.text(record, Headers.TABLE));
-          if (limit != null
-              && (number(record, Headers.POS) <= limit || number(record, Headers.SEQ) < seqBase)) {
+          if (limit != null && isUpTo(record, limit, seqBase)) {
             cut.set(record.offset() + 1);
           }
         });
@@ -82,33 +111,37 @@ final class OldRecords {
     return last;
   }
 
-  /**
-   * A table that has a record below {@code cut} which must stay. Only those go that precede the
-   * first seq given for their table.
-   */
-  Optional<String> firstInTheWay(TopicPartition partition, long cut, Map<String, Long> firstSeqs) {
-    return reads
-        .first(
+  /** By table, what it has below {@code cut}. */
+  Map<String, Purge.Taken> below(TopicPartition partition, long cut) {
+    Map<String, Purge.Taken> tables = new HashMap<>();
+    var _ =
+        reads.first(
             partition,
             0,
             record -> {
-              Long firstSeq = firstSeqs.get(Headers.text(record, Headers.TABLE));
-              return record.offset() >= cut
-                  || (!isStray(record) && (firstSeq == null || !isOld(record, firstSeq)));
-            })
-        .filter(record -> record.offset() < cut)
-        .map(record -> Headers.text(record, Headers.TABLE));
+              if (record.offset() < cut && !isStray(record)) {
+                long seq = number(record, Headers.SEQ);
+                tables.merge(
+                    Headers.text(record, Headers.TABLE),
+                    new Purge.Taken(seq, record.key() == null),
+                    (first, later) -> new Purge.Taken(seq, first.hasNoKey() || later.hasNoKey()));
+              }
+              return record.offset() >= cut;
+            });
+    return tables;
   }
 
   /** A stray record, or another table's, says nothing of those around it. */
-  private Optional<ConsumerRecord<byte[], byte[]>> firstOwn(
-      Placement table, TopicPartition partition, long offset) {
-    return reads.first(
-        partition,
-        offset,
-        record ->
-            Headers.text(record, Headers.TABLE).equals(table.table().toString())
-                && !isStray(record));
+  private static boolean isOwn(ConsumerRecord<byte[], byte[]> record, Placement table) {
+    return Headers.text(record, Headers.TABLE).equals(table.table().toString()) && !isStray(record);
+  }
+
+  private static boolean isUpTo(ConsumerRecord<byte[], byte[]> record, long pos, long seqBase) {
+    return number(record, Headers.POS) <= pos || number(record, Headers.SEQ) < seqBase;
+  }
+
+  private static boolean addsARow(byte @Nullable [] value) {
+    return rows(value).stream().anyMatch(row -> row.path("after").isObject());
   }
 
   private static boolean isStray(ConsumerRecord<byte[], byte[]> record) {
@@ -135,6 +168,8 @@ final class OldRecords {
   private static List<JsonNode> rows(byte @Nullable [] value) {
     List<JsonNode> rows = new ArrayList<>();
     TableTail.print(value, row -> rows.add(JsonMapper.shared().readTree(row)));
+    // With schemas, a debezium record is wrapped.
+    rows.replaceAll(row -> row.has("payload") ? row.path("payload") : row);
     return rows;
   }
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -33,15 +34,15 @@ import org.apache.kafka.common.TopicPartitionInfo;
  * partition's beginning, so all that comes before them goes too. For one thread.
  */
 public final class Purge {
+  /** A table's records below a cut end at this seq, and some of them may have no Kafka key. */
+  public record Taken(long lastSeq, boolean hasNoKey) {}
+
   private final Clients clients;
   private final Topics topics;
   private final TableTopicSet tables;
   private final Map<TopicPartition, Long> cuts =
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
-
-  /** For each partition of a shared topic, the seq below which each table's records may go. */
-  private final Map<TopicPartition, Map<String, Long>> sharers = new HashMap<>();
 
   private final OldRecords old;
   private final Blobs blobs;
@@ -66,28 +67,26 @@ public final class Purge {
         throw new IllegalStateException(problem.sentence());
       }
       cuts.merge(partition, cut, Math::max);
-      if (table.shared()) {
-        sharers
-            .computeIfAbsent(partition, _ -> new HashMap<>())
-            .put(table.table().toString(), firstSeq);
-      }
     }
     return cut > 0;
   }
 
-  /** Throws if the cut of a shared topic would take a record that has not been added. */
-  public void requireNoneInTheWay() {
-    cuts.forEach((partition, cut) -> {
-      Map<String, Long> firstSeqs = sharers.get(partition);
-      if (firstSeqs != null) {
-        old.firstInTheWay(partition, cut, firstSeqs)
-            .ifPresent(table -> {
-              throw new IllegalStateException(
-                  "%s is shared, and records of %s that must stay lie before some that must go; unless a purge of all tables can take those too, start a pipeline with a new name, and destroy this one"
-                      .formatted(describe(partition), table));
-            });
-      }
-    });
+  /** By table, what will be deleted from this partition. It reads all of that. */
+  public Map<String, Taken> taken(String topic, int index) {
+    TopicPartition partition = new TopicPartition(topic, index);
+    return old.below(partition, cuts.getOrDefault(partition, 0L));
+  }
+
+  /** Whether all of the lane's records below this seq will be deleted. */
+  public boolean takesAllBefore(Placement table, int lane, long seq) {
+    TopicPartition partition = new TopicPartition(table.topic(), table.partition(lane));
+    return old.cut(table, lane, seq) <= cuts.getOrDefault(partition, 0L);
+  }
+
+  /** The seq of the lane's first row without these columns, which were excluded at {@code pos}. */
+  public OptionalLong firstRowAfter(
+      Placement table, int lane, long pos, long seqBase, Set<String> columns) {
+    return old.firstRowAfter(table, lane, pos, seqBase, columns);
   }
 
   /** By table, the position of its last record in early that has one of these columns. */

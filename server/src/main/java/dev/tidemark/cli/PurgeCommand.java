@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.PurgePlan;
 import dev.tidemark.control.TableChoice;
 import dev.tidemark.kafka.Purge;
@@ -8,6 +9,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.StatusReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,18 +35,27 @@ final class PurgeCommand implements Runnable {
       description = "The topic of an ended table, which you know to hold no excluded column.")
   private List<String> kept = new ArrayList<>();
 
+  @Option(
+      names = "--discard",
+      paramLabel = "TOPIC",
+      description = "A topic whose ended tables' records may go, with any rows that they left.")
+  private List<String> discarded = new ArrayList<>();
+
   @Override
   public void run() {
+    if (!Collections.disjoint(kept, discarded)) {
+      throw new ConfigException("name a topic with --keep or with --discard, and not with both");
+    }
     Config config = configOption.loadRunning();
     try (StatusReader reader = new StatusReader(config)) {
       List<Placement> tables = TableChoice.among(config, reader.placementsEver(), names);
-      PurgePlan plan = new PurgePlan(config, reader.pipeline(), tables, kept);
-      Purge purge = plan.purge();
+      PurgePlan plan = new PurgePlan(config, reader.pipeline(), tables, kept, discarded);
+      Purge purge = purgeOf(plan);
       if (delete && purge.plan().isEmpty()) {
         // A purge that was interrupted may have deleted records that a crash would bring back.
         purge.awaitEarlier(this::announceWait);
-        plan = new PurgePlan(config, reader.pipeline(), tables, kept);
-        purge = plan.purge();
+        plan = new PurgePlan(config, reader.pipeline(), tables, kept, discarded);
+        purge = purgeOf(plan);
       }
       if (!purge.plan().isEmpty()) {
         carryOut(purge, plan.losingBlobs());
@@ -70,17 +81,28 @@ final class PurgeCommand implements Runnable {
     }
   }
 
+  /** A refusal names the doubts too, as settling one can put more tables in the way. */
+  private static Purge purgeOf(PurgePlan plan) {
+    try {
+      return plan.purge();
+    } catch (IllegalStateException refusal) {
+      List<String> all = new ArrayList<>(doubts(plan));
+      all.add(refusal.getMessage());
+      throw new IllegalStateException(String.join("; ", all), refusal);
+    }
+  }
+
   /** What only the operator can settle. */
   private static List<String> doubts(PurgePlan plan) {
     List<String> doubts = new ArrayList<>(plan.renamedAside());
     if (!plan.mixedTopics().isEmpty()) {
       doubts.add(
-          "topics that are in use have records of tables that have left them, which may hold an excluded column under any name: %s; name each with --keep, or start a pipeline with a new name and destroy this one"
+          "topics that are in use have records of tables that have left them, which may hold an excluded column under any name: %s; name each with --keep or --discard"
               .formatted(String.join(", ", plan.mixedTopics())));
     }
     if (!plan.endedTopics().isEmpty()) {
       doubts.add(
-          "the topics of ended tables may hold an excluded column under any name: %s; delete each topic, or name it with --keep"
+          "the topics of ended tables may hold an excluded column under any name: %s; delete each topic, or name it with --keep or --discard"
               .formatted(String.join(", ", plan.endedTopics())));
     }
     return doubts;

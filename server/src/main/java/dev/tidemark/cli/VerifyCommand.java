@@ -5,20 +5,21 @@ import dev.tidemark.control.Control;
 import dev.tidemark.copy.reader.RateCap;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.Units;
 import dev.tidemark.verify.BlobAudit;
 import dev.tidemark.verify.CapShare;
 import dev.tidemark.verify.Finding;
+import dev.tidemark.verify.LeftRowCounts;
 import dev.tidemark.verify.SinkAudit;
 import dev.tidemark.verify.TopicHistory;
 import dev.tidemark.verify.Verifier;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.json.JsonMapper;
@@ -37,6 +38,7 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() {
     Config config = configOption.loadRunning();
     List<Finding> findings;
+    List<String> leftRows;
     BlobAudit blobs = new BlobAudit();
     try (Control control = new Control(config, blobs)) {
       // Verifying needs running nodes. Waiting for one mark to pass finds out early if there are
@@ -60,12 +62,32 @@ final class VerifyCommand implements Callable<Integer> {
               config.node().spillDirectory());
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
       Verifier verifier = new Verifier(access, request.timeout(), budgetBytes);
+      List<Placement> chosen =
+          request.tables().isEmpty() ? List.of() : control.tables(request.tables());
       findings =
           request.tables().isEmpty()
               ? verifier.verifyAll(config::includes)
-              : verifier.verify(control.tables(request.tables()));
+              : verifier.verify(chosen);
       findings = blobs.amend(findings, pipeline.blobs()::missing);
-      findings = sinkAudit(config, pipeline, budgetBytes).amend(findings);
+      TopicHistory history = new TopicHistory();
+      pipeline.readSchemas(history::accept);
+      int shards = pipeline.shards();
+      Supplier<Stream<LaneProgress>> lanes = () -> pipeline.progress().allLanes(shards);
+      LeftRowCounts counts = new LeftRowCounts();
+      findings =
+          new SinkAudit(
+                  new SinkAudit.Access(
+                      lanes,
+                      pipeline.topicReader(),
+                      history,
+                      counts,
+                      budgetBytes,
+                      config.node().spillDirectory()))
+              .amend(findings);
+      leftRows =
+          counts.sentences(
+              Stream.concat(history.lastReports(), lanes.get()),
+              ended -> chosen.isEmpty() || chosen.stream().anyMatch(one -> areKin(one, ended)));
     }
     long exact = 0;
     long rows = 0;
@@ -86,6 +108,7 @@ final class VerifyCommand implements Callable<Integer> {
             terminal.say(table.table() + " is not verified: " + table.reason());
       }
     }
+    leftRows.forEach(terminal::say);
     String share = exact == findings.size() ? "" : Units.count(exact) + " of ";
     terminal.say(
         "Exact: "
@@ -97,29 +120,10 @@ final class VerifyCommand implements Callable<Integer> {
     return exact == findings.size() ? 0 : 1;
   }
 
-  private static SinkAudit sinkAudit(Config config, Pipeline pipeline, long budgetBytes) {
-    TopicHistory history = new TopicHistory();
-    pipeline.readSchemas(history::accept);
-    Set<List<String>> kept = new HashSet<>();
-    for (LaneProgress last : history.lastReports().toList()) {
-      Placement table = last.placement();
-      boolean stands =
-          last.state() == TableState.RETIRED && last.error() == null && last.digest().rows() > 0;
-      if (stands
-          || last.keepsOnDrop()
-          || config.keepsOnDrop(table.table(), table.parents(), List.of())) {
-        kept.add(List.of(table.table().toString(), table.topic()));
-      }
-    }
-    int shards = pipeline.shards();
-    return new SinkAudit(
-        new SinkAudit.Access(
-            () -> pipeline.progress().allLanes(shards),
-            pipeline.topicReader(),
-            history,
-            (table, topic) -> kept.contains(List.of(table, topic)),
-            budgetBytes,
-            config.node().spillDirectory()));
+  /** Whether they have one name, or are partitions of one table. */
+  private static boolean areKin(Placement one, Placement other) {
+    return one.table().equals(other.table())
+        || !Collections.disjoint(one.parents(), other.parents());
   }
 
   private void print(Finding.Differs table) {

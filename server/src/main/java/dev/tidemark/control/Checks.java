@@ -11,6 +11,7 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.source.Session;
@@ -26,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Looks for problems in the source, in Kafka and in how the configuration fits them. */
@@ -129,13 +132,15 @@ public final class Checks {
   public static List<Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
       List<Problem> problems = new ArrayList<>();
-      List<Placement> included = placed(config, listed(config));
+      List<Session.Listing> listed = listed(config);
+      List<Placement> included = placed(config, listed);
       uncompacted(config, included).ifPresent(problems::add);
-      ExpiryRisk.of(
+      problems.addAll(
+          ExpiryRisk.of(
               config,
               asStored(pipeline, included),
-              table -> pipeline.expires(table, config.settings(table.table()).compact()))
-          .ifPresent(problems::add);
+              table -> pipeline.expires(table, config.settings(table.table()).compact()),
+              () -> keyed(config, listed)));
       problems.addAll(pipeline.check(included, table -> config.settings(table).compact()));
       problems.addAll(FixedSettings.conflicts(config, pipeline));
       otherSource(config, pipeline).ifPresent(problems::add);
@@ -186,6 +191,18 @@ public final class Checks {
         .toList();
   }
 
+  /** Those of them that have a primary key; none if the source cannot be asked. */
+  private static Set<TableName> keyed(Config config, List<Session.Listing> tables) {
+    try (Session session = Sources.open(config).connect(Source.COMMAND)) {
+      return session.shapes(tables.stream().map(Session.Listing::relation).toList()).stream()
+          .filter(shape -> !shape.key().isEmpty())
+          .map(Shape::name)
+          .collect(Collectors.toSet());
+    } catch (SourceException unreachable) {
+      return Set.of();
+    }
+  }
+
   /** The included tables. */
   private static List<Session.Listing> listed(Config config) {
     return allTables(config).stream().filter(table -> config.includes(table.name())).toList();
@@ -227,7 +244,8 @@ public final class Checks {
       Pipeline pipeline = reader.pipeline();
       return pipeline.exists() && !pipeline.isCatalogLost()
           ? Stream.concat(
-                  new PurgePlan(config, pipeline, reader.placementsEver().values(), List.of())
+                  new PurgePlan(
+                          config, pipeline, reader.placementsEver().values(), List.of(), List.of())
                       .notes().stream(),
                   Allowance.notes(config, pipeline.catalog()).stream())
               .toList()

@@ -2,6 +2,7 @@ package dev.tidemark.control;
 
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.Purge;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Which columns the tables' records have had. It reads the schemas topic once that matters. */
 final class EmittedColumns {
   /** The columns that a lane's records have from a place on, and those of its early ones. */
-  private record Told(SchemaJson.Place from, List<String> columns, List<String> early) {}
+  private record Told(
+      SchemaJson.Place from, long relation, List<String> columns, List<String> early) {}
 
   private final Pipeline pipeline;
   private final Purge purge;
@@ -59,6 +62,18 @@ final class EmittedColumns {
     return false;
   }
 
+  /** The seq from which a lane has been described only as of its present table, if it has. */
+  OptionalLong presentTableSince(LaneProgress lane) {
+    Placement table = lane.placement();
+    return of(table.table()).reversed().stream()
+        .filter(one ->
+            one.from.topic().equals(table.topic())
+                && one.from.partition() == table.partition(lane.lane()))
+        .takeWhile(one -> one.relation == lane.relation() && one.relation != 0)
+        .mapToLong(one -> one.from.seq())
+        .min();
+  }
+
   private List<Told> of(TableName table) {
     if (told == null) {
       told = read();
@@ -73,7 +88,12 @@ final class EmittedColumns {
             .ifPresent(shape -> {
               List<String> names = shape.columns().stream().map(Column::name).toList();
               all.computeIfAbsent(shape.name(), _ -> new ArrayList<>())
-                  .add(new Told(SchemaJson.place(value), names, SchemaJson.earlyColumns(value)));
+                  .add(
+                      new Told(
+                          SchemaJson.place(value),
+                          SchemaJson.relation(value),
+                          names,
+                          SchemaJson.earlyColumns(value)));
             }));
     return all;
   }

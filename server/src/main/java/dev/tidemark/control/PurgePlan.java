@@ -1,6 +1,5 @@
 package dev.tidemark.control;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import dev.tidemark.config.Config;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,6 +48,10 @@ public final class PurgePlan {
   private final Set<String> usedTopics = new HashSet<>();
   private final Set<String> livingNames = new HashSet<>();
   private final EmittedColumns emitted;
+  private final CutReview review;
+  private final Map<TableName, Placement> living;
+  private final Collection<String> kept;
+  private final Collection<String> discarded;
   private final long seqBase;
 
   private final List<Placement> retirees = new ArrayList<>();
@@ -64,13 +68,27 @@ public final class PurgePlan {
   /** The same, for the listed columns of ended tables whose own topics no longer have them. */
   private final Map<Integer, Map<String, Set<String>>> strays = new TreeMap<>();
 
-  /** For the {@code chosen} tables under all their names. Topics that are {@code kept} stay. */
+  /**
+   * For the {@code chosen} tables under all their names. The records of ended tables stay in topics
+   * that are {@code kept}, and go from those that are {@code discarded}.
+   */
   public PurgePlan(
-      Config config, Pipeline pipeline, Collection<Placement> chosen, Collection<String> kept) {
+      Config config,
+      Pipeline pipeline,
+      Collection<Placement> chosen,
+      Collection<String> kept,
+      Collection<String> discarded) {
+    this.kept = kept;
+    this.discarded = discarded;
     this.pipeline = pipeline;
     catalog = pipeline.catalog();
     purge = pipeline.purge();
     emitted = new EmittedColumns(pipeline, purge);
+    review =
+        new CutReview(
+            purge,
+            catalog.endings().stream().flatMap(last -> last.lanes().stream()).toList(),
+            pipeline.progress().allLanes(pipeline.shards()).toList());
     seqBase = catalog.binding().map(bound -> bound.history().seqBase()).orElse(0L);
     ColumnLists lists = config.gates().lists();
     List<Route> routes = catalog.history();
@@ -80,7 +98,7 @@ public final class PurgePlan {
     Map<TableName, Long> below = new HashMap<>();
     Map<Long, Gate> gates = new HashMap<>();
     Set<String> unheeded = new HashSet<>(lists.all());
-    Map<TableName, Placement> living = living(config);
+    living = living(config);
     boolean anyOwed = false;
     for (GateHistory history : histories) {
       Gate gate = history.latest();
@@ -121,7 +139,7 @@ public final class PurgePlan {
             && reused.contains(table.table())
             && !below.containsKey(table.table())
             && (retired ? hasRecords(table) : hasEarlierRecords(table, lanes))) {
-          name(table);
+          name(table, retired ? List.of() : lanes);
         }
       }
       if (!retired && (wanted.contains(table.table()) || below.containsKey(table.table()))) {
@@ -155,7 +173,10 @@ public final class PurgePlan {
     if (!obstacles.isEmpty()) {
       throw new IllegalStateException(obstacles.getFirst());
     }
-    purge.requireNoneInTheWay();
+    List<String> inTheWay = review.obstacles(discarded);
+    if (!inTheWay.isEmpty()) {
+      throw new IllegalStateException(String.join("; ", inTheWay));
+    }
     strays.forEach(this::includeStrays);
     if (early.keySet().stream().anyMatch(purge::hasParked)) {
       throw new IllegalStateException(
@@ -166,7 +187,18 @@ public final class PurgePlan {
     if (!blobOwners.isEmpty()) {
       purge.includeBlobs(blobOwners);
     }
+    purge.losingBlobs().forEach(this::requireNoLeftRows);
     return purge;
+  }
+
+  private void requireNoLeftRows(String losingBlobs) {
+    for (String topic : review.topicsWithLeftRows(losingBlobs)) {
+      if (!kept.contains(topic) && !discarded.contains(topic)) {
+        throw new IllegalStateException(
+            "the blobs of %s would go, which the rows that it left in %s may need; save those rows, and name that topic with --keep or --discard"
+                .formatted(losingBlobs, topic));
+      }
+    }
   }
 
   /** The tables whose blobs a read must store again. */
@@ -268,7 +300,7 @@ public final class PurgePlan {
   /** For an ended table, of which anything may hold an excluded column. */
   private void doubt(Placement table, boolean hasRecords) {
     if (hasRecords) {
-      name(table);
+      name(table, List.of());
     }
     includeEarly(table, Long.MAX_VALUE);
     doubtedNames.add(table.table());
@@ -303,7 +335,9 @@ public final class PurgePlan {
   private Set<String> blobOwners() {
     Set<TableName> ended = new HashSet<>(doubtedNames);
     for (Placement table : retirees) {
-      if (ended.contains(table.table()) && hasRecords(table)) {
+      if (ended.contains(table.table())
+          && !discarded.contains(table.topic())
+          && hasRecords(table)) {
         ended.remove(table.table());
       }
     }
@@ -312,11 +346,37 @@ public final class PurgePlan {
     return owners;
   }
 
-  /** Leaves its topic to the operator. */
-  private void name(Placement table) {
+  /** Leaves the records before the {@code present} lanes' table to the operator. */
+  private void name(Placement table, List<LaneProgress> present) {
+    Placement later = living.get(table.table());
+    // A table that has no lane yet may begin to write at any moment.
+    boolean awaitsLanes = present.isEmpty() && later != null && later.id().equals(table.id());
+    if (discarded.contains(table.topic()) && !awaitsLanes) {
+      discard(table, present, later);
+      return;
+    }
     endedTopics.add(table.topic());
     if (!owed.isEmpty()) {
       exposed.add(table.table());
+    }
+  }
+
+  private void discard(Placement table, List<LaneProgress> present, @Nullable Placement later) {
+    for (LaneProgress lane : present) {
+      OptionalLong since = table.shared() ? emitted.presentTableSince(lane) : OptionalLong.empty();
+      OptionalLong first =
+          since.isEmpty()
+              ? since
+              : purge.firstRowAfter(
+                  table, lane.lane(), 0, Math.max(seqBase, since.getAsLong()), Set.of());
+      var _ =
+          review.includeBefore(
+              table, lane.lane(), Math.min(lane.firstSeq(), first.orElse(Long.MAX_VALUE)));
+    }
+    long end =
+        later != null && later.topic().equals(table.topic()) ? later.baseSeq() + 1 : Long.MAX_VALUE;
+    for (int lane = 0; present.isEmpty() && lane < table.lanes(); lane++) {
+      var _ = review.includeBefore(table, lane, end);
     }
   }
 
@@ -356,23 +416,25 @@ public final class PurgePlan {
       includeEarly(table, below);
       purgedNames.add(table.table().toString());
       for (LaneProgress lane : lanes) {
-        if (purge.includeBefore(table, lane.lane(), lane.firstSeq())) {
+        if (review.includeBefore(table, lane.lane(), firstCleanSeq(lane, below, gate))) {
           exposed.add(table.table());
         }
-      }
-      if (table.shared()
-          && exposed.contains(table.table())
-          && lanes.stream().anyMatch(PurgePlan::mayFollowKeptRows)) {
-        obstacles.add(
-            "%s shares %s, where kept rows of its name may lie before its copy; start a pipeline with a new name, and destroy this one"
-                .formatted(table.table(), table.topic()));
       }
     }
   }
 
-  /** With no truncate, the rows that a namesake has left still count below a lane's first seq. */
-  private static boolean mayFollowKeptRows(LaneProgress lane) {
-    return lane.keepsOnDrop() && !requireNonNull(lane.settings()).format().hasTruncate();
+  /**
+   * Where its records end that may hold a denied column. In a shared topic that must not move with
+   * a fresh copy, or two tables could each lie in the other's way for ever.
+   */
+  private long firstCleanSeq(LaneProgress lane, long below, @Nullable Gate gate) {
+    if (!lane.placement().shared() || gate == null) {
+      return lane.firstSeq();
+    }
+    OptionalLong first =
+        purge.firstRowAfter(
+            lane.placement(), lane.lane(), below, seqBase, Set.copyOf(gate.denied()));
+    return Math.min(lane.firstSeq(), first.orElse(Long.MAX_VALUE));
   }
 
   /** A lane that has passed the edit goes on only in the gate's shape, from its first seq on. */

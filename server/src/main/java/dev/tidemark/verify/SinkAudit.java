@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,13 +36,13 @@ public record SinkAudit(Access access) {
    * All that it needs from outside.
    *
    * @param lanes all that are reported at the time of the call
-   * @param keeps whether the rows that a table has left in a topic are meant to stay
+   * @param leftRows is told of the rows that ended tables have left
    */
   public record Access(
       Supplier<Stream<LaneProgress>> lanes,
       TopicReader topics,
       TopicHistory history,
-      BiPredicate<String, String> keeps,
+      LeftRowCounts leftRows,
       long budgetBytes,
       Path spillDirectory) {}
 

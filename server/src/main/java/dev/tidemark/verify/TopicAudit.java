@@ -11,9 +11,11 @@ import dev.tidemark.verify.TopicHistory.Track;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -81,6 +83,7 @@ final class TopicAudit {
     int partition = Track.of(lane).partition();
     Map<String, List<LaneProgress>> before = lanesIn(partition);
     Map<String, Table> tables = new TreeMap<>();
+    Set<String> keyed = new HashSet<>();
     Function<String, Table> named =
         name ->
             tables.computeIfAbsent(
@@ -97,11 +100,23 @@ final class TopicAudit {
               record -> {
                 if (record.table() != null && record.lastSeq() > 0) {
                   replay.accept(record);
+                  if (record.key() != null) {
+                    keyed.add(record.table().text());
+                  }
                   named.apply(record.table().text()).accept(record, moved);
                 }
                 return true;
               });
-      return replay.flaws(new Reported(named, lanesIn(partition))).stream()
+      Reported reported = new Reported(named, lanesIn(partition), new HashMap<>());
+      List<SinkReplay.Flaw> found = replay.flaws(reported);
+      for (Table table : tables.values()) {
+        if (keyed.contains(table.track.table())) {
+          access
+              .leftRows()
+              .standing(table.track, reported.left.getOrDefault(table.track.table(), 0L));
+        }
+      }
+      return found.stream()
           .map(flaw -> "a sink that reads %s by key %s".formatted(topic, flaw.sentence()))
           .toList();
     }
@@ -126,7 +141,18 @@ final class TopicAudit {
         lanes,
         live,
         isFamily && lanes.stream().allMatch(TopicAudit::isTied),
-        access.keeps().test(track.table(), topic));
+        leftUpTo(track, lanes));
+  }
+
+  /** The seq up to which the name's records are of ended tables that have left their rows. */
+  private long leftUpTo(Track track, List<LaneProgress> lanes) {
+    return Stream.concat(access.history().lastReports(track).stream(), lanes.stream())
+        .mapToLong(lane ->
+            lane.state() == TableState.RETIRED && lane.leavesRows()
+                ? lane.seq()
+                : lane.ownSeq() - 1)
+        .max()
+        .orElse(0);
   }
 
   /** A plain table is, if the pattern of a family's leaves has given it their topic. */
@@ -140,7 +166,7 @@ final class TopicAudit {
       List<LaneProgress> lanes,
       Optional<LaneProgress> live,
       boolean isLeaf,
-      boolean keeps) {
+      long leftUpTo) {
     void accept(TopicReader.Stored record, Optional<MovedRows> moved) {
       if (isLeaf || live.filter(lane -> lane.placement().lanes() > 1).isPresent()) {
         moved.ifPresent(rows -> rows.accept(track, record, live, isLeaf));
@@ -148,7 +174,9 @@ final class TopicAudit {
     }
   }
 
-  private record Reported(Function<String, Table> before, Map<String, List<LaneProgress>> after)
+  /** {@code left} counts, by table, the standing rows that ended tables have left. */
+  private record Reported(
+      Function<String, Table> before, Map<String, List<LaneProgress>> after, Map<String, Long> left)
       implements SinkReplay.Tables {
     @Override
     public boolean isLeaf(String table) {
@@ -166,10 +194,15 @@ final class TopicAudit {
 
     @Override
     public boolean mayStand(String name, long seq) {
-      Table table = before.apply(name);
-      return lanes(name).anyMatch(lane -> seq >= lane.firstSeq() || lane.disowned())
-          || table.keeps()
-          || lanes(name).anyMatch(LaneProgress::keepsOnDrop);
+      return seq <= before.apply(name).leftUpTo()
+          || lanes(name).anyMatch(lane -> seq >= lane.firstSeq() || lane.disowned());
+    }
+
+    @Override
+    public void stands(String name, long seq) {
+      if (seq <= before.apply(name).leftUpTo()) {
+        left.merge(name, 1L, Long::sum);
+      }
     }
 
     private Stream<LaneProgress> lanes(String table) {

@@ -39,7 +39,34 @@ class SinkAuditTest {
   private final List<List<Stored>> partitions = List.of(new ArrayList<>(), new ArrayList<>());
   private final List<LaneProgress> lanes = new ArrayList<>();
   private final TopicHistory history = new TopicHistory();
+  private final LeftRowCounts leftRows = new LeftRowCounts();
   private boolean keyPrecision = true;
+
+  @Test
+  void rowsThatAnEndedPartitionHasLeftAreCountedByKey() {
+    List<TableName> root = List.of(new TableName("public", "root"));
+    Placement old = new Placement(new TableName("public", "old"), "root", true, List.of(0), root);
+    Placement heir = new Placement(OWN.table(), "root", true, List.of(0), root);
+    Capture ended = table(old.inFamily(List.of(0), null), "id integer", 1);
+    write(ended, 0, 1, null, "1");
+    write(ended, 0, 2, null, "2");
+    history.ended(report(ended, 0, TableState.RETIRED, 6, 1, 2, 2));
+    copy(table(heir.inFamily(List.of(0), null), "id integer", 1), 0, 1, "1");
+
+    assertThat(flaws()).isEmpty();
+    assertThat(leftRows.sentences(history.lastReports(), _ -> true))
+        .containsExactly(
+            "Not compared: 2 rows that public.old left in root when it ended; the topic has 1 of them as the last record of their key.");
+  }
+
+  @Test
+  void aTableThatIgnoresDropsHasNoExcuseForARowOfItsOwnEarlierCopy() {
+    Capture table = table(OWN, "id integer", 1);
+    write(table, 0, 1, null, "1");
+    copy(table, 0, 100, "2");
+
+    assertThat(flaws()).singleElement().asString().contains("former rows of public.t (1");
+  }
 
   @ParameterizedTest
   @CsvSource(
@@ -77,7 +104,7 @@ class SinkAuditTest {
     write(staging, 0, 1, null, "1");
     copy(table(leaf.inFamily(List.of(0), null), "id integer", 1), 0, 1, "1");
     write(staging, 0, 2, "1", null);
-    lanes.add(report(staging, 0, TableState.RETIRED, 6, 3, 2));
+    lanes.add(report(staging, 0, TableState.RETIRED, 6, 3, 2, 0));
 
     assertThat(flaws()).singleElement().asString().contains(flaw);
   }
@@ -136,7 +163,7 @@ class SinkAuditTest {
   private void copy(Capture table, int lane, long seq, String row) {
     write(table, lane, seq, null, row);
     for (int each = 0; each < table.placement().lanes(); each++) {
-      lanes.add(report(table, each, TableState.LIVE, 7, seq, seq));
+      lanes.add(report(table, each, TableState.LIVE, 7, seq, seq, 0));
     }
   }
 
@@ -165,7 +192,7 @@ class SinkAuditTest {
   }
 
   private static LaneProgress report(
-      Capture table, int lane, TableState state, long relation, long firstSeq, long seq) {
+      Capture table, int lane, TableState state, long relation, long firstSeq, long seq, int rows) {
     return Fixtures.lane(
         table.placement(),
         lane,
@@ -177,7 +204,7 @@ class SinkAuditTest {
         seq,
         0,
         firstSeq,
-        Digest.EMPTY,
+        new Digest(rows, 0, 0),
         null,
         0,
         0,
@@ -205,7 +232,7 @@ class SinkAuditTest {
             partitions.get(table.partition(lane)).stream().takeWhile(visitor).forEach(_ -> {});
     SinkAudit audit =
         new SinkAudit(
-            new SinkAudit.Access(lanes::stream, topic, history, (_, _) -> true, 1 << 20, spills));
+            new SinkAudit.Access(lanes::stream, topic, history, leftRows, 1 << 20, spills));
     Finding exact = new Finding.Exact(OWN.table(), 1, false, List.of());
     return audit.amend(List.of(exact)).getFirst();
   }

@@ -2,17 +2,14 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.BrokerBackup;
-import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TopicAccess;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sinks may have read a debezium topic that a table began only after Kafka's backup. */
 class ForgottenTopicsIT {
@@ -33,52 +30,62 @@ class ForgottenTopicsIT {
   }
 
   @Test
-  void aTableThatHadMovedAsksAboutTheSinksOfItsNewTopic() {
-    secrets.sql("ALTER TABLE root ATTACH PARTITION cards FOR VALUES IN ('visible')");
-    secrets.awaitLive();
-
-    restore();
-
-    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.cards", "--emptied");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"delete", "keep"})
-  void soDoesOneThatIsIncludedOnlyAfterTheNewEpoch(String onDrop) {
-    secrets.sql(
-        "CREATE TABLE late PARTITION OF root FOR VALUES IN ('visible')",
-        "INSERT INTO late VALUES ('visible')");
-    secrets.awaitLive();
-    rig.set("tables", Map.of("public.late", Map.of("on_drop", onDrop)));
-    rig.set("source.exclude", List.of("public.late"));
-
-    restore();
-    secrets.awaitLive();
-    rig.set("source.exclude", List.of());
-    rig.restartNodesInTurn();
-
-    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.late", "--emptied");
-  }
-
-  @Test
-  @KnownIssue("nothing records a topic that a table had only within what Kafka has lost")
-  void andOneThatMovesThereAgainOnlyAfterTheNewEpoch() {
+  void aNewEpochWaitsUntilEverySinkIsEmptiedThoughNothingShowsTheLostMove() {
     String attach = "ALTER TABLE root ATTACH PARTITION cards FOR VALUES IN ('visible')";
     secrets.sql(attach);
     secrets.awaitLive();
     rig.killNodes();
     secrets.sql("ALTER TABLE root DETACH PARTITION cards");
-    restore();
-    secrets.awaitLive();
 
+    restoreAndEmptyTheSinks();
     secrets.sql(attach);
 
-    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.cards", "--emptied");
+    secrets.awaitLive();
+    assertThat(ops("rig.public.root")).containsExactly("r");
+    rig.run("verify").succeeded();
   }
 
-  private void restore() {
+  @Test
+  void aTableThatMovedInWhatWasLostNeedsNoSecondConfirmation() {
+    secrets.sql("ALTER TABLE root ATTACH PARTITION cards FOR VALUES IN ('visible')");
+    secrets.awaitLive();
+
+    restoreAndEmptyTheSinks();
+
+    assertThat(ops("rig.public.root")).containsExactly("r");
+    // Its sink has been emptied, so a delete with no key would make its count negative.
+    assertThat(ops("rig.public.cards")).containsExactly("r");
+    rig.run("verify").succeeded();
+  }
+
+  @Test
+  void aPipelineThatRestartsByItselfWaitsForTheSinksThoughItsOnlyTableIsLeftOut() {
+    secrets.sql("INSERT INTO cards VALUES ('visible')");
+    secrets.awaitLive();
+    rig.set("on_lost_history", "restart");
+    rig.set("source.exclude", List.of("public.cards"));
+
+    restoreAndEmptyTheSinks();
+    rig.set("source.exclude", List.of());
+    rig.restartNodesInTurn();
+
+    secrets.awaitLive();
+    rig.run("verify").succeeded();
+  }
+
+  private List<String> ops(String topic) {
+    return new TopicAccess(rig).read(topic).stream().map(one -> one.get("op").asString()).toList();
+  }
+
+  private void restoreAndEmptyTheSinks() {
     backup.putBack();
-    Programs.await("it has halted", () -> rig.nodes().getLast().log().contains("new-epoch"));
-    rig.run("new-epoch", "--yes", "--kafka-restored").succeeded();
+    Recovery.awaitHalt(rig);
+    assertThat(rig.run("status", "--wait-live=6").err()).contains("new-epoch");
+    assertThat(rig.run("new-epoch").succeeded().out()).contains("move them aside");
+    assertThat(rig.run("new-epoch", "--yes").err()).contains("--kafka-restored --emptied");
+    assertThat(rig.run("new-epoch", "--yes", "--kafka-intact").err()).contains("--emptied");
+    assertThat(rig.run("new-epoch", "--yes", "--kafka-restored").err()).contains("--emptied");
+    rig.run("new-epoch", "--yes", "--kafka-restored", "--emptied").succeeded();
+    secrets.awaitLive();
   }
 }

@@ -26,11 +26,10 @@ class PurgeAfterMigrationsIT {
     try (Secrets secrets = new Secrets(1);
         Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
       Rig rig = secrets.rig;
-      List.of("cards", "kept", "twice").forEach(secrets::createCards);
+      List.of("cards", "remade", "twice").forEach(secrets::createCards);
       secrets.sql(
           "CREATE TABLE stopped (id int PRIMARY KEY); ALTER TABLE stopped REPLICA IDENTITY FULL",
           "INSERT INTO stopped VALUES (1); ALTER TABLE twice ADD first text");
-      rig.set("tables.\"public.kept\".on_drop", "keep");
       rig.set("tables.\"public.stopped\".on_schema_change", "stop");
       rig.startNodes();
       secrets.awaitLive();
@@ -42,22 +41,22 @@ class PurgeAfterMigrationsIT {
           """
           CREATE TABLE cards_new (LIKE cards); ALTER TABLE cards_new REPLICA IDENTITY FULL;
           ALTER TABLE cards RENAME TO cards_old; ALTER TABLE cards_new RENAME TO cards;
-          DROP TABLE kept
+          DROP TABLE remade
           """);
       secrets.awaitLive();
       secrets.sql(
           "ALTER TABLE stopped ADD ssn text DEFAULT ''", "UPDATE stopped SET ssn = 'withheld'");
       secrets.await("stopped", lane -> lane.state() == TableState.FAILED && lane.earlySeq() > 0);
-      rig.watch().await("kept is forgotten", () -> secrets.lanes("kept").isEmpty());
+      rig.watch().await("remade is forgotten", () -> secrets.lanes("remade").isEmpty());
 
       rig.nodes().getFirst().stop();
       secrets.sql("ALTER TABLE twice RENAME pan TO second");
       rig.set("tables.\"public.twice\".exclude_columns", List.of("first", "second"));
       rig.set("tables.\"public.cards\".exclude_columns", List.of("pan"));
-      rig.set("tables.\"public.kept\".exclude_columns", List.of("pan"));
+      rig.set("tables.\"public.remade\".exclude_columns", List.of("pan"));
       rig.set("tables.\"public.stopped\".exclude_columns", List.of("ssn"));
       rig.startNodes();
-      secrets.createCards("kept");
+      secrets.createCards("remade");
       rig.run("resnapshot", "stopped").succeeded();
       secrets.awaitLive();
       assertThat(rig.run("purge").err()).contains("public.cards_old was once public.cards");
@@ -66,7 +65,7 @@ class PurgeAfterMigrationsIT {
       secrets.awaitLive();
 
       assertThat(topicsWithTheValue(rig))
-          .contains("rig.early", "rig.public.cards_old", "rig.public.kept", "rig.public.twice");
+          .contains("rig.early", "rig.public.cards_old", "rig.public.remade", "rig.public.twice");
       String notes = rig.run("check").out();
       CommandResult purged = rig.run("purge", "--yes");
       if (purged.err().contains("rig.public.cards_new")) {
@@ -77,7 +76,7 @@ class PurgeAfterMigrationsIT {
 
       assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
       assertThat(notes).contains("of public.cards_old may hold", "of public.stopped may hold");
-      assertThat(rig.run("tail", "kept").out().lines().findFirst().orElseThrow())
+      assertThat(rig.run("tail", "remade").out().lines().findFirst().orElseThrow())
           .contains("\"truncate\"");
       assertThat(rig.run("purge").out()).contains("No record holds");
       rig.run("verify").succeeded();
@@ -141,7 +140,7 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
-  void aDroppedPartitionKeepsItsRowsUntilTheOperatorDeletesThem() throws Exception {
+  void aDroppedPartitionKeepsItsRecordsUntilTheOperatorDeletesThem() throws Exception {
     try (Secrets secrets = new Secrets(1);
         Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
       Rig rig = secrets.rig;
@@ -155,7 +154,6 @@ class PurgeAfterMigrationsIT {
             INSERT INTO %1$s VALUES (1, 'withheld', 'visible')
             """
                 .formatted(table));
-        rig.set("tables.\"public." + table + "_*\".on_drop", "keep");
       }
       rig.set("tables.\"public.plain_*\".exclude_columns", List.of("pan"));
       rig.startNodes();
@@ -225,7 +223,7 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
-  void aKeptTableIsPurgedOnlyAfterItsNewCopyAndNoTopicInUseIsToBeDeleted() {
+  void noTopicInUseIsToBeDeleted() {
     try (Secrets secrets = new Secrets(1)) {
       Rig rig = secrets.rig;
       secrets.createCards("cards");
@@ -238,20 +236,13 @@ class PurgeAfterMigrationsIT {
       for (String table : List.of("orders", "scans_1", "scans_2")) {
         secrets.sql("ALTER TABLE " + table + " REPLICA IDENTITY FULL");
       }
-      rig.set("tables.\"public.cards\".on_drop", "keep");
       rig.set("tables.\"public.scans\".topic", "scans");
       rig.startNodes();
       secrets.awaitLive();
       secrets.sql("DROP TABLE scans_1");
-      rig.run("pause", "cards").succeeded();
       rig.set("tables.\"public.orders\".partitions", 2);
       rig.set("tables.\"public.cards\".exclude_columns", List.of("pan"));
       rig.restartNodesInTurn();
-      secrets.await("cards", lane -> lane.state() == TableState.REPAIRING);
-
-      assertThat(rig.run("purge", "--yes").err()).contains("public.cards keeps its old rows");
-
-      rig.run("resume").succeeded();
       secrets.awaitLive();
       assertThat(rig.run("purge", "--yes").err())
           .contains("topics that are in use", ": scans;")
@@ -300,11 +291,10 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
-  void aKeptTablesBlobOutlastsThePurgeOfALaterOne() {
+  void aDroppedTablesBlobOutlastsThePurgeOfALaterOne() {
     try (Secrets secrets = new Secrets(1)) {
       Rig rig = secrets.rig;
       List.of("cards", "kept").forEach(secrets::createCards);
-      rig.set("tables.\"public.kept\".on_drop", "keep");
       Blob kept = addBlob(secrets, "kept");
       rig.startNodes();
       secrets.awaitLive();

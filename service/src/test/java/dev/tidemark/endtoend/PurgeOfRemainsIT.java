@@ -29,7 +29,6 @@ class PurgeOfRemainsIT {
           CREATE TABLE scans (holder text, body text) PARTITION BY LIST (holder);
           CREATE TABLE scans_1 PARTITION OF scans DEFAULT; ALTER TABLE scans_1 REPLICA IDENTITY FULL
           """);
-      rig.set("tables.\"public.scans\".on_drop", "keep");
       rig.set("tables.\"public.scans\".topic", "scans");
       Blob kept = addBlob(secrets, "scans_1");
       rig.startNodes();

@@ -25,8 +25,11 @@ public final class SinkReplay implements AutoCloseable {
     /** Whether the source has the row of this record, if that is its table's last for the key. */
     boolean isCurrent(String table, long seq);
 
-    /** Whether its row may stand all the same, as a kept one does. */
+    /** Whether its row may stand all the same, as one that an ended table has left does. */
     boolean mayStand(String table, long seq);
+
+    /** Is told of each row that the sink has in the end. */
+    default void stands(String table, long seq) {}
   }
 
   /** What a sink has wrong of this table. */
@@ -99,10 +102,11 @@ public final class SinkReplay implements AutoCloseable {
         };
     sink.forEach(slot -> {
       Last standing = Last.of(requireNonNull(slot.row()));
-      if (standing.leavesRow()
-          && standing.offset() > truncatedAt
-          && !tables.mayStand(standing.table(), standing.seq())) {
-        note.accept("still has former rows of %s", standing);
+      if (standing.leavesRow() && standing.offset() > truncatedAt) {
+        tables.stands(standing.table(), standing.seq());
+        if (!tables.mayStand(standing.table(), standing.seq())) {
+          note.accept("still has former rows of %s", standing);
+        }
       }
       slot.expected().stream()
           .map(Last::of)
