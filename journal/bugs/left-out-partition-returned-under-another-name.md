@@ -8,8 +8,10 @@ A sink that goes by key keeps the rows that were deleted meanwhile, and a consum
 **Fix.** `LeftRows` refuses the start while another name's latest start was of this relation, in this topic, and has retired with counted rows. The remedy is to include it under the former name first, as a rename then takes the rows back.
 A new epoch forgets every relation, so the coordinator records that of a left-out partition again from its list.
 
+Our first version looked only at retired lanes and their counts. On real processes a halt came between the exclusion and the retirement, the lane had only a debt, and the copy began. A debt now counts too, and so does a lane that has yet to retire.
+
 A name that moves back into a topic where it has left `debezium` rows, as after an ignored detach, gets their count in its new lanes' tombstone. It then stops as a namesake does.
 
 **Turned down.** Emptying the retired name unasked. A retired lane gets no debt, so a shard that is lost with the mark would keep its rows.
 
-**Still open.** If the rename lies in the lost history or its halt, nothing links the two names.
+**Still open.** If the rename lies in a lost history after which the source has other ids, nothing links the two names.

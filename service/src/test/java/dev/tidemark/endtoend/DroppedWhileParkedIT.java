@@ -44,6 +44,8 @@ class DroppedWhileParkedIT {
     topics.refuseWrites(TOPIC, false);
 
     Programs.await("the truncate has come", () -> ops().contains("truncate"));
+    topics.refuseWrites("rig.public.other", false);
+    awaitParked(0);
     rig.run("status", "--wait-live=120").succeeded();
     assertThat(ops()).startsWith("insert").endsWith("truncate");
   }

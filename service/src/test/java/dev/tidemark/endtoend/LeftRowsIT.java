@@ -89,9 +89,10 @@ class LeftRowsIT {
   }
 
   private void renameAndTakeTheRemedy() {
+    long records = sinks.records("root").count();
     server.execute("DELETE FROM root WHERE id = 1", "ALTER TABLE root_a RENAME TO renamed");
     sinks.awaitInStatus(RENAMED, 1);
-    assertThat(sinks.records("root")).hasSize(3);
+    assertThat(sinks.records("root").count()).isEqualTo(records);
 
     server.execute("ALTER TABLE renamed RENAME TO root_a");
     sinks.awaitInStatus(RENAMED, 0);

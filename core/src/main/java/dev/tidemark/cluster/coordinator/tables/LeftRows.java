@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.config.Config;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -54,14 +55,14 @@ final class LeftRows {
   }
 
   /** The description, or a refusal if the table has left rows in its topic under another name. */
-  Description review(PendingTable table, Description description) {
+  Description review(PendingTable table, Description description, Config config) {
     if (!(description instanceof Description.Usable)
         || table.placement().tie() == null
         || table.record().leaving() != null
         || table.record().admits(table.listing().relation(), table.listing().attachment())) {
       return description;
     }
-    return formerName(table)
+    return formerName(table, config)
         .<Description>map(former ->
             new Description.Refused(
                 table.name(),
@@ -70,23 +71,30 @@ final class LeftRows {
         .orElse(description);
   }
 
-  private Optional<Placement> formerName(PendingTable table) {
+  private Optional<Placement> formerName(PendingTable table, Config config) {
     return placements.lastStartedWith(table.listing().relation()).stream()
         .map(TableRecord::placement)
         .filter(other -> !other.table().equals(table.name()))
         .filter(other -> other.topic().equals(table.placement().topic()))
-        .filter(this::hasRetiredWithRows)
+        // One that is left out may have yet to retire.
+        .filter(other -> !config.includes(other.table()) || hasRetired(other))
+        .filter(this::hasRows)
         .findFirst();
   }
 
-  /** A lane that has started blank knows no relation, and its last report has the count. */
-  private boolean hasRetiredWithRows(Placement table) {
+  private boolean hasRetired(Placement table) {
+    return progress.lanes(table).stream().allMatch(lane -> lane.state() == TableState.RETIRED);
+  }
+
+  /** A lane that has started blank has either a debt, or its count in its last report. */
+  private boolean hasRows(Placement table) {
     List<LaneProgress> lanes = progress.lanes(table);
-    boolean areCounted = !lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.relation() != 0);
-    return lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)
-        && (areCounted ? lanes : lastReports(table))
-            .stream()
-                .anyMatch(lane -> lane.state() == TableState.RETIRED && lane.digest().rows() != 0);
+    if (lanes.stream().anyMatch(lane -> lane.inherited() || lane.digest().rows() != 0)) {
+      return true;
+    }
+    return (lanes.isEmpty() || lanes.stream().anyMatch(lane -> lane.relation() == 0))
+        && lastReports(table).stream()
+            .anyMatch(lane -> lane.state() == TableState.RETIRED && lane.digest().rows() != 0);
   }
 
   private Collection<LaneProgress> lastReports(Placement table) {

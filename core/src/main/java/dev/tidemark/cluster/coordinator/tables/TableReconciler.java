@@ -372,7 +372,8 @@ public final class TableReconciler implements AutoCloseable {
           Decision decision =
               markChooser.choose(
                   table,
-                  leftRows.review(table, keys.review(table, families.review(table, description))),
+                  leftRows.review(
+                      table, keys.review(table, families.review(table, description)), config),
                   binding,
                   () -> names);
           return barrier.review(table, decision);

@@ -63,6 +63,10 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final List<TableName> released = new ArrayList<>();
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
   final List<LaneProgress> endedLanes = new ArrayList<>();
+
+  /** Their lanes heed no mark. */
+  final Set<TableName> frozenTables = new HashSet<>();
+
   final Set<String> forbiddenTopics = new HashSet<>();
   final List<Tombstone> buried = new ArrayList<>();
   final List<List<Mark>> transactions = new ArrayList<>();
@@ -120,7 +124,9 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
               default -> lane(mark.placement(), null, lane, TableState.RETIRED, logPos, null, 0);
             });
       }
-      lanes.put(mark.placement().table(), states);
+      if (!frozenTables.contains(mark.placement().table())) {
+        lanes.put(mark.placement().table(), states);
+      }
       if (mark instanceof Mark.Start start) {
 
         tell(new Lane(start.capture(), 0));

@@ -55,6 +55,15 @@ class LeftRowsTest {
   }
 
   @Test
+  void aLeftOutPartitionThatIsRenamedBeforeItHasRetiredStops() {
+    reconciler = coordinator("source.exclude = ['public.old']");
+    world.lanes.put(OLD, List.of(FakeWorld.with(retired(3), TableState.PENDING, 3, 0)));
+    list(RENAMED);
+    world.frozenTables.add(OLD);
+    assertThat(looks()).filteredOn(Mark.Refuse.class::isInstance).hasSize(1);
+  }
+
+  @Test
   void aLeftOutPartitionWithNoRowsMayBeRenamed() {
     leaveOut(0);
     list(RENAMED);
