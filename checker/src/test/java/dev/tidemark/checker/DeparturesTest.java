@@ -26,9 +26,10 @@ class DeparturesTest {
       schema 1 placement=1 pos=20
       partial 20 pending 1 0 0 placement=1
       """;
-  private static final String KEEP = "excuse KEPT 20 20\n";
+  private static final String IGNORE = "excuse IGNORED 20 20\n";
+  private static final String WAS_LIVE = "excuse DROPPED_LIVE 20 20\n";
   private static final String EMPTIED =
-      "record 2 25 truncate 0 - - last\nreport 30 retired 2 2 0\n";
+      "record 2 25 truncate 0 - - dropped last\nreport 30 retired 2 2 0\n";
   private static final String NOT_EMPTIED = "report 30 retired 2 1 1\n";
 
   @TempDir Path folder;
@@ -40,9 +41,9 @@ class DeparturesTest {
   }
 
   @Test
-  void aKeptOneLeavesAll() {
-    assertThat(findings(LIFE + KEEP + DROP + NOT_EMPTIED)).isEmpty();
-    assertCaught(LIFE + KEEP + DROP + EMPTIED, "not those that were to be kept");
+  void anIgnoredDropLeavesAllRows() {
+    assertThat(findings(LIFE + IGNORE + DROP + NOT_EMPTIED)).isEmpty();
+    assertCaught(LIFE + IGNORE + DROP + EMPTIED, "not those that it had");
   }
 
   @Test
@@ -52,18 +53,43 @@ class DeparturesTest {
   }
 
   @Test
-  void aKeptPartitionLeavesAll() {
-    assertThat(findings(LIFE + KEEP + DETACH + NOT_EMPTIED)).isEmpty();
-    assertCaught(LIFE + KEEP + DETACH + EMPTIED, "not those that were to be kept");
+  void anIgnoredDetachLeavesAllRows() {
+    assertThat(findings(LIFE + IGNORE + DETACH + NOT_EMPTIED)).isEmpty();
+    assertCaught(LIFE + IGNORE + DETACH + EMPTIED, "not those that it had");
+  }
+
+  @Test
+  void rowsThatLackAnEarlyChangeAreNotLabelledDropped() {
+    String unfinished =
+        """
+        witness 1
+        source 0 - b
+        report 5 copying 1 0 0
+        source 10 - a
+        record 1 10 insert 1 - a last
+        report 15 copying 1 1 1
+        """;
+    assertThat(findings(unfinished + DROP + EMPTIED.replace("dropped", "incomplete"))).isEmpty();
+    assertCaught(unfinished + DROP + EMPTIED, "those were not the table's rows");
+  }
+
+  @Test
+  void theRowsOfATableThatWasLiveAtItsDropAreLabelledDropped() {
+    assertThat(findings(LIFE + WAS_LIVE + DROP + EMPTIED)).isEmpty();
+    for (String label : List.of("incomplete", "recopy")) {
+      assertCaught(LIFE + WAS_LIVE + DROP + EMPTIED.replace("dropped", label), "does not say");
+    }
   }
 
   @Test
   void aChangeJustBeforeTheDropOwesAnEvent() {
-    assertCaught(LIFE + "source 18 - b\n" + DROP + EMPTIED, "changes at pos 18 are in neither");
+    assertCaught(
+        LIFE + "source 18 - b\n" + DROP + EMPTIED.replace("dropped", "incomplete"),
+        "changes at pos 18 are in neither");
   }
 
   @Test
-  void soDoesOneInATableThatNoReportNames() {
+  void aChangeInATableThatNoReportNamesOwesAnEvent() {
     assertCaught("witness 1\nsource 10 - a\n" + DROP, "no report has named it");
   }
 

@@ -254,7 +254,7 @@ final class Story {
     List<String> words = line.words();
     String origin =
         words.stream()
-            .filter(Set.of("boundary", "repair")::contains)
+            .filter(Set.of("boundary", "repair", "dropped", "incomplete", "recopy")::contains)
             .map(word -> ",'origin':'" + word + "'")
             .findFirst()
             .orElse("");

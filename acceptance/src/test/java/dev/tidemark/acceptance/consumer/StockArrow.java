@@ -1,6 +1,7 @@
 package dev.tidemark.acceptance.consumer;
 
 import dev.tidemark.acceptance.history.Row;
+import dev.tidemark.checker.evidence.Emptying;
 import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.RowIdentity;
 import java.io.ByteArrayInputStream;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.memory.RootAllocator;
@@ -53,7 +55,8 @@ public final class StockArrow {
             record.digest(),
             field.apply("op").toString().equals("read"),
             (Boolean) field.apply("last"),
-            (Boolean) field.apply("exact"));
+            (Boolean) field.apply("exact"),
+            Emptying.ofOrigin(Objects.toString(field.apply("origin"), null)));
     require(stock.equals(record));
   }
 

@@ -57,7 +57,7 @@ public enum Change {
           WITH moved AS (DELETE FROM @_rest WHERE day = 3 RETURNING *) INSERT INTO @_3 TABLE moved;
           ALTER TABLE @ ATTACH PARTITION @_3 FOR VALUES IN (3)
           """)),
-  /** Its table has {@code on_drop = "keep"}. */
+  /** In the debezium format, its table has {@code on_drop = "ignore"}. */
   ARCHIVE(
       tree(),
       step(leaf(3) + "DROP TABLE @_1", "@_1"),

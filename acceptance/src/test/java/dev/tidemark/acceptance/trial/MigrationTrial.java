@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,6 +40,9 @@ public final class MigrationTrial {
 
   private static final int ROUNDS =
       Stream.of(Change.values()).mapToInt(change -> change.steps().size()).max().orElseThrow();
+
+  private static final Pattern DEPARTURE =
+      Pattern.compile("(?:DROP TABLE|DETACH PARTITION) (\\w+)");
 
   private final Setup setup;
   private final int lanes;
@@ -86,13 +91,13 @@ public final class MigrationTrial {
     if (nodes == Nodes.STOPPED) {
       cluster.whileDead(() -> {
         for (int round = 0; round < ROUNDS; round++) {
-          runRound(round, migrator);
+          runRound(round, nodes, migrator);
         }
       });
       return;
     }
     for (int round = 0; round < ROUNDS; round++) {
-      runRound(round, migrator);
+      runRound(round, nodes, migrator);
       if (nodes == Nodes.KILLED) {
         cluster.whileDead(() -> {});
         cluster.awaitNodes();
@@ -102,21 +107,29 @@ public final class MigrationTrial {
     }
   }
 
-  private void runRound(int round, Migrator migrator) throws Exception {
+  private void runRound(int round, Nodes nodes, Migrator migrator) throws Exception {
     for (Change change : Change.values()) {
       if (round < change.steps().size()) {
         Migration step = change.steps().get(round);
         long fromPos = migrator.position();
         migrator.migrate(step);
-        if (change == Change.ARCHIVE) {
-          for (String table : step.tables()) {
-            causes.excuse(Causes.Kind.KEPT, "public." + table, fromPos, migrator.position());
+        Matcher departure = DEPARTURE.matcher(step.sql());
+        while (departure.find()) {
+          String table = "public." + departure.group(1);
+          if (change == Change.ARCHIVE && ignoresDrops()) {
+            causes.excuse(Causes.Kind.IGNORED, table, fromPos, migrator.position());
+          } else if (nodes == Nodes.CAUGHT_UP) {
+            causes.excuse(Causes.Kind.DROPPED_LIVE, table, fromPos, migrator.position());
           }
         }
         // Lets writes fall between the steps.
         Time.sleepMillis(200);
       }
     }
+  }
+
+  private boolean ignoresDrops() {
+    return setup.format().equals("debezium");
   }
 
   private void judge(Checker checker, Migrator migrator) throws Exception {
@@ -160,7 +173,7 @@ public final class MigrationTrial {
     output.tombstones = true
     node.spill_directory = "."
     tables."public.*".partitions = %d
-    tables."public.%s".on_drop = "keep"
+    tables."public.%s".on_drop = "%s"
     """
         .formatted(
             setup.pipeline(),
@@ -170,6 +183,7 @@ public final class MigrationTrial {
             setup.format(),
             setup.namedTopic("{root}"),
             lanes,
-            Change.ARCHIVE.table());
+            Change.ARCHIVE.table(),
+            ignoresDrops() ? "ignore" : "delete");
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.checker.consumer;
 
 import dev.tidemark.checker.evidence.Digest;
+import dev.tidemark.checker.evidence.Emptying;
 import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.RowIdentity;
 import java.util.Set;
@@ -8,9 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A record's fields as any format names them, and the rules that tie them together. */
 final class Fields {
-  private static final Set<String> EMPTYING = Set.of("dropped", "incomplete", "recopy");
-  private static final Set<String> ORIGINS =
-      Set.of("boundary", "repair", "passing", "dropped", "incomplete", "recopy");
+  private static final Set<String> OTHER_ORIGINS = Set.of("boundary", "repair");
 
   long seq;
   long pos;
@@ -37,10 +36,11 @@ final class Fields {
         };
     Malformed.unless(fits, "its op does not fit its images");
     Malformed.unless(count > 0 || op.equals("truncate"), "its count is not positive");
-    Malformed.unless(origin == null || ORIGINS.contains(origin), "its origin is unknown");
+    Emptying emptying = Emptying.ofOrigin(origin);
     Malformed.unless(
-        origin == null || !EMPTYING.contains(origin) || !hasAfter,
-        "its origin empties a lane, and it adds a row");
+        origin == null || emptying != Emptying.NONE || OTHER_ORIGINS.contains(origin),
+        "its origin is unknown");
+    Malformed.unless(emptying == Emptying.NONE || !hasAfter, "it empties a lane, and adds a row");
     boolean business = origin == null && !op.equals("read") && !op.equals("truncate");
     Malformed.unless(!business || (txid != 0 && commitMicros != 0), "it lacks txid or ts");
     long commit = business ? RowIdentity.commit(txid, commitMicros) : 0;
@@ -55,6 +55,7 @@ final class Fields {
         digest,
         op.equals("read"),
         last,
-        exact);
+        exact,
+        emptying);
   }
 }

@@ -72,7 +72,7 @@ public final class KeyedSink {
       }
     } else if (before != RowIdentity.NONE
         || after == RowIdentity.NONE
-        || !causes.declaresBy(Causes.Kind.KEPT, old.table(), delivery.pos())) {
+        || !causes.declaresBy(Causes.Kind.IGNORED, old.table(), delivery.pos())) {
       fault(delivery, "takes a key that a sink has from " + old.table());
     }
   }

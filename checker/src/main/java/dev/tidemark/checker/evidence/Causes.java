@@ -26,8 +26,10 @@ public final class Causes {
     HIDDEN_DDL,
     /** The table may be failed, and have a gap. */
     UNPUBLISHED,
-    /** The table is dropped or detached under {@code on_drop = "keep"}, so its rows must stay. */
-    KEPT
+    /** The table is dropped or detached while it is live, which its last records must say. */
+    DROPPED_LIVE,
+    /** It is so under {@code on_drop = "ignore"}, and its rows must stay. */
+    IGNORED
   }
 
   /** It holds at both of its ends. */

@@ -21,6 +21,7 @@ public record Received(
     boolean read,
     boolean last,
     boolean exact,
+    Emptying emptying,
     long number) {
   /** As its value has it. The number is in the headers. */
   public Received(
@@ -33,12 +34,14 @@ public record Received(
       Digest digest,
       boolean read,
       boolean last,
-      boolean exact) {
-    this(seq, pos, count, before, after, commit, digest, read, last, exact, 0);
+      boolean exact,
+      Emptying emptying) {
+    this(seq, pos, count, before, after, commit, digest, read, last, exact, emptying, 0);
   }
 
   public Received numbered(long place) {
-    return new Received(seq, pos, count, before, after, commit, digest, read, last, exact, place);
+    return new Received(
+        seq, pos, count, before, after, commit, digest, read, last, exact, emptying, place);
   }
 
   public boolean truncates() {
@@ -55,12 +58,23 @@ public record Received(
     Digest both = digest.plus(deletion.digest, 1);
     return deletion.seq == seq && deletion.commit == commit && deletion.number == number
         ? new Received(
-            seq, pos, count, deletion.before, after, commit, both, read, last, exact, number)
+            seq,
+            pos,
+            count,
+            deletion.before,
+            after,
+            commit,
+            both,
+            read,
+            last,
+            exact,
+            emptying,
+            number)
         : this;
   }
 
   public void writeTo(Spool.Tape tape) {
-    tape.add(count << 3 | (read ? 4 : 0) | (last ? 2 : 0) | (exact ? 1 : 0));
+    tape.add(count << 5 | emptying.code() << 3 | (read ? 4 : 0) | (last ? 2 : 0) | (exact ? 1 : 0));
     tape.add(seq).add(pos).add(before).add(after).add(commit).add(digest.high()).add(digest.low());
     tape.add(number);
   }
@@ -73,7 +87,7 @@ public record Received(
     return new Received(
         in.next(),
         in.next(),
-        packed >> 3,
+        packed >> 5,
         in.next(),
         in.next(),
         in.next(),
@@ -81,6 +95,7 @@ public record Received(
         (packed & 4) != 0,
         (packed & 2) != 0,
         (packed & 1) != 0,
+        Emptying.ofCode(packed >> 3 & 3),
         in.next());
   }
 }

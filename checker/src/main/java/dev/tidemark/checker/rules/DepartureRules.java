@@ -11,16 +11,16 @@ import java.util.function.Consumer;
 
 /**
  * What a table leaves in a topic when it is dropped, renamed, attached or detached: no row, or
- * under {@code on_drop = "keep"} just those that it had then. Rows are compared by the sum of their
- * identities.
+ * under {@code on_drop = "ignore"} just those that it had then. Rows are compared by the sum of
+ * their identities.
  */
 record DepartureRules(String table, Causes causes, Consumer<String> broken) {
   void checkRowsLeft(List<Spool.Reader> lanes, Spool.Reader history, Stretch tenure) {
-    OptionalLong kept = kept(history, tenure);
-    if (lanes.stream().mapToLong(DepartureRules::sum).sum() != kept.orElse(0)) {
+    OptionalLong left = ignored(history, tenure);
+    if (lanes.stream().mapToLong(DepartureRules::sum).sum() != left.orElse(0)) {
       broken.accept(
-          kept.isPresent()
-              ? "the rows that it left in its topic are not those that were to be kept"
+          left.isPresent()
+              ? "the rows that it left in its topic are not those that it had"
               : "it has left its topic, but rows of it stay there");
     }
   }
@@ -36,13 +36,13 @@ record DepartureRules(String table, Causes causes, Consumer<String> broken) {
   }
 
   /** In the history, a migration empties each table that it names. */
-  private OptionalLong kept(Spool.Reader history, Stretch tenure) {
+  private OptionalLong ignored(Spool.Reader history, Stretch tenure) {
     long sum = 0;
     for (var next = SourceChange.next(history); next != null; next = SourceChange.next(history)) {
       if (next.kind() != SourceChange.Kind.TRUNCATE) {
         sum += next.after() - next.before();
       } else if (Stretch.anyHolds(List.of(tenure), next.pos())
-          && causes.declares(Causes.Kind.KEPT, table, next.pos())) {
+          && causes.declares(Causes.Kind.IGNORED, table, next.pos())) {
         return OptionalLong.of(sum);
       } else {
         sum = 0;

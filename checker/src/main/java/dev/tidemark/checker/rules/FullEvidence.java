@@ -137,6 +137,11 @@ public final class FullEvidence implements Evidence {
               read(records, new Run(lane, Topic.EARLY)),
               debezium));
     }
+    for (int index = 0; index < cursors.size() && context.causes().witnessesDdl(); index++) {
+      Spool.Reader own = read(records, new Run(table.lane(index), Topic.TABLE));
+      new LabelRules(table.name(), index, rowLanes, context.causes(), inTable)
+          .check(own, read(histories, table.name()), tenure(table));
+    }
     if (context.causes().witnessesDdl() && (table.left() || !table.exists())) {
       List<Spool.Reader> lanes =
           IntStream.range(0, table.lanes().size())

@@ -42,6 +42,10 @@ final class RowLanes {
         == lane;
   }
 
+  boolean isPlaced(long row) {
+    return of(row) < lanes;
+  }
+
   /** For a row that has been seen in no lane, or in two, it is the number after the last lane's. */
   int of(long row) {
     return lanes == 1 ? 0 : byKey.getOrDefault(context.keys().applyAsLong(row), lanes);

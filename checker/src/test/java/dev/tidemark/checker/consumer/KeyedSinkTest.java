@@ -50,8 +50,8 @@ class KeyedSinkTest {
   }
 
   @Test
-  void aKeptRowMayBeReplacedButNotDeleted() {
-    causes.excuse(Causes.Kind.KEPT, "p", 1, 1);
+  void aRowThatAnIgnoredDropLeftMayBeReplacedButNotDeleted() {
+    causes.excuse(Causes.Kind.IGNORED, "p", 1, 1);
     assertThat(findings("root", "p r - a; q c - b; q d b -")).isEmpty();
     assertThat(findings("root", "p r - a; q d a -")).hasSize(1);
   }
