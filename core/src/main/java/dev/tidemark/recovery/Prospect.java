@@ -28,7 +28,7 @@ public record Prospect(
     List<TableName> closed,
     List<TableName> reshaped) {
   static final String KAFKA_QUESTION =
-      "both Kafka and the source may have restarted, so nothing shows whether Kafka has lost records that debezium sinks have read; add --kafka-restored if it may have, or else --kafka-intact";
+      "Kafka may have restarted since the last merged change, so nothing shows whether it has lost records that debezium sinks have read; add --kafka-restored if it may have, or else --kafka-intact";
   static final String SINKS_QUESTION =
       "Kafka may have lost records that debezium sinks have read, and even which topics they were in; empty the tables of every such sink, or move them aside, and then add --kafka-restored --emptied";
 

@@ -77,7 +77,6 @@ public record Survey(Config config, Remains remains, Session session) {
     } else if (sinks == Sinks.IN_STEP
         && fate == KafkaFate.UNSAID
         && mayHaveDebeziumSinks()
-        && !leftRows.hasItsSource()
         && remains.mayHaveRestarted()) {
       question = Optional.of(Prospect.KAFKA_QUESTION);
     }

@@ -105,6 +105,7 @@ final class Application {
       database.alteredMicros.put(relation.name, database.micros());
     }
     if (dropped) {
+      database.departures.add(Departures.of(relation, true, Departures.NOT_QUIET), database.pos);
       world.after(world.random.nextInt(500), () -> createInTheStorm(relation.name));
     } else if (!relation.usable) {
       world.after(world.random.nextInt(world.pick(List.of(5, 500))), () -> grant(relation));
@@ -166,7 +167,13 @@ final class Application {
       case 3 -> drop(relation);
       case 4 -> swap(relation, spare);
       case 5 -> refuse(relation);
-      case 6 -> dropKey(relation);
+      case 6 -> {
+        if (relation.keyed) {
+          dropKey(relation);
+        } else {
+          addKey(name);
+        }
+      }
       default -> truncate(relation);
     }
   }
@@ -188,19 +195,31 @@ final class Application {
   /** The same rows now hash to other lanes. */
   private void dropKey(Relation relation) {
     relation.keyed = false;
+    relation.staysUnique = relation.id % 2 == 0;
     commitDdl(List.of(altered(relation, false)), relation.name);
   }
 
-  /** Numbers the rows of a keyless table anew and gives it a key, unless a writer holds it. */
+  /**
+   * Gives a keyless table a key, unless a writer holds it. Rows that lack one are numbered anew.
+   */
   void addKey(TableName name) {
     Relation relation = database.find(name).filter(table -> !table.keyed).orElse(null);
     if (relation != null && world.now() >= database.downUntil && lock(relation)) {
       world.count("key given back");
       relation.keyed = true;
-      relation.logged.replaceAll((id, _) -> randomRow(relation, id));
-      relation.visible.putAll(relation.logged);
-      commitDdl(List.of(altered(relation, true)), name);
+      boolean rewrites =
+          relation.logged.entrySet().stream()
+              .anyMatch(row -> !row.getKey().toString().equals(keyOf(relation, row.getValue())));
+      if (rewrites) {
+        relation.logged.replaceAll((id, _) -> randomRow(relation, id));
+        relation.visible.putAll(relation.logged);
+      }
+      commitDdl(List.of(altered(relation, rewrites)), name);
     }
+  }
+
+  private static String keyOf(Relation relation, Slice row) {
+    return Image.values(row, relation.columns).get(1);
   }
 
   /** Gives a table the other name or has it refused, unless a writer holds it. */
@@ -258,9 +277,11 @@ final class Application {
   }
 
   private void drop(Relation relation) {
+    Departures.Departure departure = Departures.of(relation, true, database.quietPos);
     database.relations.remove(relation);
     commitDdl(
         List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), relation.name);
+    database.departures.add(departure, database.pos);
   }
 
   private void refuse(Relation relation) {
@@ -367,7 +388,7 @@ final class Application {
       return;
     }
     apply(writes, relation.logged);
-    record(relation, database.log(txid, entries), txid, halves, logged);
+    record(relation, database.logRoutine(txid, entries), txid, halves, logged);
     world.sleep(delay(slowRate));
     if (crashes == database.crashes) {
       apply(writes, relation.visible);
@@ -406,7 +427,8 @@ final class Application {
   private Slice randomRow(Relation relation, long id) {
     List<String> values = new ArrayList<>();
     values.add(CHUNK_VALUES[world.random.nextInt(CHUNK_VALUES.length)]);
-    values.add(Long.toString(relation.keyed ? id : world.random.nextInt(4)));
+    values.add(
+        Long.toString(relation.keyed || relation.staysUnique ? id : world.random.nextInt(4)));
     while (values.size() < relation.columns) {
       values.add(world.chance(0.7) ? null : "1");
     }

@@ -28,12 +28,16 @@ final class Backups {
     broker.gates.gates().forEach(gates::restore);
     List<Runnable> steps = new ArrayList<>();
     steps.add(broker.oracle.backUp());
+    steps.add(broker.keyOracle.backUp());
     steps.add(of(broker.expiredRecords, count -> count));
     broker.shards.forEach(shard -> steps.add(of(shard)));
     int shards = broker.shards.size();
+    int committed = broker.committed.size();
     return () -> {
       broker.binding = binding;
       broker.gates = gates;
+      broker.isRestored = true;
+      broker.committed.subList(committed, broker.committed.size()).clear();
       broker.catalogLost = catalogLost;
       broker.describedSeq = describedSeq;
       broker.tables.restore(tables.values(), keyedTopics);

@@ -70,12 +70,18 @@ final class Broker {
   final Refusals refusals;
   final Oracle oracle;
   final Judge judge;
+  final KeyOracle keyOracle;
+  final EmptiedSinks emptiedSinks;
   final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
   final TableRecords tables = new TableRecords();
   GateHistories gates = new GateHistories();
   Catalog.Binding binding;
   boolean catalogLost;
+
+  /** Whether Kafka has been restored since a new epoch was last told so. */
+  boolean isRestored;
+
   long stagings;
   long describedSeq;
   long downUntil;
@@ -102,6 +108,8 @@ final class Broker {
     this.judge = judge;
     this.world = world;
     this.oracle = oracle;
+    emptiedSinks = oracle.emptiedSinks;
+    keyOracle = new KeyOracle(world);
     refusals = new Refusals(world);
     journaled = world.new Bell();
     sharedTopic = world.chance(0.3);
@@ -125,6 +133,7 @@ final class Broker {
 
   private void store(Topics topics, Oracle.Sent sent) {
     committed.add(sent);
+    keyOracle.committed(sent, captures.get(sent));
     judge.committed(shards.indexOf(topics), sent);
   }
 
@@ -156,6 +165,11 @@ final class Broker {
     if (bound() == null || next.supersedes(binding)) {
       world.trace(next);
       oracle.excuses.bound(writer, binding, next);
+      if (writer.hasEmptiedSinks
+          && binding != null
+          && next.history().seqBase() > binding.history().seqBase()) {
+        emptiedSinks.addAll(next.history().seqBase());
+      }
       if (binding != null && binding.epoch() != next.epoch()) {
         tables.forgetRelations();
       }

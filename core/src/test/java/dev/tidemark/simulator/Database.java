@@ -96,6 +96,7 @@ final class Database {
   final Map<TableName, Long> alteredMicros = new HashMap<>();
   final Map<TableName, Long> truncatedMicros = new HashMap<>();
 
+  final Departures departures;
   final List<Wipe> wipes = new ArrayList<>();
   final List<ArrivalTrigger.Announced> arrivals = new ArrayList<>();
   final List<ArrivalOracle.Owed> owed = new ArrayList<>();
@@ -109,6 +110,9 @@ final class Database {
   String identity = "first";
   long pos = 100;
   long confirmed = -1;
+
+  /** Above it, every commit is {@linkplain #logRoutine routine}. */
+  long quietPos;
 
   /** What a tail last confirmed. It outlasts the log, but not the slot. */
   long confirmedByTail;
@@ -133,6 +137,7 @@ final class Database {
   Database(World world) {
     this.world = world;
     changed = world.new Bell();
+    departures = new Departures(world);
     histories.add(new TreeMap<>());
   }
 
@@ -146,6 +151,12 @@ final class Database {
   }
 
   long log(long txid, List<Consumer<LogListener>> entries) {
+    quietPos = logRoutine(txid, entries);
+    return pos;
+  }
+
+  /** For plain writes and heartbeats, which take no table out of its state. */
+  long logRoutine(long txid, List<Consumer<LogListener>> entries) {
     pos += 1 + world.random.nextInt(3);
     log.put(pos, new Commit(pos, txid, micros(), entries));
     changed.fire();
@@ -253,6 +264,13 @@ final class Database {
         .filter(arrival -> arrival.table().equals(name) && arrival.afterPos() < at)
         .mapToLong(ArrivalTrigger.Announced::afterPos)
         .findFirst();
+  }
+
+  /** Whether any table of this name has, in any history. */
+  boolean hasHadAKey(TableName name) {
+    return histories.stream()
+        .flatMap(history -> history.getOrDefault(name, new TreeMap<>()).values().stream())
+        .anyMatch(truth -> !truth.key().isEmpty());
   }
 
   boolean isLate(TableName name) {

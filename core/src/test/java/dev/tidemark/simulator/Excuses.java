@@ -99,6 +99,9 @@ final class Excuses {
   /** Those that are shut or wait, and so may hold new tables back. */
   private final Set<Owner> holdingGates = new HashSet<>();
 
+  /** By name, the relation whose gate a new epoch has taken over with no drop on record. */
+  private final Map<TableName, Long> formerOwners = new HashMap<>();
+
   private boolean hasRefusedWrites;
 
   /** Whether a table waits because the first that its gate knows of it is a rename. */
@@ -190,6 +193,10 @@ final class Excuses {
     boolean isFirst = gate != null && gatedRelations.add(record.relation());
     Owner owner = new Owner(record.relation(), record.relation() == 0 ? record.name() : null);
     holdingGates.remove(owner);
+    if (record.relation() == 0) {
+      boolean stands = gate != null && !gate.present().isEmpty();
+      formerOwners.compute(record.name(), (_, _) -> stands ? record.formerRelation() : null);
+    }
     boolean followsAnother = !holdingGates.isEmpty();
     if (gate != null && (gate.shut() || gate.cells().stream().anyMatch(Gate.Cell::waits))) {
       holdingGates.add(owner);
@@ -217,7 +224,10 @@ final class Excuses {
             || database.expiredMicros >= 0
             || (bases.stream().anyMatch(base -> base > 0) && (followsAnother || !shut.isEmpty()))
             || losses.stream().anyMatch(loss -> loss.what == Lost.JOURNAL);
-    if (logUnseen || renamedUngated) {
+    // It may be that table itself, back from outside the pipeline with its columns swapped.
+    boolean inheritsAGate =
+        isFirst && formerOwners.getOrDefault(record.name(), record.relation()) != record.relation();
+    if (logUnseen || renamedUngated || inheritsAGate) {
       heldBack.begin(record.name());
     }
   }
@@ -257,6 +267,15 @@ final class Excuses {
 
   boolean anyLoss() {
     return !losses.isEmpty();
+  }
+
+  /** Whether any log, record or state has been lost or given up in this run. */
+  boolean hasLostAnything() {
+    return anyLoss()
+        || !blankMicros.isEmpty()
+        || !freshMicros.isEmpty()
+        || database.expiredMicros >= 0
+        || database.restoredMicros >= 0;
   }
 
   boolean hasEverLost(int shard) {

@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Op;
@@ -18,13 +20,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -49,19 +49,22 @@ final class FamilyOracle implements Judge {
   private final World world;
   private final Database database;
   private final Setup setup;
+  private final EmptiedSinks emptiedSinks;
 
   private final Map<Oracle.LaneId, List<Oracle.Sent>> records = new HashMap<>();
   private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
   private final List<ShardProgress> endings = new ArrayList<>();
-  private final Map<Integer, Long> reportedPos = new HashMap<>();
   private final Map<Run, Long> seqs = new HashMap<>();
   private final Map<Slot, Held> sink = new HashMap<>();
   private final Map<Slot, Integer> partitions = new HashMap<>();
   private final Map<Event, List<Database.Half>> events = new HashMap<>();
   private final Map<TableName, Set<LaneProgress.Gap>> gaps = new TreeMap<>();
 
-  /** For a format with truncates, whose consumers keep each table's rows apart. */
+  /** For a format with truncates, or rows with no key, which consumers keep apart by table. */
   private final Map<Run, Map<Slice, Held>> mirrors = new HashMap<>();
+
+  /** The names and topics with keyless debezium records, which no delete by key can take back. */
+  private final Set<List<Object>> keyless = new HashSet<>();
 
   /** Whether a delete may hit another leaf's row, if that is emitted again afterwards. */
   boolean mayBeLate;
@@ -71,20 +74,15 @@ final class FamilyOracle implements Judge {
 
   final Edges edges = new Edges();
 
-  /** Gives the relation of a record. */
-  ToLongFunction<Oracle.Sent> relations;
+  /** Gives what a record was encoded by. */
+  Function<Oracle.Sent, Capture> captures;
 
   private final Map<Integer, Set<LaneProgress.Gap>> shardGaps = new HashMap<>();
 
-  /**
-   * By name and shard, the placement that answers for its changes from each position on, or null.
-   */
-  private final Map<List<Object>, NavigableMap<Long, Placement>> followers = new HashMap<>();
+  private final Followers followers = new Followers();
 
-  /** By the same key, where the events end of a lane that has said so. */
-  private final Map<List<Object>, Long> eventsTo = new HashMap<>();
-
-  FamilyOracle(World world, Database database, Setup setup) {
+  FamilyOracle(World world, Database database, Setup setup, EmptiedSinks emptiedSinks) {
+    this.emptiedSinks = emptiedSinks;
     this.world = world;
     this.database = database;
     this.setup = setup;
@@ -126,8 +124,19 @@ final class FamilyOracle implements Judge {
     }
     records(sent.id()).add(sent);
     edges.check(sent);
-    if (setup.canTruncate()) {
-      require(row.seq() == last + 1 || row.op() == Op.TRUNCATE, "seq jumps: %s", sent);
+    require(
+        !setup.canTruncate() || row.seq() == last + 1 || row.op() == Op.TRUNCATE,
+        "seq jumps: %s",
+        sent);
+    if (row.seq() > last + 1) {
+      dropEmptiedRows(placement, sent.id().lane(), row.seq() - 1);
+    }
+    if (setup.canTruncate()
+        || row.op() == Op.TRUNCATE
+        || !SimulatedTopics.hasKafkaKey(captures.apply(sent), row)) {
+      if (!setup.canTruncate()) {
+        keyless.add(List.of(placement.table(), placement.topic()));
+      }
       Map<Slice, Held> mirror = mirrors.computeIfAbsent(run, _ -> new HashMap<>());
       mirror.keySet().removeIf(one -> row.op() == Op.TRUNCATE || one.equals(row.before()));
       if (row.after() != null) {
@@ -149,7 +158,7 @@ final class FamilyOracle implements Judge {
     require(
         was == null
             || row.after() != null
-            || was.relation() == relations.applyAsLong(sent)
+            || was.relation() == captures.apply(sent).shape().relation()
             || was.sent().id().table().equals(sent.id().table())
             || mayBeLate,
         "the delete takes away a row of %s: %s",
@@ -157,25 +166,36 @@ final class FamilyOracle implements Judge {
         sent);
   }
 
+  private void dropEmptiedRows(Placement table, int lane, long seq) {
+    Oracle.LaneId id = new Oracle.LaneId(table.table(), lane);
+    Predicate<Held> isGone =
+        held ->
+            held.sent().id().equals(id)
+                && held.sent().placement().topic().equals(table.topic())
+                && emptiedSinks.hasTaken(held.sent(), seq);
+    sink.values().removeIf(isGone);
+    mirrors.values().forEach(rows -> rows.values().removeIf(isGone));
+  }
+
   private Held add(Oracle.Sent sent) {
-    return new Held(relations.applyAsLong(sent), sent);
+    return new Held(captures.apply(sent).shape().relation(), sent);
   }
 
   @Override
   public void blanked(ShardProgress report) {
     world.trace("blank " + report);
-    followers.forEach((lane, since) -> {
-      if (lane.getLast().equals(report.shard())) {
-        long pos = eventsTo.getOrDefault(lane, reportedPos.get(report.shard()));
-        since.put(Math.max(since.lastKey(), pos + 1), null);
-      }
-    });
+    followers.blanked(report.shard());
+  }
+
+  @Override
+  public void journaled(int shard, Batch batch) {
+    followers.journaled(shard, batch);
   }
 
   @Override
   public void reported(ShardProgress report, long boot) {
     world.trace(report);
-    reportedPos.merge(report.shard(), report.pos(), Math::max);
+    followers.reported(report);
     if (report.gap() != null) {
       report
           .gap()
@@ -184,13 +204,13 @@ final class FamilyOracle implements Judge {
     }
     for (LaneProgress lane : report.lanes()) {
       TableName name = lane.placement().table();
-      eventsTo.compute(List.of(name, report.shard()), (_, _) -> lane.eventsTo());
-      if (lane.eventsTo() == null || lane.state() == TableState.RETIRED) {
-        followers
-            .computeIfAbsent(List.of(name, report.shard()), _ -> new TreeMap<>())
-            .put(report.pos(), lane.eventsTo() == null ? lane.placement() : null);
+      require(
+          lane.state() != TableState.FAILED || lane.retry() || mayStop(lane),
+          "failed: %s",
+          lane.error());
+      if (lane.freshSeq() > 0 || lane.state() == TableState.RETIRED) {
+        dropEmptiedRows(lane.placement(), lane.lane(), lane.firstSeq() - 1);
       }
-      require(lane.state() != TableState.FAILED || lane.retry(), "failed: %s", lane.error());
       if (lane.gap() != null) {
         lane.gap().stretches().forEach(gaps.computeIfAbsent(name, _ -> new HashSet<>())::add);
       }
@@ -198,6 +218,12 @@ final class FamilyOracle implements Judge {
         world.count("live after a move");
       }
     }
+  }
+
+  private boolean mayStop(LaneProgress lane) {
+    return FreshCopyCommand.needsEmptySinks(lane)
+        && hasLost
+        && keyless.contains(List.of(lane.placement().table(), lane.placement().topic()));
   }
 
   /**
@@ -271,24 +297,10 @@ final class FamilyOracle implements Judge {
                 shardGaps.keySet().stream()
                     .filter(_ -> hasLost || database.expiredMicros >= 0)
                     .filter(shard ->
-                        lacksALane(shard, table, pos)
-                            || (precedeTheLane && lacksALane(shard, table, pos - 1)))
+                        followers.lacksALane(shard, table, pos)
+                            || (precedeTheLane && followers.lacksALane(shard, table, pos - 1)))
                     .flatMap(shard -> shardGaps.get(shard).stream()))
             .anyMatch(gap -> gap.from() < pos && pos <= gap.to());
-  }
-
-  /** A shard's own gap stands only for the lanes that it did not have yet. */
-  private boolean lacksALane(int shard, TableName table, long pos) {
-    return follower(shard, table, pos).isEmpty()
-        && shardGaps.keySet().stream()
-            .flatMap(other -> follower(other, table, pos).stream())
-            .allMatch(placed -> placed.shards().contains(shard));
-  }
-
-  private Optional<Placement> follower(int shard, TableName table, long pos) {
-    return Optional.ofNullable(followers.get(List.of(table, shard)))
-        .map(all -> all.floorEntry(pos))
-        .map(Map.Entry::getValue);
   }
 
   private static Slot slotOf(String topic, Slice row) {

@@ -39,10 +39,10 @@ final class FamilySimulation {
     setup = Setup.drawFamilies(world);
     setup = seed % 3 == 2 ? setup.edited(setup.toml()) : setup;
     database = new Database(world);
-    oracle = new FamilyOracle(world, database, setup);
     Oracle unused = new Oracle(world, database, setup.canTruncate());
+    oracle = new FamilyOracle(world, database, setup, unused.emptiedSinks);
     broker = new Broker(world, unused, oracle, setup.config().shards());
-    oracle.relations = sent -> broker.captures.get(sent).shape().relation();
+    oracle.captures = broker.captures::get;
     network = new Network(broker);
     trees =
         new PartitionTrees(
@@ -98,6 +98,7 @@ final class FamilySimulation {
 
     world.runUntil(() -> false, 4000 + world.random.nextInt(8000));
     world.stormy = false;
+    trees.restoreKeys();
     resume();
     settle();
     oracle.settled(setup.toml().contains(Growing.WIDER) ? Growing.WIDER : "simulated.");

@@ -54,7 +54,6 @@ final class Faults {
   private static final Set<Kind> NEED_TRUNCATE =
       Set.of(
           Kind.RESTORE,
-          Kind.RESTORE_KAFKA,
           Kind.LOSE_JOURNAL,
           Kind.LOSE_STAGING,
           Kind.LOSE_OUTPUT,

@@ -20,6 +20,9 @@ final class Host {
 
   boolean foundNoSlot;
 
+  /** Whether its command under way says that every debezium sink has been emptied. */
+  boolean hasEmptiedSinks;
+
   Host(String name) {
     this.name = name;
   }

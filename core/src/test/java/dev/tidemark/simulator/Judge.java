@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.model.progress.ShardProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,8 @@ interface Judge {
   void committed(int shard, Oracle.Sent sent);
 
   void reported(ShardProgress report, long boot);
+
+  default void journaled(int shard, Batch batch) {}
 
   /** A command has ended all of the shard's lanes. */
   void blanked(ShardProgress report);

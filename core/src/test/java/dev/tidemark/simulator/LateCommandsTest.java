@@ -23,6 +23,8 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LateCommandsTest {
   private final World world = new World(0);
@@ -211,12 +213,18 @@ class LateCommandsTest {
     assertThat(broker.binding.history().seqBase()).isGreaterThan(forgotten);
   }
 
-  @Test
-  void aRestarterWaitsIfNothingVouchesForKafkaAndSinksGoByKey() {
+  /**
+   * A source that has run on shows a restore of Kafka only to a merger, which a halt may stop
+   * first.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRestarterWaitsIfNothingVouchesForKafkaAndSinksGoByKey(int restartsOfTheSource) {
     world.stormy = false;
     Catalog.Binding halted = others.with(others.history().with(Halt.ofAll("it was restored")));
     broker.binding = halted;
-    database.crashes = 1;
+    database.crashes = restartsOfTheSource;
+    broker.isRestored = true;
     Placement table = new Placement(new TableName("public", "t"), "p.t", false, List.of(0));
     broker.tables.write(TableRecord.of(table, false).withRelation(7).withVersion(1));
     Config keyed =
@@ -227,14 +235,7 @@ class LateCommandsTest {
             source.url = 'store://s:1'
             tables.'public.t' = { format = 'debezium' }
             """);
-    Remains plain = new SimulatedRemains(broker, host);
-    InvocationHandler restarted =
-        (_, method, arguments) ->
-            method.getName().equals("mayHaveRestarted") ? true : method.invoke(plain, arguments);
-    Remains remains =
-        (Remains)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Remains.class}, restarted);
+    Remains remains = new SimulatedRemains(broker, host);
 
     world.spawn(
         host,

@@ -1,6 +1,9 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.merge.shard.JournalLostException;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
@@ -50,6 +53,22 @@ final class LostHistories {
     return broker.catalogLost || (broker.binding != null && broker.binding.halt().isPresent());
   }
 
+  private void copyFailedTables() {
+    List<Placement> failed =
+        broker.shards.stream()
+            .flatMap(shard -> shard.lanes.values().stream())
+            .filter(lane -> lane.state() == TableState.FAILED && !lane.retry())
+            .map(LaneProgress::placement)
+            .distinct()
+            .toList();
+    try {
+      failed.forEach(
+          table -> new FreshCopyCommand(database, broker, host).run(table, world.wallMillis()));
+    } catch (SourceException | Broker.Unreachable e) {
+      world.count("command failed");
+    }
+  }
+
   private void operate() {
     SimulatedSource source = new SimulatedSource(database, host);
     while (true) {
@@ -68,6 +87,8 @@ final class LostHistories {
         } catch (SourceException | Broker.Unreachable | JournalLostException e) {
           world.count("command failed");
         }
+      } else {
+        copyFailedTables();
       }
     }
   }

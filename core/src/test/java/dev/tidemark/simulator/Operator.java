@@ -1,14 +1,12 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Halt;
 import dev.tidemark.merge.delivery.HoleException;
 import dev.tidemark.merge.shard.JournalLostException;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.recovery.Bases;
+import dev.tidemark.recovery.KafkaFate;
 import dev.tidemark.recovery.NewEpoch;
 import dev.tidemark.recovery.Prospect;
 import dev.tidemark.source.Session;
@@ -83,14 +81,21 @@ final class Operator {
         epoch.acceptGap(prospect);
         world.count("gap accepted");
       } else if (prospect.halt().isPresent()) {
-        epoch.begin(prospect);
-        world.count(prospect.shards().isEmpty() ? "new epoch" : "shard started blank");
+        host.hasEmptiedSinks = prospect.question().isPresent();
+        if (host.hasEmptiedSinks) {
+          world.count("all sinks emptied for a restored Kafka");
+          prospect = epoch.prospect(KafkaFate.RESTORED_AND_EMPTIED);
+        }
+        if (prospect.halt().isPresent()) {
+          epoch.begin(prospect);
+          broker.isRestored &= !host.hasEmptiedSinks;
+          world.count(prospect.shards().isEmpty() ? "new epoch" : "shard started blank");
+        }
       }
     }
   }
 
   private void copyFailedTables() {
-    SimulatedPipeline progress = new SimulatedPipeline(broker, host);
     List<Placement> failed =
         broker.shards.stream()
             .flatMap(shard -> shard.lanes.values().stream())
@@ -101,40 +106,21 @@ final class Operator {
             .distinct()
             .toList();
     for (Placement table : failed) {
-      Slice mark = Slice.of(remedy(table, progress.pos(table), progress.lanes(table)).encode());
-      long txid = database.begin();
-      database.log(txid, List.of(log -> log.mark(mark)));
-      database.running.remove(txid);
+      new FreshCopyCommand(database, broker, host).run(table, wallMillis());
     }
+  }
+
+  static boolean lacksItsKey(LaneProgress lane) {
+    return String.valueOf(lane.error()).contains("give it a primary key");
   }
 
   private void giveKeysBack() {
     broker.shards.stream()
         .flatMap(shard -> shard.lanes.values().stream())
-        .filter(lane -> String.valueOf(lane.error()).contains("give it a primary key"))
+        .filter(Operator::lacksItsKey)
         .map(lane -> lane.placement().table())
         .toList()
         .forEach(simulation.application::addKey);
-  }
-
-  private Mark remedy(Placement table, long reportedPos, List<LaneProgress> lanes) {
-    long base;
-    try (Session session = new SimulatedSource(database, host).connect(host.name)) {
-      base = Bases.choose(session::noteSeqBase, lanes, 0, wallMillis());
-    }
-    broker.oracle.excuses.copyAfresh(table.table(), base);
-    world.count("fresh copy of a damaged table");
-    if (lanes.stream().anyMatch(lane -> lane.parked() != null)) {
-      world.count("parked records given up");
-      broker.oracle.excuses.givenUp.begin(table.table());
-    }
-    boolean empties =
-        lanes.stream().anyMatch(lane -> String.valueOf(lane.error()).endsWith("--emptied"));
-    if (empties) {
-      world.count("sinks emptied");
-      broker.oracle.emptied.add(table.table());
-    }
-    return Bases.freshCopy(table, reportedPos, lanes, base, empties);
   }
 
   private long wallMillis() {

@@ -45,6 +45,9 @@ final class Oracle implements Judge {
     final List<Sent> records = new ArrayList<>();
     final Map<Slice, Long> counts = new TreeMap<>();
 
+    /** The rows that an operator has taken out of the sink, whose deletes find nothing. */
+    final Map<Slice, Long> emptied = new TreeMap<>();
+
     long seq;
     long pos;
     boolean closed = true;
@@ -69,7 +72,12 @@ final class Oracle implements Judge {
 
     Mirror copy() {
       Mirror copy = new Mirror();
-      records.forEach(copy::apply);
+      copy.records.addAll(records);
+      copy.counts.putAll(counts);
+      copy.emptied.putAll(emptied);
+      copy.seq = seq;
+      copy.pos = pos;
+      copy.closed = closed;
       copy.progress = progress;
       copy.epoch = epoch;
       copy.falls = falls;
@@ -102,8 +110,22 @@ final class Oracle implements Judge {
       if (row.op() == Op.TRUNCATE) {
         counts.clear();
       }
-      add(counts, held(counts, row.before()), -row.count());
+      boolean findsNothing =
+          row.op() == Op.DELETE
+              && isRepair(row)
+              && !counts.containsKey(held(counts, row.before()))
+              && emptied.containsKey(held(emptied, row.before()));
+      Map<Slice, Long> from = findsNothing ? emptied : counts;
+      add(from, held(from, row.before()), -row.count());
       add(counts, row.after(), row.count());
+    }
+
+    /** The lane has passed this seq. */
+    void reach(long passed, EmptiedSinks sinks) {
+      if (!records.isEmpty() && sinks.hasTaken(records.getLast(), passed)) {
+        counts.forEach((image, count) -> add(emptied, image, count));
+        counts.clear();
+      }
     }
 
     private void add(Map<Slice, Long> rows, Slice image, long count) {
@@ -134,6 +156,9 @@ final class Oracle implements Judge {
   /** What those were when Kafka was restored. A new-epoch under way may have read them before. */
   private final Map<LaneId, Long> undoneEarlySeqs = new HashMap<>();
 
+  /** Each debezium lane's last record among those that a restore of Kafka has taken back. */
+  private final Map<LaneId, Sent> undone = new HashMap<>();
+
   private final EventOracle events;
   private final OrderOracle order;
   private final ArrivalOracle arrivals;
@@ -148,11 +173,11 @@ final class Oracle implements Judge {
   private final Set<Integer> neverReported = new HashSet<>();
 
   final Excuses excuses;
+  private boolean hasRestoredKafka;
 
-  /** The tables whose sinks an operator has emptied. */
-  final Set<TableName> emptied = new HashSet<>();
+  final EmptiedSinks emptiedSinks = new EmptiedSinks();
 
-  /** Those that have had rows with no Kafka key, which other columns cannot delete. */
+  /** The tables that have had rows with no Kafka key, which other columns cannot delete. */
   final Set<TableName> keyless = new HashSet<>();
 
   Oracle(World world, Database database, boolean canTruncate) {
@@ -211,6 +236,7 @@ final class Oracle implements Judge {
     world.trace(sent);
     Mirror mirror = mirror(sent.id());
     beginAtBase(sent.id(), mirror, row.seq() - 1);
+    mirror.reach(row.seq() - 1, emptiedSinks);
     boolean truncate = row.op() == Op.TRUNCATE;
     boolean inOrder = mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos;
     boolean jump = (truncate || !canTruncate) && row.seq() > mirror.seq + 1;
@@ -246,7 +272,6 @@ final class Oracle implements Judge {
             || excuses.allowsRepair(placement(sent, shard)),
         "a repair that no fault explains: %s",
         sent);
-
     if (jump) {
       world.count("seq jump");
     }
@@ -281,14 +306,10 @@ final class Oracle implements Judge {
     }
   }
 
-  /** A sink keeps all rows that were not deleted, unless an operator has emptied it. */
   private void beginAfresh(LaneId id, Mirror mirror, LaneProgress lane) {
     if (excuses.isBase(id.table(), lane.firstSeq() - 1)) {
       mirror.seq = lane.firstSeq() - 1;
       mirror.closed = true;
-    }
-    if (!lane.disowned() && lane.settings() != null && emptied.contains(id.table())) {
-      mirror.counts.clear();
     }
   }
 
@@ -366,7 +387,9 @@ final class Oracle implements Judge {
             lane);
       }
       count(id, lane.firstSeq() - 1);
-      boolean afresh = excuses.hasBeenBlank(report.shard()) || emptied.contains(id.table());
+      mirror.reach(lane.firstSeq() - 1, emptiedSinks);
+      boolean afresh =
+          excuses.hasBeenBlank(report.shard()) || excuses.isBase(id.table(), lane.firstSeq() - 1);
       if (!canTruncate && afresh && lane.parked() == null && mirror.seq < lane.firstSeq()) {
         beginAfresh(id, mirror, lane);
       }
@@ -417,6 +440,10 @@ final class Oracle implements Judge {
         world.count("gap");
       }
       require(
+          !Operator.lacksItsKey(lane) || (!canTruncate && database.hasHadAKey(id.table())),
+          "a table that never had a key fails for the lack of one: %s",
+          lane);
+      require(
           lane.state() != TableState.FAILED
               || lane.retry()
               || lane.parked() != null
@@ -424,8 +451,10 @@ final class Oracle implements Judge {
                   && lane.error().equals(earlier.error())
                   && lane.generation() == earlier.generation())
               || excuses.allowsDamage(lane, report.shard())
-              || (lane.error().endsWith("--emptied")
-                  && (keyless.contains(id.table()) || neverReported.contains(report.shard()))
+              || (FreshCopyCommand.needsEmptySinks(lane)
+                  && (keyless.contains(id.table())
+                      || neverReported.contains(report.shard())
+                      || hasRestoredKafka)
                   && excuses.hasBeenBlank(report.shard())),
           "a table failed: %s",
           lane.error());
@@ -495,6 +524,14 @@ final class Oracle implements Judge {
   void healed() {
     events.healed();
     arrivals.healed();
+    undone.forEach((id, last) ->
+        require(
+            emptiedSinks.hasTaken(last, Long.MAX_VALUE)
+                || records(id).stream()
+                    .map(Sent::row)
+                    .anyMatch(row -> row.op() == Op.TRUNCATE && row.seq() > last.row().seq()),
+            "nobody was asked to empty a sink that has read what Kafka has lost: %s",
+            last));
   }
 
   /**
@@ -512,12 +549,20 @@ final class Oracle implements Judge {
             excuses.backUp());
     return () -> {
       earlySeqs.forEach((id, seq) -> undoneEarlySeqs.merge(id, seq, Math::max));
+      hasRestoredKafka = true;
+      Map<LaneId, Mirror> ahead = new HashMap<>(mirrors);
       steps.forEach(Runnable::run);
+      ahead.forEach((id, was) -> {
+        if (!canTruncate && was.seq > mirror(id).seq && !was.records.isEmpty()) {
+          undone.put(id, was.records.getLast());
+        }
+      });
     };
   }
 
   private void count(LaneId id, long throughSeq) {
     while (next(id) != null && next(id).row().seq() <= throughSeq) {
+      counted.get(id).reach(next(id).row().seq() - 1, emptiedSinks);
       counted.get(id).apply(next(id));
     }
   }

@@ -33,6 +33,7 @@ final class PartitionTrees {
   private static final class Root {
     final long id;
     TableName name;
+    boolean keyed = true;
 
     Root(long id, String name) {
       this.id = id;
@@ -55,6 +56,7 @@ final class PartitionTrees {
   private final boolean hasOneRoot;
 
   private final double silentRate;
+  private final double rekeyRate;
   private final List<Root> roots;
   private final Map<Long, Seat> seats = new HashMap<>();
 
@@ -62,6 +64,7 @@ final class PartitionTrees {
   private final List<Consumer<LogListener>> entries = new ArrayList<>();
   private final List<LongConsumer> atCommit = new ArrayList<>();
   private final Map<TableName, List<Database.Half>> halves = new TreeMap<>();
+  private boolean hasDdl;
 
   PartitionTrees(
       World world,
@@ -75,6 +78,7 @@ final class PartitionTrees {
     this.world = world;
     this.database = database;
     silentRate = world.pick(List.of(0.0, 0.0, 0.0, 1.0));
+    rekeyRate = world.pick(List.of(0.0, 0.0, 0.5));
     roots = List.of(new Root(database.newId(), "a"), new Root(database.newId(), "b"));
     if (world.chance(0.7)) {
       create(new TableName("public", "rest"), new Seat(roots.getFirst(), CATCH_ALL));
@@ -114,8 +118,9 @@ final class PartitionTrees {
         case 9 ->
             any(_ -> true).ifPresent(table -> freeName().ifPresent(name -> rename(table, name)));
         case 10 -> any(_ -> true).ifPresent(this::truncate);
-        default -> swapRoots();
+        default -> alterRoots();
       }
+      hasDdl = true;
       IntStream.range(0, world.random.nextInt(6)).forEach(_ -> write());
       if (world.chance(0.5)) {
         commit();
@@ -133,7 +138,7 @@ final class PartitionTrees {
   }
 
   private Relation create(TableName name, Seat seat) {
-    Relation table = new Relation(database.newId(), name, true, true);
+    Relation table = new Relation(database.newId(), name, seat == null || seat.root().keyed, true);
     table.published = true;
     Map<Long, Slice> taken = seat == null ? Map.of() : rowsOfCatchAll(seat);
     taken
@@ -165,10 +170,12 @@ final class PartitionTrees {
         .forEach(key -> holder(seat.root(), CATCH_ALL).ifPresent(from -> set(from, key, null)));
     seat(table, seat);
     announce(table);
+    atCommit.add(_ -> database.departures.attached(table.id));
     world.count("attached");
   }
 
   private void detach(Relation table) {
+    depart(table, false, true);
     seat(table, null);
     announce(table);
     world.count("detached");
@@ -182,12 +189,14 @@ final class PartitionTrees {
   }
 
   private void drop(Relation table) {
+    boolean silent = world.chance(silentRate);
+    depart(table, true, !silent);
     endReads(table);
     world.trace(List.of("DDL", database.pos, table.name, table.id, "dropped"));
     database.relations.remove(table);
     seats.remove(table.id);
     halves.putIfAbsent(table.name, new ArrayList<>());
-    if (world.chance(silentRate)) {
+    if (silent) {
       unannounced.add(table.id);
       disturbed.add(table.name);
     } else {
@@ -216,6 +225,43 @@ final class PartitionTrees {
     }
   }
 
+  /** Gives every table that lacks a key one. */
+  void restoreKeys() {
+    roots.stream().filter(root -> !root.keyed).forEach(this::toggleKey);
+    for (Relation table : database.relations) {
+      if (!table.keyed) {
+        table.keyed = true;
+        announce(table);
+      }
+    }
+    hasDdl = true;
+    commit();
+  }
+
+  private void alterRoots() {
+    if (world.chance(rekeyRate)) {
+      toggleKey(someRoot());
+    } else {
+      swapRoots();
+    }
+  }
+
+  /** The rows stay unique either way, so the key can always return. */
+  private void toggleKey(Root root) {
+    root.keyed = !root.keyed;
+    for (Relation table : database.relations) {
+      Seat seat = seats.get(table.id);
+      if (seat != null && seat.root().equals(root)) {
+        Attachment was = table.attachment;
+        table.keyed = root.keyed;
+        table.attachment =
+            new Attachment(was.root(), was.stamp(), was.catchAll(), root.keyed, table.parents);
+        announce(table);
+      }
+    }
+    world.count(root.keyed ? "root regained its key" : "root lost its key");
+  }
+
   /** The log does not tell of a root's name. */
   private void swapRoots() {
     TableName first = roots.getFirst().name;
@@ -230,12 +276,23 @@ final class PartitionTrees {
 
   private void seat(Relation table, Seat seat) {
     seats.compute(table.id, (_, _) -> seat);
+    table.keyed |= seat != null && seat.root().keyed;
     table.parents = seat == null ? List.of() : List.of(seat.root().name);
     table.attachment =
         seat == null
             ? Attachment.NONE
-            : new Attachment(seat.root().id, "" + database.newId(), seat.slot() == CATCH_ALL, true)
+            : new Attachment(
+                    seat.root().id,
+                    "" + database.newId(),
+                    seat.slot() == CATCH_ALL,
+                    seat.root().keyed)
                 .under(table.parents);
+  }
+
+  private void depart(Relation table, boolean dropped, boolean logged) {
+    long quietPos = logged && !hasDdl ? database.quietPos : Departures.NOT_QUIET;
+    Departures.Departure departure = Departures.of(table, dropped, quietPos);
+    atCommit.add(pos -> database.departures.add(departure, pos));
   }
 
   private void announce(Relation table) {
@@ -279,7 +336,11 @@ final class PartitionTrees {
 
   private void commit() {
     long txid = database.begin();
-    long pos = database.log(txid, List.copyOf(entries));
+    long pos =
+        hasDdl
+            ? database.log(txid, List.copyOf(entries))
+            : database.logRoutine(txid, List.copyOf(entries));
+    hasDdl = false;
     database.running.remove(txid);
     atCommit.forEach(action -> action.accept(pos));
     atCommit.clear();

@@ -19,6 +19,10 @@ final class Relation {
   final long id;
   final boolean indexed;
   boolean keyed;
+
+  /** Whether its former key is still written as one, so that it can return with no rewrite. */
+  boolean staysUnique;
+
   TableName name;
   int columns = 2;
   int renames;
@@ -53,6 +57,7 @@ final class Relation {
   Relation copy() {
     Relation copy = new Relation(id, name, keyed, indexed);
     copy.columns = columns;
+    copy.staysUnique = staysUnique;
     copy.secrets.addAll(secrets);
     copy.renames = renames;
     copy.file = file;

@@ -72,6 +72,7 @@ final class SimulatedJournalWriter implements JournalWriter {
             Secrets.checkJournaled(landed);
             Growing.checkJournaled(broker, landed);
             broker.oracle.laneFunctions().journaled(landed);
+            broker.judge.journaled(shard, landed);
             journal.append(batch);
             broker.journaled.fire();
             inFlight.remove(number);

@@ -31,6 +31,11 @@ record SimulatedRemains(Broker broker, Host host) implements Remains {
   }
 
   @Override
+  public boolean mayHaveRestarted() {
+    return broker.call(host, () -> broker.isRestored);
+  }
+
+  @Override
   public Catalog catalog() {
     return new SimulatedPipeline(broker, host);
   }

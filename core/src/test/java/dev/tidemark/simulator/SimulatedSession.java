@@ -166,12 +166,14 @@ final class SimulatedSession implements Session, Protection {
     List<Consumer<LogListener>> entries = new ArrayList<>();
     marks.forEach(mark -> entries.add(listener -> listener.mark(Slice.of(mark))));
     return connection.call(() -> {
+      long quietPos = database.quietPos;
       long pos = commit(entries);
+      if (marks.stream().allMatch(mark -> Mark.decode(Slice.of(mark)) instanceof Mark.Heartbeat)) {
+        database.quietPos = quietPos;
+      }
       marks.forEach(mark -> noteStop(Mark.decode(Slice.of(mark))));
-      if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan) {
-        if (scan.byKey()) {
-          database.world.count("scan by key");
-        }
+      if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan && scan.byKey()) {
+        database.world.count("scan by key");
       }
       for (byte[] mark : marks) {
         if (Mark.decode(Slice.of(mark)) instanceof Mark.Start start) {

@@ -75,6 +75,12 @@ record SimulatedTopics(SimulatedPipeline pipeline) implements OutputReader {
         .orElse(Image.values(row, 2).get(1));
   }
 
+  /** The deletes for a lost history have their Kafka keys, though their shape names none. */
+  static boolean hasKafkaKey(Capture capture, OutputRow row) {
+    return !capture.shape().key().isEmpty()
+        || !encode(new Recorder(capture), row).getFirst().key().isEmpty();
+  }
+
   private static List<Recorder.Written> encode(Recorder recorder, OutputRow row) {
     recorder.records.clear();
     recorder.splitter.change(
