@@ -58,7 +58,7 @@ public final class Fixtures {
         null,
         false,
         false,
-        null);
+        false);
   }
 
   /** With no name for debezium records. */
@@ -69,7 +69,7 @@ public final class Fixtures {
       boolean tombstones,
       boolean decimalStrings,
       boolean compact,
-      boolean keepOnDrop) {
+      boolean ignoresDrops) {
     return new Settings(
         format,
         stopOnSchemaChange,
@@ -77,11 +77,11 @@ public final class Fixtures {
         tombstones,
         decimalStrings,
         compact,
-        keepOnDrop,
+        ignoresDrops,
         null,
         false,
         false,
-        null);
+        false);
   }
 
   public static LaneProgress lane(
@@ -140,14 +140,11 @@ public final class Fixtures {
         freshSeq,
         false,
         null,
-        null,
         false,
-        false,
-        null,
         null,
         null,
         0,
-        null);
+        false);
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

@@ -53,7 +53,7 @@ public record Config(
     TablePatterns excludingSections,
     Set<String> inheritableSections,
     TopicNaming topics,
-    InheritedKey<Boolean> keepOnDrop) {
+    InheritedKey<Boolean> ignoresDrops) {
 
   /**
    * The database.
@@ -70,7 +70,7 @@ public record Config(
       long maxReadBytesPerSecond,
       int maxSlowdownPercent,
       Set<String> acceptRisks,
-      boolean stopOnSchemaChange) {
+      Optional<Boolean> stopOnSchemaChange) {
     /** Leaves out the URL, which may hold a password. */
     @Override
     public String toString() {
@@ -117,7 +117,8 @@ public record Config(
       boolean sharedTopics,
       boolean debeziumSchemas,
       boolean tombstones,
-      boolean decimalStrings) {}
+      boolean decimalStrings,
+      boolean truncateEvents) {}
 
   public record Copy(long chunkBytes, int addedLagMillis, boolean alwaysReplicate) {}
 
@@ -133,7 +134,7 @@ public record Config(
       Optional<String> chunkColumn,
       Format format,
       int partitions,
-      boolean stopOnSchemaChange,
+      Optional<Boolean> stopOnSchemaChange,
       boolean compact) {}
 
   /** Reads a file. Relative paths in it start at its folder. */
@@ -193,16 +194,17 @@ public record Config(
    */
   public Settings settings(TableName name, List<TableName> parents, List<LaneProgress> lanes) {
     Table table = table(name);
-    // Other formats ignore these four, so changing them must not restart such a table.
+    boolean ignores = ignoresDrops(name, parents, lanes);
+    // Other formats have no use for its options, so changing them must not restart such a table.
     boolean debezium = table.format() == Format.DEBEZIUM;
     return new Settings(
         table.format(),
-        table.stopOnSchemaChange(),
+        table.stopOnSchemaChange().orElse(ignores),
         debezium && output.debeziumSchemas(),
         debezium && output.tombstones(),
         debezium && output.decimalStrings(),
         debezium && table.compact(),
-        keepsOnDrop(name, parents, lanes),
+        ignores,
         debezium
             ? lanes.stream()
                 .flatMap(lane -> lane.sourceName().stream())
@@ -211,7 +213,7 @@ public record Config(
             : null,
         false,
         debezium && output.debeziumSchemas() && lanes.stream().noneMatch(Config::hasOlderKeys),
-        null);
+        debezium && output.truncateEvents());
   }
 
   /** Other keys would have its rows deleted downstream, so it gets them only once it has none. */
@@ -225,15 +227,17 @@ public record Config(
   }
 
   /** If no section says, a table keeps the value that it has, so it can be detached first. */
-  public boolean keepsOnDrop(TableName table, List<TableName> parents, List<LaneProgress> lanes) {
-    return keepOnDrop
+  public boolean ignoresDrops(TableName table, List<TableName> parents, List<LaneProgress> lanes) {
+    return ignoresDrops
         .of(table, parents)
-        .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop));
+        .orElseGet(() ->
+            table(table).format().hasKeyedSinks()
+                && lanes.stream().anyMatch(LaneProgress::ignoresDrops));
   }
 
   /** Whether a section that spells its name sets {@code on_drop}. */
   public boolean namesOnDrop(TableName table) {
-    return keepOnDrop.section(table, List.of()).equals(Optional.of(table.toString()));
+    return ignoresDrops.section(table, List.of()).equals(Optional.of(table.toString()));
   }
 
   /** With no gate stored. */

@@ -3,6 +3,7 @@ package dev.tidemark.config;
 import dev.tidemark.model.table.Format;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -85,10 +86,29 @@ final class ConfigParser {
             name,
             outputTopic(root.section("output"), name, output),
             inherited(sections, "topic", section -> TopicTemplate.parse(section, name))),
-        inherited(
-            sections,
-            "on_drop",
-            section -> section.choice("on_drop", "delete", "keep").equals("keep")));
+        inherited(sections, "on_drop", section -> ignoresDrops(section, output, tables.values())));
+  }
+
+  /** A partition may have its format from another section, so each start checks that again. */
+  private static boolean ignoresDrops(
+      Section section, Config.Output output, Collection<Config.Table> tables) {
+    if (section.text("on_drop").equals(Optional.of("keep"))) {
+      throw section.invalid(
+          "on_drop",
+          "cannot be \"keep\", as every topic mirrors the source. First have your consumers keep a dropped table's rows, as docs/upgrading.md says. Then remove the key, or write \"ignore\" for a debezium table with a primary key");
+    }
+    boolean ignores = section.choice("on_drop", "delete", "ignore").equals("ignore");
+    boolean mayBeDebezium =
+        section.keys().contains("format")
+            ? format(section) == Format.DEBEZIUM
+            : output.format() == Format.DEBEZIUM
+                || tables.stream().anyMatch(table -> table.format() == Format.DEBEZIUM);
+    if (ignores && !mayBeDebezium) {
+      throw section.invalid(
+          "on_drop",
+          "can be \"ignore\" only with format = \"debezium\". In the other formats a consumer keeps a dropped table's rows by the origin of its truncate");
+    }
+    return ignores;
   }
 
   private static TopicTemplate outputTopic(Section section, String name, Config.Output output) {
@@ -181,6 +201,7 @@ final class ConfigParser {
         "debezium_schemas",
         "tombstones",
         "decimal_strings",
+        "truncate_events",
         "transactions",
         "forget_dropped_tables");
     if (!section.text("transactions").orElse("always").equals("always")) {
@@ -198,7 +219,8 @@ final class ConfigParser {
         section.choice("topics", "per-table", "shared").equals("shared"),
         section.flag("debezium_schemas", false),
         section.flag("tombstones", false),
-        section.flag("decimal_strings", false));
+        section.flag("decimal_strings", false),
+        section.flag("truncate_events", false));
   }
 
   private static Config.Node node(Section section, Path folder) {
@@ -240,9 +262,7 @@ final class ConfigParser {
         chunkColumn,
         format,
         own.contains("partitions") ? section.integer("partitions", 1, 1, 1024) : 0,
-        own.contains("on_schema_change")
-            ? stopsOnSchemaChange(section)
-            : source.stopOnSchemaChange(),
+        stopsOnSchemaChange(section).or(source::stopOnSchemaChange),
         section.flag("compact", kafka.compacts()));
   }
 
@@ -251,8 +271,10 @@ final class ConfigParser {
         section.choice("format", "json", "debezium", "arrow").toUpperCase(Locale.ROOT));
   }
 
-  private static boolean stopsOnSchemaChange(Section section) {
-    return section.choice("on_schema_change", "copy", "stop").equals("stop");
+  private static Optional<Boolean> stopsOnSchemaChange(Section section) {
+    return section
+        .text("on_schema_change")
+        .map(_ -> section.choice("on_schema_change", "copy", "stop").equals("stop"));
   }
 
   private static Set<String> sorted(List<String> values) {

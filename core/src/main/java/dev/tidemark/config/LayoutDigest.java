@@ -29,7 +29,9 @@ public final class LayoutDigest {
         .topics()
         .templates()
         .forEach((section, topic) -> facts.add("topic " + topic.text() + " " + section));
-    config.keepOnDrop().forEach((section, kept) -> facts.add("keep " + kept + " " + section));
+    config
+        .ignoresDrops()
+        .forEach((section, ignores) -> facts.add("ignore " + ignores + " " + section));
     return UUID.nameUUIDFromBytes(String.join("\0", facts).getBytes(UTF_8)).toString();
   }
 }

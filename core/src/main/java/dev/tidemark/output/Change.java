@@ -46,7 +46,13 @@ public record Change(
   public enum Origin {
     BOUNDARY,
     REPAIR,
-    /** One of two that add a row and take it away, for the sake of a sink that goes by key. */
+    /** Takes back the rows of a table that was dropped or detached while it was live. */
+    DROPPED,
+    /** As {@link #DROPPED}, where the rows may be partial or out of date. */
+    INCOMPLETE,
+    /** Takes back the rows of a table that is copied again, here or elsewhere. */
+    RECOPY,
+    /** Only in records of 0.7.0, where it marks a pair that adds a row and takes it away. */
     PASSING;
 
     private static final Origin[] ALL = values();

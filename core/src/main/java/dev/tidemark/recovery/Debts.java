@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.merge.merger.Debt;
-import dev.tidemark.merge.merger.Verdict;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -98,7 +97,7 @@ record Debts(
       earlier = Tombstone.of(table, List.of());
     }
     Abandoned owed =
-        owed(last, earlier.keptIn(lane), settings.keepOnDrop() ? earlier.seqs().get(lane) + 1 : 1)
+        owed(last, earlier.keptIn(lane), settings.ignoresDrops() ? earlier.seqs().get(lane) + 1 : 1)
             .notBelow(last == null ? 0 : last.ownSeq());
     boolean doubted = last == null ? mayHaveUnreportedRows(record, epoch) : last.doubted();
     return Optional.of(
@@ -106,14 +105,13 @@ record Debts(
             new Capture(
                 shape,
                 table,
-                isGone && !hasMoved ? settings.withKeepOnDrop(false) : settings,
+                isGone && !hasMoved ? settings.withIgnoresDrops(false) : settings,
                 List.of()),
             lane,
             last,
             sinks == Prospect.Sinks.EMPTIED && !settings.format().hasTruncate()
                 ? owed.needingNone()
-                : owed.orPartial(doubted || sinks != Prospect.Sinks.IN_STEP),
-            Verdict.OPEN));
+                : owed.orPartial(doubted || sinks != Prospect.Sinks.IN_STEP)));
   }
 
   /**

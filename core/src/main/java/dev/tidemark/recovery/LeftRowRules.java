@@ -27,8 +27,11 @@ record LeftRowRules(
 
   /** {@code last} is the lane's latest report, if any is left. */
   boolean stay(TableName table, List<TableName> parents, @Nullable LaneProgress last) {
+    if (last != null && last.closed() && !hasItsName(last)) {
+      return true;
+    }
     if (last != null && last.state() == TableState.RETIRED && !last.inherited()) {
-      return last.digest().rows() != 0 && (last.keepsOnDrop() || !hasItsName(last));
+      return last.digest().rows() != 0 && (last.ignoresDrops() || !hasItsName(last));
     }
     if (last == null || last.relation() == 0) {
       boolean isDeleting = last != null && last.disowned() && !last.inherited();
@@ -75,7 +78,7 @@ record LeftRowRules(
   /** A pattern yields to a parent that only the lane knew of. */
   private boolean ignoresDrops(
       TableName table, List<TableName> parents, @Nullable LaneProgress last) {
-    return config.keepsOnDrop(table, parents, List.of())
-        || (last != null && last.keepsOnDrop() && !config.namesOnDrop(table));
+    return config.ignoresDrops(table, parents, List.of())
+        || (last != null && last.ignoresDrops() && !config.namesOnDrop(table));
   }
 }

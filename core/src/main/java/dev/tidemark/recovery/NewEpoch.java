@@ -190,7 +190,7 @@ public final class NewEpoch {
     Set<TableName> kept = new HashSet<>();
     catalog.endings().stream()
         .flatMap(last -> last.lanes().stream())
-        .filter(LaneProgress::keepsOnDrop)
+        .filter(LaneProgress::ignoresDrops)
         .forEach(lane -> kept.add(lane.placement().table()));
     kept.removeAll(present);
     turn.add(

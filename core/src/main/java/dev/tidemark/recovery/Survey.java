@@ -176,7 +176,10 @@ public record Survey(Config config, Remains remains, Session session) {
   /** One that the source refuses to describe counts too, as it may be let in later. */
   private List<TableName> reshaped(List<Listing> tables) {
     List<Listing> stopping =
-        tables.stream().filter(table -> config.table(table.name()).stopOnSchemaChange()).toList();
+        tables.stream()
+            .filter(table ->
+                config.settings(table.name(), table.parents(), List.of()).stopOnSchemaChange())
+            .toList();
     if (stopping.isEmpty()) {
       return List.of();
     }

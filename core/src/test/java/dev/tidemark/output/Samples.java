@@ -106,4 +106,9 @@ public final class Samples {
         0,
         0);
   }
+
+  public static Capture ignoringDrops(Capture table) {
+    Settings settings = table.settings().withIgnoresDrops(true);
+    return new Capture(table.shape(), table.placement(), settings, table.chunkColumns());
+  }
 }

@@ -29,7 +29,7 @@ class DebtsTest {
       Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM);
   private static final long ID = TABLE.shape().relation();
   private static final LaneProgress LIVE = Samples.live(TABLE, 5);
-  private static final LaneProgress IGNORING = Samples.live(TABLE.keepingOnDrop(), 5);
+  private static final LaneProgress IGNORING = Samples.live(Samples.ignoringDrops(TABLE), 5);
   private static final String IGNORE = "tables.'public.t'.on_drop = 'keep'";
   private static final String EXCLUDE = "source.exclude = ['public.t']";
 
@@ -53,7 +53,7 @@ class DebtsTest {
   void aSectionThatNamesTheTableOverridesTheSettingOfItsLane() {
     assertThat(debts("tables.'public.t'.on_drop = 'delete'", IGNORING))
         .singleElement()
-        .matches(debt -> !debt.capture().settings().keepOnDrop());
+        .matches(debt -> !debt.capture().settings().ignoresDrops());
   }
 
   @Test
@@ -62,7 +62,7 @@ class DebtsTest {
 
     assertThat(debts(IGNORE, IGNORING))
         .singleElement()
-        .matches(debt -> !debt.capture().settings().keepOnDrop());
+        .matches(debt -> !debt.capture().settings().ignoresDrops());
   }
 
   @Test

@@ -217,7 +217,7 @@ final class SimulatedShardLog extends MutedOutput implements ShardLog {
                     ? List.of(Map.entry(image, count))
                     : Collections.nCopies(
                         (int) Math.abs(count), Map.entry(image, (long) Long.signum(count)))));
-    Change.Origin origin = copied.repair() ? Change.Origin.REPAIR : null;
+    Change.Origin origin = copied.origin();
     for (int index = 0; index < entries.size(); index++) {
       Slice image = entries.get(index).getKey();
       long count = entries.get(index).getValue();

@@ -49,7 +49,7 @@ final class ExpiryRisk {
     note(
             expiring.stream()
                 .filter(table -> withKeys.contains(table.table()))
-                .filter(table -> !config.keepsOnDrop(table.table(), table.parents(), List.of())),
+                .filter(table -> !config.ignoresDrops(table.table(), table.parents(), List.of())),
             "once records have expired, a drop or a detach cannot delete its rows one by one",
             "set on_drop = \"ignore\" to leave them in its sinks, or keep all its records")
         .ifPresent(notes::add);

@@ -154,7 +154,7 @@ class SinkAuditTest {
             "p",
             false,
             keyPrecision,
-            null);
+            false);
     return Samples.capture(
         placement, kept, columns, IntStream.range(0, keyColumns).boxed().toList());
   }

@@ -40,9 +40,7 @@ record Generation(int epoch, long pos, boolean retracting) {
     return Optional.of(new Repair(records, digest, retracting, null));
   }
 
-  /** A lane that has deleted its old rows for this copy reports the position of that. */
   private boolean includes(LaneProgress lane) {
-    return lane.retracting() == retracting
-        && (lane.generation() == pos || (lane.replacing() && lane.generation() > pos));
+    return lane.retracting() == retracting && lane.generation() == pos;
   }
 }

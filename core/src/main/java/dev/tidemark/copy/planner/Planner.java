@@ -9,9 +9,7 @@ import dev.tidemark.copy.task.Task.Urgency;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.shard.Planning;
-import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,7 +74,7 @@ public final class Planner implements Planning {
     this.addedLagMillis = addedLagMillis;
     this.shard = shard;
     this.progress = progress;
-    sweeper = new RunSweeper(shard, runs, this::lendsRuns);
+    sweeper = new RunSweeper(shard, runs);
     this.chunkBytes = chunkBytes;
     pace = new InFlightLimit(addedLagMillis, chunkBytes);
     mergedSmall = new UnstoredBytes(chunkBytes);
@@ -128,29 +126,8 @@ public final class Planner implements Planning {
   }
 
   @Override
-  public Runnable beforeCommit(Set<Long> reads, long pos, long nowMillis) {
-    return sweeper.beforeCommit(reads, pos, nowMillis);
-  }
-
-  /**
-   * Whether another shard's lane may have to finish from runs that were let go at this position.
-   */
-  private boolean lendsRuns(long pos) {
-    return progress.pos(shard) < pos
-        || progress.shard(shard).stream()
-            .flatMap(report -> report.lanes().stream())
-            .filter(own -> own.lane() == 0 && own.placement().lanes() > 1)
-            .anyMatch(own ->
-                progress.lanes(own.placement()).stream()
-                    .filter(other -> other.lane() != 0)
-                    .anyMatch(other -> other.finishing() || mayBeCutOffUnreported(own, other)));
-  }
-
-  private boolean mayBeCutOffUnreported(LaneProgress own, LaneProgress other) {
-    return other.keepsOnDrop()
-        && (other.state() == TableState.REPAIRING || other.parked() != null)
-        && (progress.pos(own.placement()) < own.generation()
-            || (own.replacing() && !tables.containsKey(own.placement().table())));
+  public Runnable beforeCommit(Set<Long> reads, long nowMillis) {
+    return sweeper.beforeCommit(reads, nowMillis);
   }
 
   private void see(Collection<CopyView> copies, long pos) {
@@ -206,7 +183,7 @@ public final class Planner implements Planning {
    */
   private Optional<TablePlan> scanner() {
     return tables.values().stream()
-        .filter(table -> table.needsScan() || table.table().holdsRuns())
+        .filter(TablePlan::needsScan)
         .max(
             Comparator.comparing(TablePlan::hasScanTasks)
                 .thenComparing(TablePlan::scanning)

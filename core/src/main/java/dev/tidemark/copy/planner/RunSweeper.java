@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes a shard's runs, which nothing else does. They can be the only copy of a kept table.
+ * Deletes a shard's runs, which nothing else does.
  *
  * <p>A scan stores nothing until a committed state has its window, and counts only while that is
  * open. So the sweeper notes where the runs end, and then which windows are open. What lies below
@@ -22,17 +21,16 @@ final class RunSweeper {
   private static final long LOOK_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 10_000;
 
-  /** The runs below {@code ends}, and the reads that may need them as of {@code pos}. */
-  private record Extent(Map<Integer, Long> ends, Set<Long> reads, long pos) {
-    Extent among(Set<Long> open, long laterPos) {
+  /** The runs below {@code ends}, and the reads that may need them. */
+  private record Extent(Map<Integer, Long> ends, Set<Long> reads) {
+    Extent among(Set<Long> open) {
       Set<Long> left = new HashSet<>(reads);
-      return left.retainAll(open) ? new Extent(ends, left, laterPos) : this;
+      return left.retainAll(open) ? new Extent(ends, left) : this;
     }
   }
 
   private final int shard;
   private final RunStore runs;
-  private final LongPredicate isLent;
 
   /** Each has more reads than the one before it, which bounds their number. */
   private final List<Extent> extents = new ArrayList<>();
@@ -42,11 +40,9 @@ final class RunSweeper {
   private long nextLookMillis = Long.MIN_VALUE;
   private boolean mayHaveGrown = true;
 
-  /** {@code isLent} tells whether other shards may need runs that this one let go at a position. */
-  RunSweeper(int shard, RunStore runs, LongPredicate isLent) {
+  RunSweeper(int shard, RunStore runs) {
     this.shard = shard;
     this.runs = runs;
-    this.isLent = isLent;
   }
 
   /** Whether every owner from now on will spare this read's runs while its window is open. */
@@ -55,18 +51,15 @@ final class RunSweeper {
   }
 
   /** As {@link dev.tidemark.merge.shard.Planning#beforeCommit}. */
-  Runnable beforeCommit(Set<Long> reads, long pos, long nowMillis) {
-    extents.replaceAll(extent -> extent.among(reads, pos));
-    look(reads, pos, nowMillis);
+  Runnable beforeCommit(Set<Long> reads, long nowMillis) {
+    extents.replaceAll(extent -> extent.among(reads));
+    look(reads, nowMillis);
     for (int at = extents.size() - 1; at > 0; at--) {
       if (extents.get(at).reads().equals(extents.get(at - 1).reads())) {
         extents.remove(at - 1);
       }
     }
-    boolean isFree =
-        !extents.isEmpty()
-            && extents.getFirst().reads().isEmpty()
-            && !isLent.test(extents.getFirst().pos());
+    boolean isFree = !extents.isEmpty() && extents.getFirst().reads().isEmpty();
     Map<Integer, Long> free = isFree ? extents.removeFirst().ends() : Map.of();
     return () -> {
       committedReads = reads;
@@ -76,13 +69,13 @@ final class RunSweeper {
     };
   }
 
-  private void look(Set<Long> reads, long pos, long nowMillis) {
+  private void look(Set<Long> reads, long nowMillis) {
     if (look != null && look.isDone()) {
       if (look.isCompletedExceptionally()) {
         mayHaveGrown = true;
         nextLookMillis = nowMillis + RETRY_MILLIS;
       } else {
-        extents.add(new Extent(look.resultNow(), reads, pos));
+        extents.add(new Extent(look.resultNow(), reads));
       }
       look = null;
     }

@@ -10,9 +10,7 @@ import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.ValueAxis;
-import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import java.util.HashMap;
 import java.util.List;
@@ -139,7 +137,7 @@ final class TablePlan {
       issuedTasks.dropIf(issued -> !issued.is(Kind.GIVE_UP));
     }
     issuedTasks.dropIf(issued -> issued.raced() && overtaken(issued));
-    closeOrphans(awaitsAnotherLane() ? Set.of() : windows);
+    closeOrphans(windows);
     undone.ask(table, issuedTasks);
     unmerged = issuedTasks.inFlight(pos);
     unstored = issuedTasks.inFlight(mergedPos);
@@ -198,69 +196,14 @@ final class TablePlan {
         && ((unordered
                 && table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes
                 && !ranges.hasHugeRows(table))
-            || !table.scans().isEmpty()
-            || mustStoreItsRead())
+            || !table.scans().isEmpty())
         && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
-  }
-
-  /**
-   * The old rows go once the new are stored, which a lone chunk is only if they go at once. Should
-   * that prove too large, only a lane that is replacing leaves it uncovered, so that must be this
-   * one.
-   */
-  private boolean mustStoreItsRead() {
-    Placement placement = table.capture().placement();
-    return table.replacing()
-        ? !(tiny()
-            && ranges.issued() <= BATCH_ATTEMPTS
-            && table.capture().settings().format().hasTruncate())
-        : placement.lanes() > 1
-            && progress.lanes(placement).stream().anyMatch(LaneProgress::replacing);
-  }
-
-  /** A gap can hide other chunks from each lane, so those that must finish plan in turn. */
-  private boolean awaitsAnotherLane() {
-    Placement placement = table.capture().placement();
-    int own = table.lane();
-    return placement.lanes() > 1
-        && !table.retracting()
-        && progress.lanes(placement).stream()
-            .filter(LaneProgress::finishing)
-            .anyMatch(lane -> table.finishing() ? lane.lane() < own : lane.lane() != own);
-  }
-
-  /**
-   * Only their reports tell whether other lanes have kept rows to replace, and a chunk would be
-   * lost on one that is still deleting those.
-   */
-  private boolean awaitsKeptLanes() {
-    Capture capture = table.capture();
-    if (table.retracting()
-        || capture.placement().lanes() == 1
-        || !capture.settings().keepOnDrop()) {
-      return false;
-    }
-    // First, so that the lanes are at least as new.
-    long reportedPos = progress.pos(capture.placement());
-    if (reportedPos < generation || capture.settings().format().hasTruncate()) {
-      return reportedPos < generation;
-    }
-    // All lanes begin their deletes at the scan's mark, which then is their generation.
-    return progress.lanes(capture.placement()).stream()
-        .anyMatch(lane ->
-            lane.retracting()
-                || (!table.scans().isEmpty()
-                    && lane.replacing()
-                    && (lane.generation() == generation
-                        ? lane.disowned()
-                        : lane.generation() > reportedPos)));
   }
 
   /** Whether there may be a scan of this table. */
   boolean scanning() {
     return dispatcher.nowMillis() < readyMillis
         || !table.scans().isEmpty()
-        || table.holdsRuns()
         || issuedTasks.all().anyMatch(issued -> issued.is(Kind.SCAN));
   }
 
@@ -279,7 +222,7 @@ final class TablePlan {
    * @param limit how many the table may have, counting those that wait for its slowest lane
    */
   int issue(Urgency urgency, int room, int limit, boolean mayScan) {
-    if (!table.readable() || dispatcher.nowMillis() < readyMillis || awaitsKeptLanes()) {
+    if (!table.readable() || dispatcher.nowMillis() < readyMillis) {
       return 0;
     }
     int allowed =
@@ -332,7 +275,7 @@ final class TablePlan {
     return new Generation(table.epoch(), generation, table.retracting())
         .repair(placement, progress)
         .filter(repair -> settled.allows(repair, placement, progress))
-        .map(repair -> table.abandoned().map(repair::of).orElse(repair.keeping(table.keptSeq())));
+        .map(repair -> table.abandoned().map(repair::of).orElse(repair));
   }
 
   private boolean overtaken(IssuedTask issued) {

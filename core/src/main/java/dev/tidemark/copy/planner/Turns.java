@@ -3,7 +3,6 @@ package dev.tidemark.copy.planner;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.model.table.TableName;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +10,9 @@ import java.util.Map;
 /**
  * Tasks go by a table's name, so a shard plans for one of the name's lanes at a time. That is one
  * of its earliest placement. There the copy comes last, as it waits for the lanes that delete their
- * rows or must finish a stored copy.
+ * rows.
  */
 final class Turns {
-  private static final Comparator<CopyView> URGENCY =
-      Comparator.comparing(CopyView::retracting).thenComparing(CopyView::finishing);
 
   private Turns() {}
 
@@ -26,7 +23,7 @@ final class Turns {
       CopyView first = present.putIfAbsent(view.capture().name(), view);
       if (first != null
           && first.capture().placement().id().equals(view.capture().placement().id())) {
-        boolean overtakes = URGENCY.compare(view, first) > 0;
+        boolean overtakes = view.retracting() && !first.retracting();
         present.put(view.capture().name(), overtakes ? view : first);
       }
     }

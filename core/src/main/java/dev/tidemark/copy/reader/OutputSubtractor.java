@@ -73,12 +73,7 @@ final class OutputSubtractor {
         context
             .ports()
             .emitted()
-            .read(
-                lane,
-                next.firstSeq(),
-                next.lastSeq(),
-                Long.MAX_VALUE,
-                row -> subtract(row, next.keeps(row.seq())));
+            .read(lane, next.firstSeq(), next.lastSeq(), Long.MAX_VALUE, this::subtract);
     if (reached < next.lastSeq()) {
       missing = retryMillis.isPresent() && reached < next.firstSeq();
       retryMillis = OptionalLong.of(nowMillis + PATIENCE_MILLIS);
@@ -95,10 +90,9 @@ final class OutputSubtractor {
     return missing ? null : digest;
   }
 
-  /** A kept row that a later record has removed is left with a positive count, which means none. */
-  private void subtract(OutputRow outputRow, boolean isKept) {
+  private void subtract(OutputRow outputRow) {
     subtract(outputRow.before(), -outputRow.count(), false);
-    subtract(outputRow.after(), outputRow.count(), isKept);
+    subtract(outputRow.after(), outputRow.count(), false);
   }
 
   /** Holes are usual here, so only the digest can show that a row is missing. */

@@ -6,9 +6,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
@@ -16,10 +13,7 @@ import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.output.debezium.StoredKey;
 import dev.tidemark.output.encoding.LatestByKey;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -31,21 +25,9 @@ import org.jspecify.annotations.Nullable;
  * In any other, consumers keep the tables apart, as unrelated ones have equal keys.
  */
 final class OwnedRows implements AutoCloseable {
-  /** Takes the rows. One {@code stays} if it is kept, or its key now holds a sibling's row. */
+  /** Takes the rows. One {@code stays} if its key now holds a sibling's row. */
   interface Sink {
     void accept(Slice image, long count, boolean stays);
-  }
-
-  private record Earlier(Slice table, Repair.Stretch records, Consumer<Slice> decoder) {
-    boolean has(TopicReader.Stored record) {
-      return records.firstSeq() <= record.lastSeq()
-          && record.lastSeq() <= records.lastSeq()
-          && table.equals(record.table());
-    }
-
-    boolean follows(TopicReader.Stored record) {
-      return record.lastSeq() <= records.firstSeq() && table.equals(record.table());
-    }
   }
 
   private final Capture capture;
@@ -54,22 +36,16 @@ final class OwnedRows implements AutoCloseable {
   private final Sink sink;
   private final Slice table;
   private final UnaryOperator<Slice> keys;
-  private final Consumer<Slice> ownDecoder;
+  private final Consumer<Slice> decoder;
   private final LatestByKey latest;
 
   /** The hashes of its keys, which keep most of the siblings' records out of the sort. */
   private final BitSet hashes = new BitSet();
 
   private final int hashBits;
-  private final List<Earlier> earlier;
-
-  /** Those whose first record has not been met. */
-  private final Set<Earlier> unreached;
 
   private @Nullable OutputRow decoded;
   private long oldestSeq = Long.MAX_VALUE;
-  private long keptOffset = Long.MAX_VALUE;
-  private long passingSeq;
   private boolean hasUnknownRows;
   private boolean hasReportedSeq;
 
@@ -84,17 +60,9 @@ final class OwnedRows implements AutoCloseable {
     this.sink = sink;
     this.capture = capture;
     table = Slice.utf8(capture.name().toString());
-    earlier =
-        abandoned == null
-            ? List.of()
-            : abandoned.earlier().stream()
-                .map(one ->
-                    new Earlier(Slice.utf8(one.table().toString()), one, decoderOf(one.table())))
-                .toList();
-    unreached = new HashSet<>(earlier);
     DebeziumCodec codec = new DebeziumCodec(capture);
     keys = codec.keys();
-    ownDecoder = codec.recordDecoder(row -> decoded = row);
+    decoder = codec.recordDecoder(row -> decoded = row);
 
     latest = new LatestByKey(limits.budgetBytes() / 4, limits.spillDirectory());
     hashBits = Math.clamp(limits.budgetBytes(), 1, 1 << 28);
@@ -107,37 +75,23 @@ final class OwnedRows implements AutoCloseable {
     }
     Slice key = record.key();
     Slice value = record.value();
-    unreached.removeIf(one -> one.follows(record));
-    Optional<Earlier> stretch = earlier.stream().filter(one -> one.has(record)).findFirst();
-    boolean isEarlier = stretch.isPresent();
-    Consumer<Slice> decoder = stretch.map(Earlier::decoder).orElse(ownDecoder);
     boolean hasName = table.equals(record.table());
     if (hasName) {
       oldestSeq = Math.min(oldestSeq, record.lastSeq());
       hasReportedSeq |= abandoned != null && record.lastSeq() == abandoned.reportedSeq();
     }
-    if (isEarlier || (hasName && isWanted(record))) {
-      if (wanted.keeps(record.lastSeq())) {
-        keptOffset = Math.min(keptOffset, record.offset());
-      }
+    if (hasName && isWanted(record)) {
       if (key != null) {
-        takeOwn(record, key, decoder);
+        hashes.set(bit(slot(key)));
+        latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value));
       } else if (value != null && abandoned != null) {
-        count(
-            record.lastSeq(),
-            value,
-            isEarlier ? (Long) Repair.Abandoned.UNREPORTED : abandoned.neededSeq(),
-            decoder);
+        count(record.lastSeq(), value, abandoned.neededSeq());
       }
     } else if (key != null
-        && (hasName ? !earlier.isEmpty() : capture.placement().family())
+        && !hasName
+        && capture.placement().family()
         && hashes.get(bit(slot(key)))) {
-      // A sink that goes by some of the key's columns may have the row again under another key.
-      boolean deletesOnlyOnce = abandoned != null && !abandoned.partial() && !earlier.isEmpty();
-      latest.putOthers(
-          slot(key),
-          record.offset(),
-          deletesOnlyOnce || (value != null && DebeziumCodec.leavesRow(value)));
+      latest.putOthers(slot(key), record.offset(), value != null && DebeziumCodec.leavesRow(value));
     }
   }
 
@@ -145,14 +99,11 @@ final class OwnedRows implements AutoCloseable {
   boolean finish(BooleanSupplier hasExpired) {
     latest.forEach(key -> {
       if (key.row() != null) {
-        sink.accept(key.row(), 1, key.taken() || key.rank() >= keptOffset);
+        sink.accept(key.row(), 1, key.taken());
       }
     });
     if (abandoned == null || hasUnknownRows) {
       return !hasUnknownRows;
-    }
-    if (!unreached.isEmpty() && (!capture.isCompacted() || hasExpired.getAsBoolean())) {
-      return false;
     }
     long reportedSeq = abandoned.reportedSeq();
     if (reportedSeq != 0
@@ -175,21 +126,6 @@ final class OwnedRows implements AutoCloseable {
     latest.close();
   }
 
-  /** A namesake's passing row says nothing of the one that the lane still counts under its key. */
-  private void takeOwn(TopicReader.Stored record, Slice key, Consumer<Slice> decoder) {
-    Slice value = record.value();
-    decoded = null;
-    Slice row = value == null ? null : rowLeft(key, value, decoder);
-    if (abandoned == null && decoded != null && decoded.origin() == Change.Origin.PASSING) {
-      passingSeq = record.lastSeq();
-    }
-    // A delete shares its seq with its tombstone.
-    if (record.lastSeq() != passingSeq) {
-      hashes.set(bit(slot(key)));
-      latest.put(slot(key), record.offset(), row);
-    }
-  }
-
   /** After a lost history, the deletes of a former placement lie above this one's first seqs. */
   private boolean isWanted(TopicReader.Stored record) {
     Placement own = capture.placement();
@@ -208,8 +144,8 @@ final class OwnedRows implements AutoCloseable {
         Hashing.xxh3_64().hashBytesToLong(slot.array(), slot.offset(), slot.length()), hashBits);
   }
 
-  private @Nullable Slice rowLeft(Slice key, Slice value, Consumer<Slice> decoder) {
-    OutputRow row = decode(value, decoder);
+  private @Nullable Slice rowLeft(Slice key, Slice value) {
+    OutputRow row = decode(value);
     Slice image = row == null ? null : row.after();
     if (abandoned == null || (image != null && keys.apply(image).equals(key))) {
       return image;
@@ -218,13 +154,13 @@ final class OwnedRows implements AutoCloseable {
   }
 
   /** Rows with no key can only be added up, and only from a seq at which there were none. */
-  private void count(long seq, Slice value, @Nullable Long neededSeq, Consumer<Slice> decoder) {
+  private void count(long seq, Slice value, @Nullable Long neededSeq) {
     if (neededSeq != null
         && neededSeq != Repair.Abandoned.UNREPORTED
         && (neededSeq == 0 || seq < neededSeq)) {
       return;
     }
-    OutputRow row = decode(value, decoder);
+    OutputRow row = decode(value);
     if (row != null && row.op() == Op.TRUNCATE) {
       hasUnknownRows = neededSeq != null;
     } else if (row == null || neededSeq == null || !capture.shape().key().isEmpty()) {
@@ -235,17 +171,8 @@ final class OwnedRows implements AutoCloseable {
     }
   }
 
-  /** An envelope names its table. */
-  private Consumer<Slice> decoderOf(TableName name) {
-    Shape shape =
-        new Shape(name, 0, 0, capture.shape().columns(), capture.shape().key(), List.of());
-    Placement named = new Placement(name, capture.placement().topic(), true, List.of(0));
-    return new DebeziumCodec(new Capture(shape, named, capture.settings(), List.of()))
-        .recordDecoder(row -> decoded = row);
-  }
-
   /** Null if it has other columns, or another format. */
-  private @Nullable OutputRow decode(Slice value, Consumer<Slice> decoder) {
+  private @Nullable OutputRow decode(Slice value) {
     try {
       decoder.accept(value);
       return decoded;

@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Where a scan's sorted pieces wait until they are folded into chunks. They can be the only copy of
- * a table with {@code on_drop = "keep"}. Safe to share between threads. A passing failure throws.
+ * Where a scan's sorted pieces wait until they are folded into chunks. Safe to share between
+ * threads. A passing failure throws.
  */
 public interface RunStore {
   /** Returns once all are durable. Blocks with different {@code spread} may go to other brokers. */

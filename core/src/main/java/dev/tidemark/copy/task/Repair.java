@@ -1,12 +1,8 @@
 package dev.tidemark.copy.task;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.Digest;
-import dev.tidemark.model.table.TableName;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,29 +28,13 @@ public record Repair(
    * @param partial whether Kafka may have lost later ones, whose keys consumers can still hold
    * @param reportedSeq that of the last record that a report has counted, which must be there; or
    *     zero
-   * @param earlier the records whose rows the table had left in the topic before it came back
    */
   public record Abandoned(
       long fromSeq,
       @Nullable Long neededSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partial,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long reportedSeq,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<Stretch> earlier) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long reportedSeq) {
     public static final long UNREPORTED = Long.MAX_VALUE;
-
-    public Abandoned(long fromSeq, @Nullable Long neededSeq, boolean partial, long reportedSeq) {
-      this(fromSeq, neededSeq, partial, reportedSeq, List.of());
-    }
-
-    public Abandoned and(List<Stretch> more) {
-      return new Abandoned(
-          fromSeq,
-          neededSeq,
-          partial,
-          reportedSeq,
-          Stream.concat(earlier.stream(), more.stream()).toList());
-    }
 
     public Abandoned notBelow(long seq) {
       boolean needsLess = neededSeq != null && neededSeq != 0 && neededSeq < seq;
@@ -62,8 +42,7 @@ public record Repair(
           Math.max(fromSeq, seq),
           needsLess ? (Long) UNREPORTED : neededSeq,
           partial,
-          reportedSeq < seq ? 0 : reportedSeq,
-          earlier);
+          reportedSeq < seq ? 0 : reportedSeq);
     }
 
     public Abandoned needingNone() {
@@ -71,16 +50,9 @@ public record Repair(
     }
 
     public Abandoned orPartial(boolean lost) {
-      return new Abandoned(fromSeq, neededSeq, partial || lost, reportedSeq, earlier);
+      return new Abandoned(fromSeq, neededSeq, partial || lost, reportedSeq);
     }
   }
-
-  /**
-   * A name's records in one partition, with both ends included.
-   *
-   * @param leftPos no other leaf has been started in the range of their keys below this position
-   */
-  public record Stretch(TableName table, long firstSeq, long lastSeq, long leftPos) {}
 
   /** For one lane's retraction. */
   public Repair of(Abandoned records) {
@@ -91,34 +63,10 @@ public record Repair(
     return new Repair(all, digest, retracting, records);
   }
 
-  /** For one lane's retraction that spares some rows. */
-  public Repair keeping(long keptSeq) {
-    List<Records> all =
-        lanes.stream()
-            .map(own -> new Records(own.lane(), own.firstSeq(), own.lastSeq(), own.last(), keptSeq))
-            .toList();
-    return new Repair(all, digest, retracting, abandoned);
-  }
-
   /**
    * A lane's records, with both ends included. No others may follow those that are {@code last}.
-   *
-   * @param keptSeq the rows that records from this one on have brought are to stay; zero if none
-   *     are
    */
-  public record Records(
-      int lane,
-      long firstSeq,
-      long lastSeq,
-      boolean last,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keptSeq) {
-    public Records(int lane, long firstSeq, long lastSeq, boolean last) {
-      this(lane, firstSeq, lastSeq, last, 0);
-    }
-
-    public boolean keeps(long seq) {
-      return keptSeq != 0 && seq >= keptSeq;
-    }
+  public record Records(int lane, long firstSeq, long lastSeq, boolean last) {
 
     /** One of {@code parts} runs of seq that together make up these records. */
     public Records part(int part, int parts) {

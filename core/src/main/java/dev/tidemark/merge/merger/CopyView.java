@@ -32,21 +32,6 @@ public interface CopyView {
   /** Whether the output is being emptied, so a read must take the source table as empty. */
   boolean retracting();
 
-  /** Whether the output is emptied once the table has been read, which must then not be lost. */
-  default boolean replacing() {
-    return false;
-  }
-
-  /** Whether a finished scan of the table waits for this retraction. */
-  default boolean holdsRuns() {
-    return false;
-  }
-
-  /** As {@link dev.tidemark.model.progress.LaneProgress#finishing}. */
-  default boolean finishing() {
-    return false;
-  }
-
   long estimatedBytes();
 
   long estimatedRows();
@@ -65,11 +50,6 @@ public interface CopyView {
   /** Present if a retraction is of the keys that the topic still shows, holes or not. */
   default Optional<Repair.Abandoned> abandoned() {
     return Optional.empty();
-  }
-
-  /** For a retraction, as in {@link Repair.Records}. */
-  default long keptSeq() {
-    return 0;
   }
 
   /** The open windows: each read's id, and its range. */

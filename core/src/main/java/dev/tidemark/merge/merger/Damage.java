@@ -19,10 +19,7 @@ final class Damage {
     if (lane.work() instanceof Work.Retired
         && lane.output.isStarted()
         && lane.output.emitter.save().digest().equals(Digest.EMPTY)) {
-      oweRowsAgain(lane.output, lane.output.freshSeq());
-    }
-    if (lane.mustFinish()) {
-      lane.endCopy();
+      oweRowsAgain(lane.output);
     }
     lane.interrupt(soundPos);
     if (!(lane.output.count() instanceof Count.Lost)) {
@@ -34,14 +31,8 @@ final class Damage {
   }
 
   /** For a lane that ended with no rows: the lost records may be those that took them back. */
-  static void oweRowsAgain(LaneOutput output, long freshSeq) {
+  static void oweRowsAgain(LaneOutput output) {
     output.note(Rows.Fact.WRITTEN);
     output.note(Rows.Fact.DISOWNED);
-    if (!output.hasTruncate() && output.capture().settings().keepOnDrop()) {
-      LaneEmitter.Saved emitted = output.emitter.save();
-      long firstSeq = Math.max(1, freshSeq);
-      output.emitter.restore(
-          new LaneEmitter.Saved(emitted.seq(), emitted.earlySeq(), firstSeq, Digest.EMPTY));
-    }
   }
 }

@@ -13,13 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param capture what its deletes or its truncate are written with, unless a start brings another
  * @param index that of the lane
  * @param last null if no report of the lane is left
- * @param verdict what to ask before kept rows are left
  */
-public record Debt(
-    Capture capture, int index, @Nullable LaneProgress last, Abandoned records, Verdict verdict) {
+public record Debt(Capture capture, int index, @Nullable LaneProgress last, Abandoned records) {
   /** For a first lane. */
   public Debt(Capture capture, @Nullable LaneProgress last, Abandoned records) {
-    this(capture, 0, last, records, Verdict.OPEN);
+    this(capture, 0, last, records);
   }
 
   /** As {@link LaneProgress#doubted}. */
@@ -37,8 +35,16 @@ public record Debt(
         capture.placement(),
         index,
         new LaneOutput.Saved(
-            null, Rows.NONE, count, 0, emitted, capture, false, null, 0, records.fromSeq(), false),
-        verdict,
-        last == null ? null : last.wasLive());
+            null,
+            Rows.NONE,
+            count,
+            0,
+            emitted,
+            capture,
+            false,
+            null,
+            last == null ? 1 : last.ownSeq(),
+            false,
+            null));
   }
 }

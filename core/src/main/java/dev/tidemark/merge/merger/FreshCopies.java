@@ -29,20 +29,19 @@ final class FreshCopies {
       lane.shard.output.discard(lane.placement, lane.index);
     }
 
-    if (fresh.emptied() && lane.mustFinish()) {
-      lane.endCopy();
-    }
     long base = base(output.emitter.save(), fresh);
-    if (lane.mustFinish()) {
-      requireNonNull(lane.copy()).defer(cut -> cut.thenAfresh(base));
-    } else if (output.count() instanceof Count.Lost
-        || (output.isStarted() && !(lane.work() instanceof Work.Retired))) {
+    boolean retired = lane.work() instanceof Work.Retired;
+    boolean reopens = !retired && lane.hasTable() && output.isClosedTo(lane.table().capture());
+    if (output.count() instanceof Count.Lost || reopens || (output.isStarted() && !retired)) {
       // An earlier request's debt reaches further back than any report since.
       boolean owes = output.count() instanceof Count.Lost lost && lost.owed() != null;
       output.giveUp(base, fresh.emptied());
       fresh.delivered().stream()
           .filter(own -> own.lane() == lane.index && !fresh.emptied() && !owes)
           .forEach(output::goByDelivered);
+      if (reopens && !(output.count() instanceof Count.Lost)) {
+        output.oweLeftRows(lane.table().capture());
+      }
     }
     LaneLifecycle.approve(lane);
   }

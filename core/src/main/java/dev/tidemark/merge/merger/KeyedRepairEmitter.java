@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.output.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,10 @@ final class KeyedRepairEmitter {
   private @Nullable Slice deleted;
   private long deletedHash;
 
-  KeyedRepairEmitter(LaneOutput output, RowHasher hasher) {
+  KeyedRepairEmitter(LaneOutput output, RowHasher hasher, Change.Origin origin) {
     this.output = output;
     this.hasher = hasher;
-    unpaired = new Segment.Builder(rows -> output.emitter.rows(output.lane(), rows, true));
+    unpaired = new Segment.Builder(rows -> output.emitter.rows(output.lane(), rows, origin));
   }
 
   /** Formats with counts keep to reads and deletes, which their consumers add up. */

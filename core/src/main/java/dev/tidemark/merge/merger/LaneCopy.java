@@ -10,7 +10,6 @@ import dev.tidemark.model.chunk.Point;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.RowMultiset;
@@ -23,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's copy or repair in one generation: what is covered, and which chunks count. */
@@ -37,9 +35,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     /** The rows read, less those emitted. */
     REPAIR,
     /** Minus the rows emitted, to empty a table whose format has no truncate. */
-    RETRACT,
-    /** The rows read, while the topic still has those that they are to replace. */
-    REPLACE
+    RETRACT
   }
 
   /** What a generation starts with. Only the estimates can change, and only after a truncate. */
@@ -62,14 +58,12 @@ final class LaneCopy implements CopyView, AutoCloseable {
       long copiedRows,
       long copiedBytes,
       Windows.Saved windows,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CutOff cutOff) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy) {
 
     static Saved start(Terms terms) {
       boolean readsNothing = terms.mode() == Mode.RETRACT;
       long barrier = readsNothing ? 0 : UNKNOWN;
-      return new Saved(
-          terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0, null);
+      return new Saved(terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0);
     }
 
     /**
@@ -79,7 +73,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     static Saved afterTruncate(Terms terms, @Nullable Saved ended, long txid) {
       long barrier = ended == null ? 0 : ended.barrier();
       boolean past = ended == null || ended.pastBarrier();
-      return new Saved(terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid, null);
+      return new Saved(terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid);
     }
   }
 
@@ -94,10 +88,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private final Coverage coverage;
   private final Map<Point, List<String>> regionPoints = new TreeMap<>();
   private final long truncatedBy;
-  private Mode mode;
-  private @Nullable CutOff cutOff;
-  private long takenPos;
-  private long takenEntry;
+  private final Mode mode;
   private long barrier;
   private boolean pastBarrier;
   private int scanPercent;
@@ -125,7 +116,6 @@ final class LaneCopy implements CopyView, AutoCloseable {
     axis = new ValueAxis(capture.shape(), capture.chunkColumns());
     coverage = new Coverage(axis, saved.covered());
     truncatedBy = saved.truncatedBy();
-    cutOff = saved.cutOff();
     barrier = saved.barrier();
     pastBarrier = saved.pastBarrier();
     copiedRows = saved.copiedRows();
@@ -145,8 +135,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
         copiedRows,
         copiedBytes,
         windows.save(),
-        truncatedBy,
-        cutOff);
+        truncatedBy);
   }
 
   /** Takes its place under a shape in which the rows mean the same. */
@@ -156,41 +145,6 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   Mode mode() {
     return mode;
-  }
-
-  /** The rows that it is to replace are gone. */
-  void goOnFresh() {
-    mode = Mode.FRESH;
-  }
-
-  void took(long entry) {
-    takenPos = shard.pos();
-    takenEntry = entry;
-  }
-
-  /** It takes no more changes, and notes this for its end. */
-  void defer(UnaryOperator<CutOff> news) {
-    if (cutOff == null) {
-      long entry = takenPos == shard.pos() ? takenEntry + 1 : 0;
-      cutOff =
-          new CutOff(shard.pos(), entry, capture, Rows.STANDING, new Work.Pending(false), null);
-    }
-    cutOff = news.apply(cutOff);
-  }
-
-  Optional<CutOff> cutOff() {
-    return Optional.ofNullable(cutOff);
-  }
-
-  boolean isCutOff() {
-    return cutOff != null;
-  }
-
-  /** Whether this entry of the present transaction bears on it. */
-  boolean takes(long entry) {
-    return cutOff == null
-        || shard.pos() < cutOff.pos()
-        || (shard.pos() == cutOff.pos() && entry < cutOff.entry());
   }
 
   LaneProgress.Frozen frozen() {
@@ -253,18 +207,10 @@ final class LaneCopy implements CopyView, AutoCloseable {
   }
 
   boolean counts(Mark.High high) {
-    return counts(high.read(), high.token()) && coverage.admits(high.chunk());
-  }
-
-  boolean counts(Mark.Scanned scan) {
-    return scan.generation() == generation() && counts(scan.read(), scan.token());
-  }
-
-  private boolean counts(long read, Token token) {
-    return windows.isOpen(read)
-        && (cutOff == null || scans().stream().anyMatch(scan -> scan.token().equals(token)))
-        && token.seesAllBelow(barrier)
-        && (truncatedBy == 0 || token.sees(truncatedBy));
+    return windows.isOpen(high.read())
+        && high.token().seesAllBelow(barrier)
+        && (truncatedBy == 0 || high.token().sees(truncatedBy))
+        && coverage.admits(high.chunk());
   }
 
   /** Gives the chunk's rows as they are at the high mark, and covers it. */
@@ -309,7 +255,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   @Override
   public boolean readable() {
-    return pastBarrier && (!lane.isPaused() || lane.mustFinish());
+    return pastBarrier && !lane.isPaused();
   }
 
   @Override
@@ -323,30 +269,10 @@ final class LaneCopy implements CopyView, AutoCloseable {
   }
 
   @Override
-  public boolean replacing() {
-    return mode == Mode.REPLACE;
-  }
-
-  @Override
-  public boolean finishing() {
-    return lane.cutOff().isPresent();
-  }
-
-  @Override
-  public boolean holdsRuns() {
-    return retracting() && lane.copies().anyMatch(copy -> !copy.scans().isEmpty());
-  }
-
-  @Override
   public Optional<Repair.Abandoned> abandoned() {
     return retracting() && lane.output.count() instanceof Count.GivenUp given
         ? Optional.of(given.records())
         : Optional.empty();
-  }
-
-  @Override
-  public long keptSeq() {
-    return retracting() ? lane.output.keptSeq() : 0;
   }
 
   @Override

@@ -76,12 +76,6 @@ final class LaneEmitter {
     hold(new HeldChange(lane, otherHalf == null ? change : change.withOtherHalf(otherHalf)));
   }
 
-  /** Adds the row and takes it away again, in the place of its delete. */
-  void pass(Lane lane, Slice row) {
-    change(lane, null, row, Change.Origin.PASSING, null);
-    change(lane, row, null, Change.Origin.PASSING, null);
-  }
-
   /** A repair's replacement of one row by another, which no source transaction made. */
   void correct(Lane lane, Slice before, Slice after) {
     digest = digest.plus(before, -1).plus(after, 1);
@@ -96,22 +90,22 @@ final class LaneEmitter {
     shard.output.early(shard.stamp(lane), numbered(lane, change.following(seq)));
   }
 
-  void rows(Lane lane, Segment rows, boolean repair) {
+  void rows(Lane lane, Segment rows, Change.@Nullable Origin origin) {
     digest = digest.plus(rows.digest());
     boolean counts = lane.capture().settings().format().hasCounts();
     long first = take(counts ? rows.entries() : rows.copies());
     CopiedRows copied =
-        new CopiedRows(first, shard.pos(), micros(), rows, repair, shard.number(lane, false));
+        new CopiedRows(first, shard.pos(), micros(), rows, origin, shard.number(lane, false));
     Lane present = shard.stamp(lane);
     hold(ending -> shard.output.rows(present, copied, ending));
   }
 
-  /** {@code bySource} tells the source's own truncate from one that precedes a fresh copy. */
-  void truncate(Lane lane, boolean bySource) {
+  /** {@code why} is null for the source's own truncate. */
+  void truncate(Lane lane, Change.@Nullable Origin why) {
     Change change =
-        bySource
+        why == null
             ? inTransaction(take(1), null, null, null)
-            : new Change(take(1), shard.pos(), null, null, 0, micros(), Change.Origin.REPAIR);
+            : new Change(take(1), shard.pos(), null, null, 0, micros(), why);
     hold(new HeldChange(lane, change));
   }
 
@@ -177,7 +171,7 @@ final class LaneEmitter {
 
   private Change numbered(Lane lane, Change change) {
     boolean inserts = change.before() == null && change.after() != null;
-    long number = shard.number(lane, inserts && change.origin() != Change.Origin.PASSING);
+    long number = shard.number(lane, inserts);
     return number == 0 ? change : change.numbered(number);
   }
 

@@ -4,7 +4,6 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Tombstone;
 import java.util.Optional;
@@ -38,10 +37,11 @@ final class LaneLifecycle {
       case Mark.Low low ->
           copyOf(lane, low.generation())
               .ifPresent(copy -> copy.windows.open(low.read(), low.range()));
-      case Mark.Scanned scan -> scanned(lane, scan);
+      case Mark.Scanned scan ->
+          Optional.ofNullable(lane.copy()).ifPresent(copy -> copy.windows.scanned(scan));
       case Mark.Fold fold ->
           lane.copies().forEach(copy -> copy.windows.branch(fold.read(), fold.scan()));
-      case Mark.GiveUp giveUp -> giveUp(lane, giveUp.read());
+      case Mark.GiveUp giveUp -> lane.copies().forEach(copy -> copy.windows.close(giveUp.read()));
       case Mark.Regions regions ->
           copyOf(lane, regions.generation()).ifPresent(copy -> copy.cut(regions.bounds()));
       case Mark.Stale stale -> stale(lane, stale);
@@ -55,10 +55,6 @@ final class LaneLifecycle {
       case Mark.Refuse refuse -> {
         if (heeds(lane, refuse.basis())) {
           lane.note(new Events.Claim(refuse.relation(), false));
-          if (refuse.relation() == 0 && lane.cutOff().isPresent()) {
-            // The coordinator leaves such a lane alone, so a reader cannot go on with its copy.
-            lane.endCopy();
-          }
           lane.move(new Work.Failed(refuse.reason(), refuse.retry(), refuse.relation()));
         }
       }
@@ -70,10 +66,8 @@ final class LaneLifecycle {
           lane.note(Events.Simple.AWAIT);
         }
       }
-      case Mark.Resnapshot resnapshot -> resnapshot(lane, resnapshot);
+      case Mark.Resnapshot _ -> approve(lane);
       case Mark.FreshCopy fresh -> FreshCopies.obey(lane, fresh);
-
-      case Mark.Obsolete _ -> {}
     }
   }
 
@@ -100,7 +94,7 @@ final class LaneLifecycle {
 
   /** Whether a mark of the coordinator that was based on this generation still holds. */
   static boolean heeds(LaneState lane, long basis) {
-    return lane.generation() <= basis && !lane.nextWork().awaitsOperator();
+    return lane.generation() <= basis && !lane.work().awaitsOperator();
   }
 
   /** A gap can hide from one lane the chunk that another has emitted. */
@@ -127,35 +121,8 @@ final class LaneLifecycle {
     }
   }
 
-  private static void giveUp(LaneState lane, long read) {
-    lane.copies().forEach(copy -> copy.windows.close(read));
-    if (lane.copies().anyMatch(copy -> copy.isCutOff() && copy.scans().isEmpty())) {
-      lane.endCopy();
-    }
-  }
-
-  private static void resnapshot(LaneState lane, Mark.Resnapshot mark) {
-    if (mark.keepsRows() != null) {
-      Answers.heed(lane, mark.keepsRows(), mark.askedAt());
-    }
-    approve(lane);
-  }
-
-  private static void scanned(LaneState lane, Mark.Scanned scan) {
-    LaneCopy copy = lane.copy();
-    if (copy != null && !copy.isCutOff()) {
-      copy.windows.scanned(scan);
-      if (copy.replacing() && copy.counts(scan) && lane.retraction() == null) {
-        LaneStarter.replace(lane);
-      }
-    }
-  }
-
   private static void stale(LaneState lane, Mark.Stale stale) {
-    boolean current =
-        lane.generation() == stale.generation() || copyOf(lane, stale.generation()).isPresent();
-    if (current
-        && lane.cutOff().isEmpty()
+    if (lane.generation() == stale.generation()
         && lane.hasTable()
         && stale.shape().equals(lane.table().capture().shape())) {
       if (!stale.lacksOnlyLabels() && lane.events().following()) {
@@ -176,7 +143,7 @@ final class LaneLifecycle {
     if (!compactedAway && !owed) {
       lane.output.note(new Count.Unreadable());
     }
-    lane.endCopy();
+    lane.freeze();
     lane.output.obstacle().ifPresent(lane::stop);
   }
 
@@ -199,38 +166,19 @@ final class LaneLifecycle {
       lane.unfollow();
       lane.freeze();
     } else if (!lane.follows(relation)) {
-      if (!lane.nextWork().awaitsOperator() && !(lane.work() instanceof Work.Pending)) {
+      if (!lane.work().awaitsOperator() && !(lane.work() instanceof Work.Pending)) {
         lane.move(Work.Step.REOPEN);
       }
-      if (lane.verdict() == Verdict.DETACHED && LaneRetirer.isWhole(lane, false)) {
-        lane.setVerdict(Verdict.SETTLED);
-      }
-      if (mayOrphanItsDebt(lane, created)) {
-        lane.setVerdict(Verdict.VANISHED);
-      }
       lane.follow(created.capture(), new Events.Birth(relation, created.late(), created.renamed()));
-      lane.setVerdict(
-          lane.verdict()
-              .afterBirth(!Attachment.NONE.equals(created.capture().shape().attachment())));
       lane.output.jumpEarly();
       lane.output.describe(created.capture());
     }
   }
 
-  /** A new table is not the one that a new epoch has found, so the kept rows are not its own. */
-  private static boolean mayOrphanItsDebt(LaneState lane, Mark.Created created) {
-    return lane.verdict() == Verdict.UNWATCHED
-        && !lane.output.isStarted()
-        && !created.late()
-        && !created.renamed()
-        && created.describedAfter() == 0
-        && !created.capture().settings().format().hasTruncate();
-  }
-
   private static void blocked(LaneState lane, Mark.Blocked blocked) {
     takeName(lane, blocked.afterALoss(), blocked.namesake());
     lane.note(new Events.Block(blocked.relation()));
-    if (!lane.nextWork().awaitsOperator()) {
+    if (!lane.work().awaitsOperator()) {
       lane.move(new Work.Failed(blocked.reason(), true, blocked.relation()));
     }
   }

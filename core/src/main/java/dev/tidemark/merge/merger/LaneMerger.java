@@ -3,8 +3,6 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.BlobValueException;
-import dev.tidemark.model.chunk.Chunk;
-import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
@@ -15,7 +13,6 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -71,9 +68,7 @@ final class LaneMerger {
     LaneCopy copy = lane.copy();
     if (copy != null
         && copy.capture().shape().relation() == row.relation()
-        && lane.shard.pos() >= copy.generation()
-        && copy.takes(row.number())) {
-      copy.took(row.number());
+        && lane.shard.pos() >= copy.generation()) {
       Half before = half(lane, copy, change.before());
       Half after = half(lane, copy, change.after());
       if (before != null && !before.covered()) {
@@ -87,14 +82,8 @@ final class LaneMerger {
 
   static void high(LaneState lane, Mark.High high) {
     LaneCopy copy = LaneLifecycle.copyOf(lane, high.generation()).orElse(null);
-    if (copy != null && copy.counts(high) && isReadyFor(lane, copy, high)) {
-      try {
-        emit(lane, copy, high);
-      } catch (TableException | BlobValueException e) {
-        // No later try would get past this chunk.
-        lane.endCopy();
-        throw e;
-      }
+    if (copy != null && copy.counts(high) && (high.repair() || !copy.retracting())) {
+      emit(lane, copy, high);
     }
     if (high.closes()) {
       lane.copies().forEach(each -> each.windows.close(high.read()));
@@ -115,8 +104,8 @@ final class LaneMerger {
     Half before;
     Half after;
     try {
-      before = half(lane, openCopy(lane), change.before());
-      after = half(lane, openCopy(lane), change.after());
+      before = half(lane, lane.copy(), change.before());
+      after = half(lane, lane.copy(), change.after());
     } catch (UnorderedValueException | BlobValueException e) {
       // The value has no place in its column's order, so we cannot tell whether it is covered. A
       // lane that is frozen or stopped covers nothing, so the change then goes to early.
@@ -127,10 +116,6 @@ final class LaneMerger {
       }
       before = half(lane, null, change.before());
       after = half(lane, null, change.after());
-    }
-    LaneCopy copy = openCopy(lane);
-    if (copy != null) {
-      copy.took(change.entry().number());
     }
     LaneEmitter emitter = lane.output.emitter;
     boolean early = keepIfUncovered(lane, before, -1);
@@ -152,12 +137,6 @@ final class LaneMerger {
     return capture.settings().format() == Format.DEBEZIUM && !capture.shape().key().isEmpty();
   }
 
-  /** The copy that takes its changes, if any. */
-  private static @Nullable LaneCopy openCopy(LaneState lane) {
-    LaneCopy copy = lane.copy();
-    return copy == null || copy.isCutOff() ? null : copy;
-  }
-
   /** Null if there is no such half, or it belongs to another lane. */
   private static @Nullable Half half(LaneState lane, @Nullable LaneCopy copy, HashedImage half) {
     Slice image = half.image;
@@ -173,7 +152,7 @@ final class LaneMerger {
     if (half == null || half.covered()) {
       return false;
     }
-    LaneCopy copy = openCopy(lane);
+    LaneCopy copy = lane.copy();
     if (copy != null) {
       copy.windows.add(half.hash(), count, half.image());
       copy.weigh(count, half.image());
@@ -185,53 +164,32 @@ final class LaneMerger {
     return half != null && (evenUncovered || half.covered()) ? half.image() : null;
   }
 
-  /** A chunk that comes while the old rows are still there stays uncovered, and is read again. */
-  private static boolean isReadyFor(LaneState lane, LaneCopy copy, Mark.High high) {
-    if (copy.retracting()) {
-      return high.repair();
-    }
-    // A table that was taken for tiny may prove too large for one chunk, and is then scanned.
-    boolean unstored =
-        copy.scans().isEmpty() && !high.chunk().equals(Chunk.of(high.chunk().range()));
-    return !copy.replacing() || (!unstored && lane.retraction() == null);
-  }
-
   private static void emit(LaneState lane, LaneCopy copy, Mark.High high) {
     LaneOutput output = lane.output;
     if (copy.repair() && !high.repair()) {
       // This lane is repairing, but the chunk was read as for a first copy, with no output
       // subtracted. A gap can leave the planning lane with no rows while this one has some. So the
       // table must start again.
-      lane.endCopy();
+      lane.freeze();
       output.foundEmpty();
       return;
     }
-    // Kept rows go only once the chunk that replaces them is in hand.
     Optional<List<Segment>> rows = fetch(lane, copy, high);
-    if (rows.isEmpty() || (copy.replacing() && !LaneStarter.replace(lane))) {
-      return;
-    }
-    if (copy.capture().chunkColumns().isEmpty() && !high.chunk().range().equals(Range.ALL)) {
-      // This lane began by waiting for a whole copy, and so cannot place a row between bounds. The
-      // planning lane had no rows to protect, as after the loss of its shard. Now neither has.
-      lane.endCopy();
+    if (rows.isEmpty()) {
       return;
     }
     output.note(Rows.Fact.WRITTEN);
     if (!copy.retracting()) {
       lane.note(Events.Simple.BARRIER);
-      if (lane.outlivesItsTable()) {
-        // The drop or detach may have come before the first of these rows.
-        output.note(Rows.Fact.DROP);
-      }
     }
+    Change.Origin origin = copy.retracting() ? output.removal() : Change.Origin.REPAIR;
     KeyedRepairEmitter corrections =
         high.repair() && KeyedRepairEmitter.appliesTo(copy.capture())
-            ? new KeyedRepairEmitter(output, copy.hasher)
+            ? new KeyedRepairEmitter(output, copy.hasher, origin)
             : null;
     copy.reconcile(
         high,
-        copy.keptSeq() == 0 ? rows.get() : deletesOf(rows.get(), copy.hasher),
+        rows.get(),
         segment -> {
           if (segment.hasNegativeCounts() && !high.repair()) {
             throw new TableException(
@@ -242,7 +200,7 @@ final class LaneMerger {
             RawCharacters.check(segment);
           }
           if (corrections == null) {
-            output.emitter.rows(output.lane(), segment, high.repair());
+            output.emitter.rows(output.lane(), segment, high.repair() ? origin : null);
           } else {
             corrections.add(segment);
           }
@@ -275,33 +233,12 @@ final class LaneMerger {
     return rows;
   }
 
-  private static List<Segment> deletesOf(List<Segment> rows, RowHasher hasher) {
-    List<Segment> deletes = new ArrayList<>();
-    Segment.Builder builder = new Segment.Builder(deletes::add);
-    for (Segment segment : rows) {
-      segment.forEach((image, count) -> {
-        if (count < 0) {
-          builder.add(hasher.hash(image), image, count);
-        }
-      });
-    }
-    builder.flush();
-    return deletes;
-  }
-
   private static void covered(LaneState lane, LaneCopy copy) {
     if (copy.retracting()) {
       lane.endRetraction();
-      if (lane.copy() == null) {
-        lane.freeze();
-      } else {
-        LaneStarter.replaced(lane);
-      }
-    } else if (!copy.isCutOff()) {
-      lane.complete();
+      lane.freeze();
     } else {
-      copy.cutOff().map(CutOff::rows).ifPresent(lane.output::reached);
-      lane.endCopy();
+      lane.complete();
     }
   }
 }

@@ -1,56 +1,35 @@
 package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.copy.task.Repair.Abandoned;
-import dev.tidemark.copy.task.Repair.Stretch;
-import dev.tidemark.merge.merger.LaneOutput.Cause;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Change.Origin;
 import dev.tidemark.output.Lane;
-import dev.tidemark.source.TableException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a lane's topic holds. {@link #empty} is the only way to take its rows back, and takes a
- * {@link Cause}. DDL, gaps and losses are only noted.
+ * What a lane's topic holds. {@link #empty} is the only way to take its rows back. DDL, gaps and
+ * losses are only noted.
  */
 final class LaneOutput {
   private static final String UNDELETABLE =
       "its earlier rows cannot be deleted downstream, as its topic no longer has them all and cannot take a truncate; empty the table in every sink, and then run tidemark resnapshot --fresh --emptied";
-
-  private static final String UNGUARDED =
-      "its rows are kept, and would go before a new copy is stored; run tidemark resnapshot --delete-rows, and keep the table until it is live";
-
-  /** Why a lane is emptied. */
-  sealed interface Cause {
-    /** The log has the source's own {@code TRUNCATE}. */
-    record Truncate() implements Cause {}
-
-    /** A start mark has brought a capture that cannot go on from the rows. */
-    record Start(Capture next) implements Cause {}
-
-    /** The copy that takes the place of the rows is stored. */
-    record Replacement(Capture next) implements Cause {}
-
-    /** A retire mark says that the rows go with their table. */
-    record Retire() implements Cause {}
-  }
 
   /**
    * @param capture of the topic's latest records; null until the lane has been started
    * @param freshSeq where it last began to count afresh, with earlier rows left standing; or zero
    * @param inherited the capture of its {@link Debt}, until that is paid or forgiven
    * @param first whether no row precedes its fresh seq after all
-   * @param keptSeq the first since its rows were disowned, until they are gone or repaired; or zero
-   * @param ownSeq the rows of records below this were left by earlier tables; zero if not recorded
-   * @param ahead as {@link #isAhead}
+   * @param ownSeq a release before 0.8.0 has kept the rows of earlier tables below this
+   * @param left as {@link #isLeft}
+   * @param removal as {@link #removal}; null while the rows stand
    */
   record Saved(
       @Nullable Capture capture,
@@ -61,9 +40,9 @@ final class LaneOutput {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capture inherited,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean first,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Paid paid,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long keptSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ahead) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean left,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin removal) {
     static final Saved NEW =
         new Saved(
             null,
@@ -74,9 +53,9 @@ final class LaneOutput {
             null,
             false,
             null,
-            0,
             1,
-            false);
+            false,
+            null);
   }
 
   /**
@@ -86,8 +65,8 @@ final class LaneOutput {
 
   final LaneEmitter emitter;
 
-  private final Returns returns;
   private final int index;
+  private final long ownSeq;
   private @Nullable Lane lane;
   private @Nullable Capture inherited;
   private Rows rows;
@@ -95,13 +74,11 @@ final class LaneOutput {
   private long freshSeq;
   private boolean isFirst;
   private @Nullable Paid paid;
-  private long keptSeq;
-  private long ownSeq;
-  private boolean isAhead;
+  private boolean isLeft;
+  private @Nullable Origin removal;
 
   LaneOutput(ShardContext shard, int index, Saved saved) {
     this.index = index;
-    returns = shard.returns;
     emitter = new LaneEmitter(shard, saved.emitter());
     inherited = saved.inherited();
     rows = saved.rows();
@@ -109,10 +86,9 @@ final class LaneOutput {
     freshSeq = saved.freshSeq();
     isFirst = saved.first();
     paid = saved.paid();
-    keptSeq = saved.keptSeq();
-    isAhead = saved.ahead();
-    ownSeq =
-        saved.ownSeq() != 0 ? saved.ownSeq() : Math.max(1, Math.min(freshSeq, counted().fromSeq()));
+    ownSeq = Math.max(1, saved.ownSeq());
+    isLeft = saved.left();
+    removal = saved.removal();
     Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
   }
 
@@ -126,46 +102,24 @@ final class LaneOutput {
         inherited,
         isFirst,
         paid,
-        keptSeq,
         ownSeq,
-        isAhead);
+        isLeft,
+        removal);
   }
 
-  /** Until then it may not own its topic. */
+  /** Whether the lane has a schema for its topic. Before that, the topic may be someone else's. */
   boolean isStarted() {
     return lane != null;
-  }
-
-  /** Whether only {@link #openAhead} has started it, and no mark yet. */
-  boolean isAhead() {
-    return isAhead;
-  }
-
-  /** Leaves it as its first start would, had that been cut short at once. */
-  void openAhead(Capture table, boolean followsALoss) {
-    if (rows != Rows.NONE) {
-      leaveForGood();
-    } else if (followsALoss) {
-      beginAtBase();
-    }
-    setCapture(table);
-    describe(table);
-    isAhead = true;
-  }
-
-  /** A start mark has looked for rows that its table has left in the topic. */
-  void caughtUp() {
-    isAhead = false;
   }
 
   boolean isInherited() {
     return inherited != null;
   }
 
-  /** Whether the latest records were written under {@code on_drop = "keep"}. */
-  boolean keepsOnDrop() {
+  /** Whether the latest records were written under {@code on_drop = "ignore"}. */
+  boolean ignoresDrops() {
     Capture last = lane == null ? inherited : capture();
-    return last != null && last.settings().keepOnDrop();
+    return last != null && last.settings().ignoresDrops();
   }
 
   /** See {@code LaneProgress#doubted}. */
@@ -180,99 +134,97 @@ final class LaneOutput {
         };
   }
 
-  /** The rows of its debt are to stay, as those of a dropped table. */
-  void forgive(boolean hasNamesake) {
-    if (isStarted() && hasTruncate()) {
-      // The debt stands, as only its truncate takes the lane beyond the lost history's seqs.
-      rows = Rows.DROPPED_IN_DOUBT;
-      return;
+  /** Whether its rows have stayed when their table ceased to be captured. */
+  boolean isLeft() {
+    return isLeft;
+  }
+
+  /**
+   * Whether this table would start above rows that no repair can find. A truncate would void them,
+   * but in a format with none only an operator may have them deleted.
+   */
+  boolean isClosedTo(Capture next) {
+    return isLeft
+        && !(isStarted() ? capture() : next).settings().format().hasTruncate()
+        && !(isOf(next.shape().relation()) && rows != Rows.NONE);
+  }
+
+  /** Whether the table of its rows is known to have been dropped or detached. */
+  boolean hasGone() {
+    return isStarted() ? rows.dropped() || (removal != null && removal != Origin.RECOPY) : isLeft;
+  }
+
+  /** What the records that empty it are to say, if its table has {@code gone} and if not. */
+  Origin reason(boolean gone) {
+    if (!gone) {
+      return Origin.RECOPY;
     }
-    if (count instanceof Count.GivenUp given && !isStarted()) {
-      returns.forgive(requireNonNull(inherited).placement(), index, emitter.save().seq());
-      if (hasNamesake) {
+    boolean whole = rows == Rows.DROPPED || removal == Origin.DROPPED;
+    return whole && count instanceof Count.Exact ? Origin.DROPPED : Origin.INCOMPLETE;
+  }
+
+  /** What its deletes say, from the start of a retraction to its end. */
+  Origin removal() {
+    return requireNonNullElse(removal, Origin.RECOPY);
+  }
+
+  /** Its table was dropped or detached before the rows that it owed were deleted. */
+  void goneWhileOwed() {
+    removal = rows == Rows.OWED ? reason(true) : removal;
+  }
+
+  /** Its table has gone under {@code on_drop = "ignore"}, so it owes no deletes. */
+  void ignoreDrop() {
+    rows = rows == Rows.OWED ? Rows.DROPPED_IN_DOUBT : rows;
+    removal = null;
+    foundEmpty();
+    leaveRows();
+  }
+
+  /** Any rows stay with their consumers, although no table is behind them any more. */
+  void leaveRows() {
+    isLeft |= !(count instanceof Count.Exact) || !emitter.save().digest().equals(Digest.EMPTY);
+  }
+
+  /** A tombstone says that an earlier table of its name has left rows. */
+  void findLeftRows() {
+    isLeft = true;
+  }
+
+  /** The rows that were left are to be deleted before this table is copied afresh. */
+  void oweLeftRows(Capture table) {
+    isLeft = false;
+    if (isStarted()) {
+      rows = Rows.OWED;
+    } else {
+      rows = Rows.NONE;
+      inherited = table;
+    }
+  }
+
+  /** A start has dealt with the rows, and the lane's records go on with this capture. */
+  void goOn(Capture next) {
+    isLeft = false;
+    removal = null;
+    setCapture(next);
+  }
+
+  /** The rows of its debt are to stay. */
+  void forgive(boolean hasNamesake) {
+    if (isStarted()) {
+      leave();
+      describe(capture());
+    } else {
+      if (hasNamesake && count instanceof Count.GivenUp given) {
         // The debt has kept it from the base that its creation brought.
         emitter.raiseSeq(given.seqBase());
         emitter.countAfresh();
       }
-      count = new Count.Exact();
-    } else if (count instanceof Count.GivenUp && !hasTruncate()) {
-      // No later mark brings a base to a lane that knows its table.
-      remember(0);
-      leaveForGood();
-      describe(capture());
+      count = count instanceof Count.GivenUp ? new Count.Exact() : count;
+      inherited = null;
+      rows = Rows.DROPPED_IN_DOUBT;
     }
-    inherited = null;
-    rows = Rows.DROPPED_IN_DOUBT;
-  }
-
-  /**
-   * Call before it ceases to count rows that stay, as their table may come back.
-   *
-   * @param leftPos as in a {@link Stretch}
-   */
-  void remember(long leftPos) {
-    if (!isStarted() || hasTruncate() || isOf(0) || rows == Rows.NONE) {
-      return;
-    }
-    Abandoned counted = counted();
-    List<Stretch> records = new ArrayList<>(counted.earlier());
-    if (counted.fromSeq() <= emitter.save().seq()) {
-      records.add(new Stretch(capture().name(), counted.fromSeq(), emitter.save().seq(), leftPos));
-    }
-    returns.note(capture(), index, records);
-  }
-
-  /** Its table is back, so the rows that it had left become a debt, along with any of its own. */
-  void inherit(Capture table, List<Stretch> left) {
-    if (count instanceof Count.Unreadable) {
-      return;
-    }
-    count =
-        new Count.GivenUp(
-            count instanceof Count.GivenUp given ? given.seqBase() : 0, counted().and(left));
-    inherited = isStarted() && rows != Rows.NONE ? capture() : table;
-    keptSeq = 0;
-  }
-
-  /** Below this position no other leaf has been started in the range of the keys that it owes. */
-  long debtPos() {
-    Abandoned owed = counted();
-    return hasOnlyItsDebt()
-        ? 0
-        : owed.earlier().stream().mapToLong(Stretch::leftPos).min().orElse(0);
-  }
-
-  private Abandoned counted() {
-    if (count instanceof Count.GivenUp given) {
-      return given.records();
-    }
-    LaneEmitter.Saved emitted = emitter.save();
-    long neededSeq =
-        emitted.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : emitted.firstSeq();
-    return new Abandoned(emitted.firstSeq(), neededSeq, false, 0);
-  }
-
-  /** Its debt takes in the rows that earlier tables of its name have left. */
-  void oweEarlierRows() {
-    if (count instanceof Count.GivenUp(long seqBase, Abandoned own)) {
-      count = new Count.GivenUp(seqBase, new Abandoned(1, null, own.partial(), own.reportedSeq()));
-    }
-  }
-
-  /** The rows of its debt stand as this table's, until a stored copy replaces them. */
-  void adopt(Capture table) {
-    // Rows with no key can be deleted only in the columns that they were left with, and those with
-    // one only by records that count as keyed.
-    Capture left = requireNonNull(inherited);
-    setCapture(
-        (left.shape().key().isEmpty() || table.hasFormerKey())
-                && !hasOnlyItsDebt()
-                && left.shape().relation() == table.shape().relation()
-                && !counted().earlier().isEmpty()
-            ? left
-            : table);
-    rows = Rows.OUTDATED;
-    jumpEarly();
+    isLeft = true;
   }
 
   /** Whether it has a debt, and no record since. */
@@ -310,48 +262,38 @@ final class LaneOutput {
   }
 
   void note(Rows.Fact fact) {
-    boolean goes = fact == Rows.Fact.DROP || fact == Rows.Fact.DROP_WHILE_LIVE;
-    boolean isMended = keptSeq != 0 && keptSeq <= emitter.save().seq() && keepsOnDrop();
-    rows = goes && isMended ? Rows.DROPPED_IN_DOUBT : rows.after(fact);
-    if (fact == Rows.Fact.DISOWNED) {
-      keptSeq = rows == Rows.OWED && count instanceof Count.Exact ? emitter.save().seq() + 1 : 0;
-    }
-  }
-
-  /**
-   * Zero unless its table has gone in a repair of disowned rows. Then only those from here on stay.
-   */
-  long keptSeq() {
-    return rows.dropped() ? keptSeq : 0;
-  }
-
-  /** It equals its table as that was at the end of its copy, and this has become of the rows. */
-  void reached(Rows since) {
-    rows = since;
-    keptSeq = 0;
+    rows = rows.after(fact);
   }
 
   void note(Count.Fact fact) {
-    // Only records that add up tell disowned rows from later ones.
-    rows = keptSeq == 0 ? rows : Rows.OWED;
-    keptSeq = 0;
     count = count.after(fact);
   }
 
   /** Has the next start empty it. Early records may come sooner, so their seq jumps at once. */
   void giveUp(long seqBase, boolean emptied) {
     boolean counted = count instanceof Count.Exact || count instanceof Count.Recalled;
-    if (counted && !emptied && isStarted() && !hasTruncate() && capture().shape().key().isEmpty()) {
+    if (counted
+        && !emptied
+        && !isUncounted()
+        && isStarted()
+        && !hasTruncate()
+        && capture().shape().key().isEmpty()) {
       note(new Count.Recalled());
       return;
     }
     LaneEmitter.Saved emitted = emitter.save();
-    // What a fresh copy has left lies below the first seq, but so do a kept namesake's rows.
-    long fromSeq = keepsOnDrop() ? emitted.firstSeq() : 1;
-    Long neededSeq = emitted.digest().equals(Digest.EMPTY) ? 0 : emitted.firstSeq();
-    Abandoned records = new Abandoned(fromSeq, isStarted() ? neededSeq : null, false, 0);
+    Long neededSeq = emitted.firstSeq();
+    if (emitted.digest().equals(Digest.EMPTY)) {
+      neededSeq = isStarted() && !isLeft ? (Long) 0L : null;
+    }
+    // What an earlier fresh copy has left lies below the first seq.
+    Abandoned records = new Abandoned(ownSeq, neededSeq, false, 0);
     note(new Count.Fresh(seqBase > emitted.seq() ? seqBase : 0, records, emptied));
     jumpEarly();
+  }
+
+  private boolean isUncounted() {
+    return isLeft && rows == Rows.NONE;
   }
 
   /**
@@ -363,7 +305,7 @@ final class LaneOutput {
         && count instanceof Count.GivenUp(long base, Abandoned counted)) {
       long neededSeq =
           delivered.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : delivered.firstSeq();
-      long fromSeq = keepsOnDrop() || capture().shape().key().isEmpty() ? delivered.firstSeq() : 1;
+      long fromSeq = capture().shape().key().isEmpty() ? delivered.firstSeq() : 1;
       Abandoned owed =
           paid != null && delivered.firstSeq() <= paid.firstSeq()
               ? paid.records()
@@ -384,16 +326,13 @@ final class LaneOutput {
       case Count.Lost lost -> Optional.of(lost.reason());
       case Count.Unreadable _ when !capture().takesTruncate() || mayFollowKeptRows() ->
           Optional.of(UNDELETABLE);
-      // Its deletes would end in the same stop, with no copy to follow them.
-      case Count.GivenUp _ when inherited != null && rows == Rows.OUTDATED && isDoubted() ->
-          Optional.of(UNDELETABLE);
       default -> Optional.empty();
     };
   }
 
-  /** Debezium's truncate event would take those from a sink too. */
+  /** Debezium's truncate event would also take the rows that an earlier release has kept. */
   private boolean mayFollowKeptRows() {
-    return !hasTruncate() && keepsOnDrop() && hasEarlierRows();
+    return !hasTruncate() && ownSeq > 1 && hasEarlierRows();
   }
 
   /** Whether consumers may hold rows from before its fresh seq. */
@@ -403,7 +342,7 @@ final class LaneOutput {
 
   /** No consumer holds a row under its name, but its seq has jumped. */
   void beginAtBase() {
-    leaveForGood();
+    leave();
     isFirst = true;
   }
 
@@ -412,22 +351,23 @@ final class LaneOutput {
     return freshSeq != 0 && next.settings().format().hasTruncate();
   }
 
+  /** Passes the source's own {@code TRUNCATE} on, in a format that has truncates. */
+  void truncateAsTheSource() {
+    jump();
+    truncate(null);
+  }
+
   /**
-   * Returns whether it is empty now. If not, its rows must be deleted one by one, after which
-   * {@link #retracted} follows. There must be no {@link #obstacle}.
+   * Takes its rows back, and returns whether it is empty now. If not, they must be deleted one by
+   * one, after which {@link #retracted} follows. There must be no {@link #obstacle}.
+   *
+   * @param start the capture that is to follow; null if the lane retires
    */
-  boolean empty(Cause cause) {
-    if (!mayGo(cause)) {
-      throw new TableException(UNGUARDED);
-    }
-    keptSeq = 0;
+  boolean empty(@Nullable Capture start, Origin why) {
+    isLeft = false;
+    removal = why;
     boolean clear = rows == Rows.NONE && count instanceof Count.Exact;
-    Capture next =
-        switch (cause) {
-          case Cause.Start start -> start.next();
-          case Cause.Replacement replacement -> replacement.next();
-          case Cause.Truncate _, Cause.Retire _ -> inherited;
-        };
+    Capture next = start == null ? inherited : start;
     if (next != null && (!isStarted() || hasOnlyItsDebt() || (clear && owesTruncate(next)))) {
       jumpEarly();
       // A truncate must have a schema, and the lane has none in a format with truncates.
@@ -435,20 +375,19 @@ final class LaneOutput {
       if (hasTruncate()) {
         jump();
         emitter.schema(lane(), null);
-        return truncate(cause instanceof Cause.Truncate);
+        truncate(why);
+        return true;
       }
-    }
-    if (cause instanceof Cause.Truncate) {
-      jump();
-      return truncate(true);
     }
     if (clear || !isStarted()) {
       inherited = null;
+      removal = null;
       return true;
     }
     if (hasTruncate() || count instanceof Count.Unreadable) {
       jump();
-      return truncate(false);
+      truncate(why);
+      return true;
     }
     if (count instanceof Count.GivenUp given) {
       Capture debt = inherited;
@@ -458,39 +397,14 @@ final class LaneOutput {
 
       if (capture().shape().key().isEmpty()
           && given.records().equals(given.records().needingNone())) {
-        return empty(cause);
+        return empty(start, why);
       }
       // A consumer that goes by key would keep the rows that the copy does not bring again.
       rows = Rows.OWED;
       count = given;
+      removal = why;
     }
     return false;
-  }
-
-  /**
-   * The one guard on kept rows. They are {@link Rows#OWED} after a logged truncate or rename, a
-   * move that emits them again, or an operator's word. Any others go only for a reason that is
-   * named here.
-   */
-  private boolean mayGo(Cause cause) {
-    if (!isStarted()
-        || !keepsOnDrop()
-        || rows == Rows.OWED
-        || emitter.save().digest().rows() == 0) {
-      return true;
-    }
-    return switch (cause) {
-      case Cause.Truncate _, Cause.Replacement _ -> true;
-      case Cause.Retire _ -> false;
-      case Cause.Start(Capture next) -> {
-        boolean byConfig =
-            !next.settings().keepOnDrop()
-                || next.settings().format() != capture().settings().format();
-        boolean byAFreshCopy = count instanceof Count.GivenUp && !isInherited();
-        boolean byANamesake = hasTruncate() && rows.dropped() && !isOf(next.shape().relation());
-        yield byConfig || byAFreshCopy || byANamesake;
-      }
-    };
   }
 
   /** The deletes that {@link #empty} has called for are out. */
@@ -500,15 +414,14 @@ final class LaneOutput {
       // The deletes are for the sinks that skip a truncate event, which must follow.
       emitter.countAfresh();
       count = new Count.Unreadable();
-    } else if (count instanceof Count.GivenUp) {
+    } else if (count instanceof Count.GivenUp given) {
       LaneEmitter.Saved deletes = emitter.save();
-      paid = deletes.seq() < deletes.firstSeq() ? null : new Paid(deletes.firstSeq(), counted());
+      paid =
+          deletes.seq() < deletes.firstSeq() ? null : new Paid(deletes.firstSeq(), given.records());
       // Those of abandoned rows do not add up to nothing.
       leave();
     } else if (emitter.save().digest().equals(Digest.EMPTY)) {
       cleared();
-    } else if (keptSeq() != 0) {
-      keptSeq = 0;
     } else {
       // Siblings have taken some of its keys, which a consumer of this table alone must drop.
       leave();
@@ -523,20 +436,13 @@ final class LaneOutput {
     }
   }
 
-  /** No debt reaches below this, as the kept rows of earlier tables lie there. Zero if none can. */
+  /** No debt reaches below this, as an earlier release has kept rows there. Zero if it has not. */
   long ownSeq() {
-    return keepsOnDrop() && ownSeq > 1 ? ownSeq : 0;
-  }
-
-  /** As {@link #leave}, for rows whose table has gone. */
-  void leaveForGood() {
-    leave();
-    ownSeq = freshSeq;
-    paid = null;
+    return ownSeq > 1 ? ownSeq : 0;
   }
 
   /** Counts from nothing again, and leaves what was emitted with its consumers. */
-  private void leave() {
+  void leave() {
     if (count instanceof Count.GivenUp given) {
       emitter.raiseSeq(given.seqBase());
     }
@@ -572,16 +478,15 @@ final class LaneOutput {
     }
   }
 
-  private boolean truncate(boolean bySource) {
-    emitter.truncate(lane(), bySource);
+  private void truncate(@Nullable Origin why) {
+    emitter.truncate(lane(), why);
     freshSeq = hasTruncate() ? 0 : freshSeq;
     cleared();
-    return true;
   }
 
   private void cleared() {
     inherited = null;
-    keptSeq = 0;
+    removal = null;
     emitter.countAfresh();
     rows = Rows.NONE;
     count = new Count.Exact();

@@ -1,18 +1,14 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.Shape;
 import org.jspecify.annotations.Nullable;
 
 /** Says how far a lane has come, as the progress topic shows it. */
 final class LaneReporter {
   private static final String INCOMPLETE =
-      " while it was not live, so the rows that its topic keeps may be incomplete or out of date; look in early for changes that awaited a copy";
-
-  static final String LOST_ROWS = "a table of this name went" + INCOMPLETE;
+      " while it was not live, so the rows that stay in its topic may be incomplete or out of date; look in early for changes that awaited a copy";
 
   private LaneReporter() {}
 
@@ -57,14 +53,11 @@ final class LaneReporter {
         lane.output.freshSeq(),
         lane.owesDeletes() || (lane.output.isInherited() && !(lane.work() instanceof Work.Retired)),
         null,
-        droppedFrom(lane),
         lane.output.isDoubted(),
-        lane.cutOff().isPresent(),
         intake(lane),
-        lane.hasRetiredWithKeptRows() ? new Debut(lane.shard.epoch, lane.debutPos()) : null,
         awaitsItsJump(lane) ? emitted.seq() : null,
         lane.output.ownSeq(),
-        lane.wasLive());
+        lane.output.isLeft());
   }
 
   private static boolean awaitsItsJump(LaneState lane) {
@@ -79,8 +72,7 @@ final class LaneReporter {
       return null;
     }
     Shape shape = lane.table().capture().shape();
-    boolean isNamesake = lane.output.isStarted() && !lane.output.isOf(shape.relation());
-    return (lane.placement.lanes() > 1 || isNamesake)
+    return lane.placement.lanes() > 1
             && lane.follows(shape.relation())
             && lane.isKnownToBeAttached()
         ? new LaneProgress.Intake(
@@ -88,24 +80,13 @@ final class LaneReporter {
         : null;
   }
 
-  private static @Nullable Attachment droppedFrom(LaneState lane) {
-    Attachment last =
-        lane.hasTable() && lane.events().left(Events.Departure.DROPPED)
-            ? lane.table().capture().shape().attachment()
-            : null;
-    if (last != null && !lane.passedParents().isEmpty()) {
-      last = last.under(lane.passedParents());
-    }
-    return last == null || last.parents().isEmpty() ? null : last;
-  }
-
   static @Nullable String error(LaneState lane) {
     return switch (lane.work()) {
       case Work.Failed failed -> failed.reason();
-      case Work.Retired(boolean incomplete) when incomplete ->
+      case Work.Retired(boolean incomplete, _) when incomplete ->
           (lane.events().left(Events.Departure.MOVED) ? "it left its topic" : "it was dropped")
               + INCOMPLETE;
-      default -> lane.hasLostRows() ? LOST_ROWS : null;
+      default -> null;
     };
   }
 }

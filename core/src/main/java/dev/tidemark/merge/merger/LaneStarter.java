@@ -1,28 +1,23 @@
 package dev.tidemark.merge.merger;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tidemark.merge.merger.LaneOutput.Cause;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.output.Change.Origin;
 import dev.tidemark.output.encoding.Codecs;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Obeys a start mark, which settles what becomes of the rows that the lane has emitted. They are
- * left to their consumers, emptied, or repaired.
- *
- * <p>Under {@code on_drop = "keep"} the topic may soon be the only copy of the table. So there the
- * new copy is read and stored first, and only then are the old rows emptied. No other table does
- * that, as it would stage whole tables in Kafka to protect rows that the source still has.
+ * emptied or repaired, or the lane stops.
  */
 final class LaneStarter {
   static final String SHAPE_CHANGED =
       "its schema changed and on_schema_change is \"stop\"; run tidemark resnapshot to go on";
-  private static final String REPLACED =
-      "another table has taken its name, and the log does not show whether that was after a swap or a drop; say what becomes of the old table's rows with tidemark resnapshot --delete-rows or --keep-rows";
+
+  private static final String CLOSED =
+      "an earlier table of this name has left rows in its topic; save any that you need, as they are deleted when you run tidemark resnapshot --fresh";
 
   private LaneStarter() {}
 
@@ -54,20 +49,12 @@ final class LaneStarter {
         || !hasWatched(lane, start.relation(), start.describedAfter())) {
       return;
     }
-    if (lane.mustFinish()) {
-      lane.freeze();
-      return;
-    }
     LaneOutput output = lane.output;
-    // A debt's report has no settings, so the mark may lack a "keep" that only the lane knew of.
-    Capture next =
-        output.isInherited() && !output.isStarted() && output.keepsOnDrop()
-            ? start.capture().keepingOnDrop()
-            : start.capture();
+    Capture next = start.capture();
     // Without truncates, only a lane with rows of its own has any to delete.
     boolean hadRows = output.rows() != Rows.NONE;
     LaneLifecycle.agreeOnRows(lane, start.written());
-    Optional<String> objection = output.obstacle().or(() -> objection(lane, start, hadRows));
+    Optional<String> objection = output.obstacle().or(() -> schemaObjection(lane, next));
     if (objection.isPresent()) {
       lane.stop(objection.get());
       return;
@@ -94,53 +81,27 @@ final class LaneStarter {
       lane.note(new Events.Break(0));
     }
     lane.follow(next, new Events.Start(!start.late() && !rebased && lane.generation() == 0));
-    lane.setVerdict(Verdict.OPEN);
-    if (isDroppedUnseen(lane, start)) {
-      output.note(Rows.Fact.DROP);
+    boolean gone = hasReplacedADroppedTable(output, start);
+    Origin why = output.reason(gone);
+    if (gone && output.ignoresDrops()) {
+      output.ignoreDrop();
     }
-    if (output.isStarted()
-        ? output.rows().dropped() && mayLeaveRows(lane, start)
-        : output.rows() != Rows.NONE) {
-      if (output.keptSeq() != 0) {
-        output.describe(next);
-        lane.beginRetraction();
-        return;
-      }
-      output.remember(0);
-      output.leaveForGood();
-    }
-    lane.shard.returns.recall(lane, start);
-    lane.shard.returns.welcome(lane, next);
-    output.caughtUp();
-    if (lane.verdict().question().isPresent()) {
+    if (output.isClosedTo(next)) {
       output.describe(next);
-      lane.stop(lane.verdict().question().get());
+      lane.stop(CLOSED);
       return;
     }
-    if (output.isInherited() && next.settings().keepOnDrop() && output.rows() != Rows.OWED) {
-      output.adopt(next);
+    if (!output.isStarted() && output.rows() != Rows.NONE) {
+      output.leave();
     }
-    if (output.rows().dropped() && output.isOf(start.relation()) && next.settings().keepOnDrop()) {
-      output.note(Rows.Fact.CONFIRMED);
-    }
-    boolean mustEmpty = mustEmpty(lane, next, hadRows);
-    Optional<String> hindrance = output.obstacle().or(() -> lane.shard.returns.question(lane));
-    if (hindrance.isPresent()) {
-      output.describe(next);
-      lane.stop(hindrance.get());
-    } else if (mustEmpty && waitsForItsCopy(lane, next)) {
-      // With no columns to cut it by, the table is read whole before any of it is offered.
-      lane.setTable(next.with(next.shape(), List.of()));
-      output.describe(next);
-      lane.beginCopy(LaneCopy.Mode.REPLACE, start.estimatedBytes(), start.estimatedRows());
-    } else if (mustEmpty && !output.empty(new Cause.Start(next))) {
+    if (mustEmpty(output, next, hadRows, gone) && !output.empty(next, why)) {
       output.describe(next);
       lane.beginRetraction();
     } else {
       if (output.rows().dropped()) {
         output.note(output.isOf(start.relation()) ? Rows.Fact.CONFIRMED : Rows.Fact.DISOWNED);
       }
-      output.setCapture(next);
+      output.goOn(next);
       output.describe(next);
       lane.beginCopy(
           output.rows() == Rows.NONE ? LaneCopy.Mode.FRESH : LaneCopy.Mode.REPAIR,
@@ -149,72 +110,12 @@ final class LaneStarter {
     }
   }
 
-  /** The copy that is to replace the rows has been read. Returns whether they are gone. */
-  static boolean replace(LaneState lane) {
-    Capture next = requireNonNull(lane.copy()).capture();
-    boolean empty = lane.output.empty(new Cause.Replacement(next));
-    if (empty) {
-      replaced(lane);
-    } else {
-      if (lane.output.isInherited()) {
-        // Should this copy be lost, the rest of the rows wait for the next.
-        lane.output.adopt(next);
-      }
-      lane.beginRetraction();
-    }
-    return empty;
-  }
-
-  /** The old rows are gone, so the copy goes on as a first one does. */
-  static void replaced(LaneState lane) {
-    Capture next = requireNonNull(lane.copy()).capture();
-    lane.output.setCapture(next);
-    lane.output.describe(lane.table().capture());
-    requireNonNull(lane.copy()).goOnFresh();
-  }
-
   /** Whether the lane would know if the relation had lost its name or its logging meanwhile. */
   static boolean hasWatched(LaneState lane, long relation, long describedAfter) {
     LaneState.Watch watch = lane.watch();
     return describedAfter == 0
         || lane.follows(relation)
         || (watch != null && watch.relation() == relation && watch.pos() <= describedAfter);
-  }
-
-  /** What only an operator can settle. */
-  private static Optional<String> objection(LaneState lane, Mark.Start start, boolean hadRows) {
-    LaneOutput output = lane.output;
-    Capture next = start.capture();
-    if (output.isStarted()
-        && hadRows
-        && output.rows() != Rows.DROPPED
-        && output.rows() != Rows.OWED
-        && mayLeaveRows(lane, start)
-        && lane.verdict().question().isPresent()) {
-      // A namesake would leave the last table's rows just as a retirement does.
-      return lane.verdict().question();
-    }
-    if (output.isInherited()) {
-      return lane.verdict().questionAtStart().filter(_ -> !next.settings().format().hasTruncate());
-    }
-    if (!output.isStarted() || !output.rows().mayHaveTable()) {
-      return Optional.empty();
-    }
-    if (next.settings().stopOnSchemaChange()
-        && !lane.work().approved()
-        && !next.shape().continues(output.capture().shape())) {
-      return Optional.of(SHAPE_CHANGED);
-    }
-    // After a drop the rows are to stay, and after a swap they are to go. They may be the only
-    // copy,
-    // so a resnapshot that was not meant as the answer must not pass for one.
-    return start.replacesDropped()
-            && hadRows
-            && output.rows() != Rows.OWED
-            && mayLeaveRows(lane, start)
-            && !(lane.work() instanceof Work.Retired)
-        ? Optional.of(REPLACED)
-        : Optional.empty();
   }
 
   /** A table that is to stop at a rewrite must also do so at one that the log did not announce. */
@@ -226,24 +127,26 @@ final class LaneStarter {
         .map(Fingerprint::acrossAGap);
   }
 
-  /** A retirement has settled that its rows stay, and with truncates they go in any case. */
-  private static boolean isDroppedUnseen(LaneState lane, Mark.Start start) {
-    return start.replacesDropped()
-        && start.capture().settings().keepOnDrop()
-        && lane.output.isStarted()
-        && !lane.output.isOf(start.relation())
-        && (lane.output.hasTruncate() || lane.work() instanceof Work.Retired);
-  }
-
-  /** In a format with truncates, a table's first record voids all that came before. */
-  private static boolean mayLeaveRows(LaneState lane, Mark.Start start) {
-    return start.capture().settings().keepOnDrop()
-        && !lane.output.hasTruncate()
-        && !lane.output.isOf(start.relation());
-  }
-
-  private static boolean mustEmpty(LaneState lane, Capture next, boolean hadRows) {
+  private static Optional<String> schemaObjection(LaneState lane, Capture next) {
     LaneOutput output = lane.output;
+    boolean stops =
+        output.isStarted()
+            && !output.isInherited()
+            && output.rows().mayHaveTable()
+            && next.settings().stopOnSchemaChange()
+            && !lane.work().approved()
+            && !next.shape().continues(output.capture().shape());
+    return stops ? Optional.of(SHAPE_CHANGED) : Optional.empty();
+  }
+
+  /** After a swap, the log has shown the rows' table leave its name before any drop. */
+  private static boolean hasReplacedADroppedTable(LaneOutput output, Mark.Start start) {
+    boolean goneInAGap =
+        start.replacesDropped() && output.rows().mayHaveTable() && output.rows() != Rows.OWED;
+    return !output.isOf(start.relation()) && (output.hasGone() || goneInAGap);
+  }
+
+  private static boolean mustEmpty(LaneOutput output, Capture next, boolean hadRows, boolean gone) {
     if (!(output.count() instanceof Count.Exact) || output.owesTruncate(next)) {
       return true;
     }
@@ -251,31 +154,12 @@ final class LaneStarter {
       return false;
     }
     Capture old = output.capture();
-    boolean keeps = next.settings().keepOnDrop();
     boolean unlike =
-        !next.shape().continues(old.shape())
+        gone
+            || !next.shape().continues(old.shape())
             || !next.hasLanesOf(old)
             || Codecs.changesValues(old, next)
             || Codecs.changesKeys(old, next);
-    if (!output.hasTruncate()) {
-      // Under a former key an empty lane waits too, or lanes would delete and copy in turn.
-      return next.hasFormerKey() || (unlike && (hadRows || waitsForItsCopy(lane, next)));
-    }
-    boolean namesake = output.rows().dropped() && !output.isOf(next.shape().relation());
-    // A repair of rows that are all wrong costs twice the records, but it never leaves none.
-    return unlike || namesake || (output.rows() != Rows.STANDING && !keeps);
-  }
-
-  private static boolean waitsForItsCopy(LaneState lane, Capture next) {
-    LaneOutput output = lane.output;
-    if (output.isInherited()) {
-      return next.settings().keepOnDrop() && output.rows() != Rows.OWED;
-    }
-    return next.settings().keepOnDrop()
-        && output.rows().mayHaveTable()
-        && !(output.count() instanceof Count.GivenUp)
-        && output.capture().settings().format() == next.settings().format()
-        // Only a lone lane knows whether the table has any rows to lose.
-        && (lane.placement.lanes() > 1 || output.emitter.save().digest().rows() != 0);
+    return output.hasTruncate() ? unlike || output.rows() != Rows.STANDING : unlike && hadRows;
   }
 }

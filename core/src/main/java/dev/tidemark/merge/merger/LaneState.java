@@ -1,19 +1,14 @@
 package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.progress.WasLive;
 import dev.tidemark.model.row.RowHasher;
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.source.Description;
 import java.util.List;
@@ -66,13 +61,8 @@ final class LaneState {
   private @Nullable Watch watch;
   private long alteredBy;
   private long attachedTo;
-  private long debutPos;
   private long stoppedPos;
   private boolean overwritten;
-  private boolean lostRows;
-  private Verdict verdict;
-  private @Nullable WasLive wasLive;
-  private List<TableName> passedParents;
 
   LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
@@ -88,25 +78,12 @@ final class LaneState {
     watch = saved.watch();
     alteredBy = saved.alteredBy();
     attachedTo = saved.attachedTo();
-    debutPos = saved.debutPos();
     stoppedPos = firstStop(saved.stoppedPos());
     overwritten = saved.overwritten();
-    verdict = requireNonNullElse(saved.verdict(), Verdict.OPEN);
-    passedParents = saved.passedParents();
-    lostRows = saved.lostRows();
-
     Optional.ofNullable(saved.table() == null ? saved.output().capture() : saved.table())
         .ifPresent(this::setTable);
-    if (saved.copy() != null) {
-      CutOff cut = saved.copy().cutOff();
-      copy = new LaneCopy(this, cut == null ? table().capture() : cut.capture(), saved.copy());
-    }
+    copy = saved.copy() == null ? null : new LaneCopy(this, table().capture(), saved.copy());
     retraction = saved.retraction() == null ? null : newRetraction(saved.retraction());
-    wasLive = saved.wasLive();
-    if (wasLive == null) {
-      // Earlier releases did not save it.
-      noteIfLive();
-    }
   }
 
   SavedLane save() {
@@ -126,13 +103,8 @@ final class LaneState {
         alteredBy,
         attachedTo,
         overwritten,
-        verdict == Verdict.OPEN ? null : verdict,
-        passedParents,
-        lostRows,
         slot.rank(),
-        debutPos,
-        stoppedPos,
-        wasLive);
+        stoppedPos);
   }
 
   Work work() {
@@ -152,31 +124,13 @@ final class LaneState {
     return generation;
   }
 
-  /** What it does once any copy that is cut off has ended. */
-  Work nextWork() {
-    return cutOff().map(CutOff::work).orElse(work);
-  }
-
-  /**
-   * Ends the generation and any copy, or waits for one that {@link #mustFinish}. What was emitted
-   * stays as it is.
-   */
+  /** Ends the generation and any copy. What was emitted stays as it is. */
   void move(Work.Move move) {
-    if (mustFinish() && !work.after(move).active()) {
-      requireNonNull(copy).defer(cut -> cut.after(move));
-      return;
-    }
-    work = nextWork();
     if (move != Work.Step.FREEZE || work.active() || work instanceof Work.Pending) {
-
       work = work.after(move);
-
-      verdict = work instanceof Work.Retired ? Verdict.SETTLED : verdict;
-      lostRows &= !(work instanceof Work.Retired || isLive());
       generation = shard.pos();
       stoppedPos = work.active() ? 0 : firstStop(stoppedPos);
       dropCopies();
-      noteIfLive();
     }
   }
 
@@ -190,16 +144,6 @@ final class LaneState {
     move(Work.Step.FREEZE);
   }
 
-  /** Freezes it even if its copy {@link #mustFinish}, as that has ended, cannot, or need not. */
-  void endCopy() {
-    Optional<CutOff> cut = cutOff();
-    work = nextWork();
-    dropCopies();
-    generation = shard.pos();
-    freeze();
-    cut.map(CutOff::freshBase).ifPresent(base -> output.giveUp(base, false));
-  }
-
   /** Fails until an operator has acted. */
   void stop(String reason) {
     move(new Work.Failed(reason, false, 0));
@@ -207,97 +151,9 @@ final class LaneState {
 
   /** The last chunk is out. The generation stays, as nothing has cast doubt on it. */
   void complete() {
-    output.reached(Rows.STANDING);
+    output.note(Rows.Fact.CONFIRMED);
     work = work.after(Work.Step.COMPLETE);
-    lostRows = false;
     dropCopies();
-    noteIfLive();
-  }
-
-  @Nullable WasLive wasLive() {
-    return wasLive;
-  }
-
-  private void noteIfLive() {
-    if (isLive() && (placement.version() > 0 || placement.isTiedLeaf())) {
-      Shape shape = output.capture().shape();
-      wasLive =
-          new WasLive(
-              shape.relation(), requireNonNullElse(shape.attachment(), Attachment.NONE).root());
-    }
-  }
-
-  /**
-   * Freezes it at its table's drop or detach, unless the rows are kept and their copy is stored.
-   * That one ends first, with the table as it is here.
-   */
-  void outliveTable() {
-    if (copy == null || !hasStoredCopy() || (output.rows() == Rows.OWED && !copy.replacing())) {
-      freeze();
-    } else {
-      Rows.Fact fact = copy.isCutOff() ? Rows.Fact.DROP : Rows.Fact.DROP_WHILE_LIVE;
-      copy.defer(cut -> cut.after(fact));
-      work = work.after(Work.Step.REPAIR);
-    }
-  }
-
-  /** Whether its stored copy may be all that is left of kept rows, so that no doubt may end it. */
-  boolean mustFinish() {
-    return hasStoredCopy() && (isSwapping() || cutOff().isPresent());
-  }
-
-  boolean mustFinish(long relation) {
-    return copy != null && copy.capture().shape().relation() == relation && mustFinish();
-  }
-
-  private boolean hasStoredCopy() {
-    return copy != null && copy.capture().settings().keepOnDrop() && !copy.scans().isEmpty();
-  }
-
-  Optional<CutOff> cutOff() {
-    return copy == null ? Optional.empty() : copy.cutOff();
-  }
-
-  /** Whether its copy goes on after a drop or a detach, so that the table no longer matters. */
-  boolean outlivesItsTable() {
-    return cutOff().filter(cut -> cut.rows().dropped()).isPresent();
-  }
-
-  /**
-   * Whether a kept table has gone while it was not live. A retirement says so, but a namesake can
-   * come first, which then reports it until it is live.
-   */
-  boolean hasLostRows() {
-    return lostRows;
-  }
-
-  /** The table that it has last followed has gone. */
-  void noteDeparture() {
-    Capture last = table().capture();
-    long relation = last.shape().relation();
-    Rows rows =
-        mustFinish(relation)
-            ? cutOff().map(CutOff::rows).orElse(Rows.STANDING)
-            : output.isOf(relation) ? output.rows() : Rows.NONE;
-    lostRows |= last.settings().keepOnDrop() && rows != Rows.DROPPED && rows != Rows.OWED;
-  }
-
-  Verdict verdict() {
-    return verdict;
-  }
-
-  void setVerdict(Verdict latest) {
-    verdict = latest;
-  }
-
-  /** The tables that it was attached under with no start to take their settings; latest first. */
-  List<TableName> passedParents() {
-    return passedParents;
-  }
-
-  void noteAttach(Attachment to) {
-    passedParents =
-        Stream.concat(to.parents().stream(), passedParents.stream()).distinct().toList();
   }
 
   Events events() {
@@ -331,31 +187,11 @@ final class LaneState {
    */
   void interrupt(long pos) {
     note(new Events.Break(pos));
+    if (pos < generation) {
+      output.note(Rows.Fact.UNDONE);
+    }
     watch = null;
     freeze();
-  }
-
-  /** The source itself may have lost what came after {@code pos}, as in a failover. */
-  void mayBeUndone(long pos) {
-    boolean mayKeepRows =
-        work instanceof Work.Retired ? output.rows().dropped() : output.rows() != Rows.NONE;
-    // Rows that only a tombstone tells of are an earlier table's, and no answer could delete them.
-    if (pos < debutPos && mayKeepRows && (output.isStarted() || output.isInherited())) {
-      verdict = verdict.afterALostDebut();
-      output.note(Rows.Fact.UNDONE);
-      if (work instanceof Work.Retired) {
-        verdict.question().ifPresent(this::stop);
-      }
-    }
-  }
-
-  /** Where it began to follow its latest table under {@code on_drop = "keep"}; else zero. */
-  long debutPos() {
-    return debutPos;
-  }
-
-  boolean hasRetiredWithKeptRows() {
-    return work instanceof Work.Retired && debutPos != 0 && output.rows().dropped();
   }
 
   boolean hasTable() {
@@ -381,24 +217,7 @@ final class LaneState {
       note(Events.Simple.RENAME);
     }
     note(how);
-    if (table != null && !isOf(capture.shape().relation())) {
-      if (verdict != Verdict.SETTLED && verdict != Verdict.DELETE) {
-        noteDeparture();
-      }
-      if (lostRows) {
-        shard.events.lostRows(this);
-      }
-    }
-    if (cutOff().isEmpty()) {
-      dropCopies();
-    }
-    Attachment attachment = capture.shape().attachment();
-    if (!isOf(capture.shape().relation()) || (attachment != null && attachment.root() != 0)) {
-      passedParents = List.of();
-    }
-    if (capture.settings().keepOnDrop() && (debutPos == 0 || !isOf(capture.shape().relation()))) {
-      debutPos = shard.pos();
-    }
+    dropCopies();
     setTable(capture);
     watch = null;
     if (capture.shape().attachment() != null) {
@@ -438,7 +257,7 @@ final class LaneState {
   /** A copy under way carries on, with its covered part and windows. */
   void setTable(Capture capture) {
     table = new Table(capture, new Lane(capture, index), capture.hasher());
-    copy = copy == null || copy.isCutOff() ? copy : copy.reshaped(capture);
+    copy = copy == null ? null : copy.reshaped(capture);
   }
 
   /** Null unless the table is being read. */
@@ -446,7 +265,7 @@ final class LaneState {
     return copy;
   }
 
-  /** Null unless its rows are being deleted one by one. Any copy waits for that. */
+  /** Null unless its rows are being deleted one by one. */
   @Nullable LaneCopy retraction() {
     return retraction;
   }
@@ -458,14 +277,7 @@ final class LaneState {
 
   /** Below this position no other leaf has been started in the range of those keys. */
   long leftPos() {
-    return output.isInherited() ? output.debtPos() : stoppedPos;
-  }
-
-  /** Whether kept rows have begun to go for a copy, which has yet to end. */
-  boolean isSwapping() {
-    return copy != null
-        && (retraction != null
-            || (copy.mode() == LaneCopy.Mode.FRESH && state() == TableState.REPAIRING));
+    return output.isInherited() ? 0 : stoppedPos;
   }
 
   Stream<LaneCopy> copies() {
@@ -474,7 +286,7 @@ final class LaneState {
 
   /** Whether it is live or is being copied. */
   boolean mirrorsItsTable() {
-    return isLive() || (copy != null && !copy.isCutOff());
+    return isLive() || copy != null;
   }
 
   /** Begins a generation. */
@@ -497,11 +309,11 @@ final class LaneState {
     copy = new LaneCopy(this, table().capture(), LaneCopy.Saved.afterTruncate(terms, ended, txid));
   }
 
-  /** Begins a generation that deletes its rows. A copy that is to replace them is kept. */
+  /** Begins a generation that deletes its rows. */
   void beginRetraction() {
+    dropCopies();
     work = work.after(Work.Step.REPAIR);
     generation = shard.pos();
-    Optional.ofNullable(retraction).ifPresent(LaneCopy::close);
     long rows = output.emitter.save().digest().rows();
     retraction = newRetraction(LaneCopy.Saved.start(terms(LaneCopy.Mode.RETRACT, 0, rows)));
   }
@@ -553,8 +365,7 @@ final class LaneState {
 
   /** Whether its rows must go before it may retire. One that was stopped keeps them as they are. */
   boolean owesDeletes() {
-    return (output.rows() == Rows.OWED || output.keptSeq() != 0)
-        && (!work.awaitsOperator() || output.obstacle().isPresent());
+    return output.rows() == Rows.OWED && (!work.awaitsOperator() || output.obstacle().isPresent());
   }
 
   /** Throws if the parts of the lane contradict each other. */

@@ -52,18 +52,13 @@ final class Lanes {
     return requireNonNull(bySlot.get(placement.slot(index)));
   }
 
-  /**
-   * A table's first lane plans its copy. After a gap, only a lane itself knows its rows' shape, and
-   * what it lacks of a stored copy.
-   */
+  /** A table's first lane plans its copy, and each lane plans its own deletes. */
   List<CopyView> planned() {
     List<CopyView> copies = new ArrayList<>();
     for (LaneState lane : all()) {
       LaneCopy copy =
-          lane.retraction() != null || (lane.index != 0 && lane.cutOff().isEmpty())
-              ? lane.retraction()
-              : lane.copy();
-      if (copy != null && !awaitsASwap(lane)) {
+          lane.retraction() != null || lane.index != 0 ? lane.retraction() : lane.copy();
+      if (copy != null) {
         copies.add(copy);
       }
     }
@@ -130,14 +125,6 @@ final class Lanes {
     indexed = false;
   }
 
-  /** Whether its deletes must wait, as a sibling has a copy that no freeze may interrupt. */
-  boolean awaitsASwap(LaneState lane) {
-    return lane.placement.family()
-        && lane.retraction() != null
-        && !lane.isSwapping()
-        && siblingsOf(lane).anyMatch(LaneState::isSwapping);
-  }
-
   /** The lanes of the other leaves of its family that have the same partition. */
   Stream<LaneState> siblingsOf(LaneState leaf) {
     return all().stream()
@@ -146,26 +133,11 @@ final class Lanes {
         .filter(lane -> lane.placement.topic().equals(leaf.placement.topic()));
   }
 
-  /** Those of its siblings that have retired with this relation's rows. */
-  List<LaneState> formerSelvesOf(LaneState leaf, long relation) {
-    return siblingsOf(leaf)
-        .filter(lane -> lane.work() instanceof Work.Retired)
-        .filter(lane -> lane.output.isOf(relation) && lane.output.rows() != Rows.NONE)
-        .toList();
-  }
-
   /** The other leaves of its family that may get this one's keys as soon as it has gone. */
   List<LaneState> heirsOf(LaneState leaf) {
-    boolean deletes = leaf.retraction() != null || !leaf.output.keepsOnDrop();
     return siblingsOf(leaf)
-        .filter(lane -> !(lane.events() instanceof Events.Vacant) && !lane.outlivesItsTable())
-        // The deletes wait for such a one instead, and then spare the keys that it has taken.
-        .filter(lane -> !lane.isSwapping())
+        .filter(lane -> !(lane.events() instanceof Events.Vacant))
         .filter(lane -> !lane.hasTable() || lane.table().capture().inheritsKeys())
-        // Most leaves whose bounds were never recorded are no heirs, and one that is frozen would
-        // not be kept whole at its own drop.
-        .filter(lane ->
-            deletes || !lane.hasTable() || lane.table().capture().shape().attachment() != null)
         .toList();
   }
 
@@ -177,8 +149,7 @@ final class Lanes {
       for (LaneState lane : all()) {
         Stream.of(
                 lane.hasTable() ? lane.table().capture() : null,
-                lane.output.isStarted() ? lane.output.capture() : null,
-                lane.cutOff().map(CutOff::capture).orElse(null))
+                lane.output.isStarted() ? lane.output.capture() : null)
             .flatMap(Stream::ofNullable)
             .map(capture -> capture.shape().relation())
             .distinct()

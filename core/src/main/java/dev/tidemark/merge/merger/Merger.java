@@ -13,7 +13,6 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
-import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
@@ -31,7 +30,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final ShardContext shard;
   private final Lanes lanes;
   private final Siblings siblings;
-  private final Reclaims reclaims;
   private final ShardGap gap;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
@@ -53,7 +51,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard = new ShardContext(index, staging, windowStore, spills, output, state);
     lanes = new Lanes(shard, state.lanes());
     siblings = new Siblings(lanes, this::apply);
-    reclaims = new Reclaims(state.reclaimed());
     gap = new ShardGap(state.gap());
     changes = state.changes();
   }
@@ -150,7 +147,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     for (LaneState lane : lanes.all()) {
       touch(lane);
       lane.interrupt(from);
-      lane.mayBeUndone(from);
       lane.announceGap(from, to);
     }
     gap.open(from);
@@ -191,9 +187,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         List.copyOf(shard.pausedTables),
         gap.save(),
         saved,
-        shard.numberedAbove,
-        shard.returns.save(),
-        reclaims.save());
+        shard.numberedAbove);
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -307,9 +301,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     boolean merged = false;
     for (LaneState lane : lanes.of(row.relation())) {
       if (lane.follows(row.relation()) && hashed.concerns(lane)) {
-        if (lane.placement.family() && !lane.isLive()) {
-          apply(lane, same -> HeirDeletes.passOn(lanes, same, hashed));
-        }
         apply(lane, same -> LaneMerger.row(same, hashed));
         merged = true;
       }
@@ -345,9 +336,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     if (altered.relation() == LogListener.UNKNOWN_RELATION) {
       loseTrack();
     }
-    shard.returns.setDropped(
-        altered.relation(),
-        altered.now() instanceof Description.Dropped ? shard.transaction.commitMicros() : 0);
     for (LaneState lane : lanes.all()) {
       if (SourceChanges.concerns(lane, altered)) {
         if (SourceChanges.leavesFamily(lane, altered)) {
@@ -377,7 +365,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Mark.Start start when gap.save() != null ->
           markTable(start.confirmed(start.describedAfter(), true));
       case Mark.Created created -> created(created);
-      case Mark.Reclaim reclaim -> reclaim(reclaim);
+      case Mark.Obsolete _ -> {}
       case Mark.ForTable one -> markTable(one);
     }
   }
@@ -399,12 +387,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     markTable(created);
   }
 
-  private void reclaim(Mark.Reclaim mark) {
-    if (reclaims.admit(mark, shard, lanes)) {
-      apply(lanes.of(mark.capture().placement(), mark.lane()), lane -> Reclaims.empty(lane, mark));
-    }
-  }
-
   private void markTable(Mark.ForTable mark) {
     for (int index : mark.placement().lanesIn(shard.index)) {
       if (mark instanceof Mark.High high) {
@@ -419,11 +401,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private void markLane(LaneState lane, Mark.ForTable mark) {
     boolean wasStarted = lane.output.isStarted();
     Work before = lane.work();
-    if (mark instanceof Mark.Start start && lane.placement.family()) {
-      lanes
-          .formerSelvesOf(lane, start.relation())
-          .forEach(former -> apply(former, Returns::takeOver));
-    }
     FreshCopies.tellOtherPlacements(lane, mark, lanes.all(), this::apply);
     apply(lane, _ -> LaneLifecycle.mark(lane, mark));
 
@@ -472,7 +449,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     Work before = lane.work();
     Rows rows = lane.output.rows();
     LaneCopy retraction = lane.retraction();
-    boolean swapping = lane.isSwapping();
     LaneState.Table table = lane.isLive() ? lane.table() : null;
     try {
       step.accept(lane);
@@ -487,9 +463,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       shard.events.moved(lane, before, rows, retraction != null, merging);
     } else if (table != null && table != lane.table()) {
       shard.events.reshaped(lane, table.capture().shape());
-    }
-    if (lane.placement.family() && swapping && !lane.isSwapping()) {
-      siblings.resumeDeletes(lane);
     }
     if (lane.placement.family() && lane.isDeletingLate() && retraction != lane.retraction()) {
       siblings.freezeSiblings(lane);

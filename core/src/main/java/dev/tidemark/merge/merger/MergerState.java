@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param gap the latest stretch of the log that tables with no lane have missed
  * @param numberedAbove records up to this position have no number, as they may have been sent
  *     without
- * @param left the oldest first
- * @param reclaimed as {@link Reclaims} has them
  */
 public record MergerState(
     int epoch,
@@ -30,11 +28,7 @@ public record MergerState(
         List<TableName> pausedTables,
     LaneProgress.@Nullable Gap gap,
     List<SavedLane> lanes,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long numberedAbove,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<LeftRows> left,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Placement.Slot> reclaimed) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long numberedAbove) {
 
   public static final MergerState EMPTY = blank(0, false, List.of(), 0);
 
@@ -50,39 +44,12 @@ public record MergerState(
         List.of(),
         gap,
         debts.stream().map(debt -> debt.lane(seqBase)).toList(),
-        0,
-        List.of(),
-        List.of());
-  }
-
-  public MergerState with(List<LeftRows> rows) {
-    return new MergerState(
-        epoch,
-        transaction,
-        changes,
-        emitted,
-        paused,
-        pausedTables,
-        gap,
-        lanes,
-        numberedAbove,
-        rows,
-        reclaimed);
+        0);
   }
 
   public MergerState pausing(List<TableName> tables) {
     return new MergerState(
-        epoch,
-        transaction,
-        changes,
-        emitted,
-        paused,
-        tables,
-        gap,
-        lanes,
-        numberedAbove,
-        left,
-        reclaimed);
+        epoch, transaction, changes, emitted, paused, tables, gap, lanes, numberedAbove);
   }
 
   /** Whether a mark has made or moved any of its lanes. */

@@ -36,8 +36,7 @@ final class RecordLimit {
       boolean spelt =
           capture.settings().format() == Format.DEBEZIUM
               && capture.shape().columns().get(column).type().endsWith("[]");
-      int copies =
-          (spelt ? ARRAY_COPIES : 1) * (capture.keyedShape().key().contains(column) ? 2 : 1);
+      int copies = (spelt ? ARRAY_COPIES : 1) * (capture.shape().key().contains(column) ? 2 : 1);
       bytes += cell == null ? 0 : copies * JsonSize.of(cell);
     }
     return bytes;

@@ -11,7 +11,7 @@ enum Rows {
   STANDING,
   /** DDL has changed each of them. */
   OUTDATED,
-  /** Their table was truncated or has left its name, so not even a drop keeps them. */
+  /** Their table was truncated or has left its name, or a mark has said that they go. */
   OWED,
   /** Their table was dropped, and they equal it as it was then. */
   DROPPED,
@@ -28,7 +28,7 @@ enum Rows {
     DISOWNED,
     DROP_WHILE_LIVE,
     DROP,
-    /** The source may have lost their table, and any drop with it. */
+    /** Their table may be back, after a failover or an attach. */
     UNDONE
   }
 

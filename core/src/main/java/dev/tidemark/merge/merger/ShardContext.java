@@ -16,7 +16,6 @@ final class ShardContext {
   final StagingReader staging;
   final WindowStore windowStore;
   final SpillManager spills;
-  final Returns returns;
 
   /** The lanes that {@link Lanes} is to let go of. */
   final Set<Placement.Slot> forgotten = new HashSet<>();
@@ -60,7 +59,6 @@ final class ShardContext {
     this.staging = staging;
     this.windowStore = windowStore;
     this.spills = spills;
-    returns = new Returns(state.left());
     this.output = output;
     transaction = state.transaction();
     emitted = state.emitted();

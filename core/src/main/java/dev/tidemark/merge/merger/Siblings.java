@@ -21,27 +21,12 @@ record Siblings(Lanes lanes, BiConsumer<LaneState, Consumer<LaneState>> steps) {
   void freezeSiblings(LaneState leaf) {
     lanes
         .siblingsOf(leaf)
-        .filter(lane ->
-            lane.isSwapping()
-                ? leaf.isSwapping()
-                : !lane.output.isInherited() && lane.retraction() == null)
+        .filter(lane -> !lane.output.isInherited() && lane.retraction() == null)
         .filter(lane ->
             lane.generation() >= leaf.leftPos()
                 || !lane.hasTable()
                 || lane.table().capture().inheritsKeys())
         .toList()
         .forEach(lane -> steps.accept(lane, LaneState::freeze));
-  }
-
-  /** The deletes that have waited for this leaf's copy look anew whose their keys are. */
-  void resumeDeletes(LaneState leaf) {
-    lanes
-        .siblingsOf(leaf)
-        .filter(lane -> lane.retraction() != null && !lane.isSwapping())
-        .toList()
-        .forEach(lane -> {
-          steps.accept(lane, LaneState::beginRetraction);
-          freezeHeirs(lane);
-        });
   }
 }

@@ -1,9 +1,6 @@
 package dev.tidemark.merge.merger;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.follow.journal.Entry;
-import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
@@ -26,22 +23,7 @@ final class SourceChanges {
         copy == null
             ? lane.isLive()
             : copy.mode() == LaneCopy.Mode.FRESH && output.rows() != Rows.NONE;
-    boolean mayBeDetached = lane.placement.isTiedLeaf() && lane.mayHaveLeft(relation);
-    boolean swaps = lane.mustFinish(relation) && !lane.outlivesItsTable();
-    if (!mayBeDetached) {
-      if (swaps && (lane.cutOff().isPresent() || lane.retraction() != null)) {
-        lane.endCopy();
-      }
-      disown(lane, relation);
-    } else if (lane.verdict() == Verdict.OPEN
-        // After a move, the truncate is for the new lanes alone.
-        && !lane.events().left(Events.Departure.MOVED)
-        && (swaps
-            || (output.isOf(relation)
-                && output.rows().mayHaveTable()
-                && output.rows() != Rows.OWED))) {
-      lane.setVerdict(Verdict.TRUNCATED);
-    }
+    disown(lane, relation);
     if (!lane.follows(relation)) {
       return;
     }
@@ -50,13 +32,12 @@ final class SourceChanges {
       output.emitter.early(lane.table().early(), null, null);
     } else {
       if (output.hasTruncate()) {
-        output.empty(new LaneOutput.Cause.Truncate());
+        output.truncateAsTheSource();
       }
       if (confirmed && output.hasTruncate()) {
         output.note(Rows.Fact.CONFIRMED);
         lane.move(Work.Step.COMPLETE);
-      } else if ((lane.isLive() || (copy != null && !copy.replacing()))
-          && (!output.capture().hasFormerKey() || output.rows() == Rows.NONE)) {
+      } else if (lane.mirrorsItsTable()) {
         lane.copyAfterTruncate();
       } else {
         lane.freeze();
@@ -78,7 +59,6 @@ final class SourceChanges {
     return altered.now().isOf(lane.placement.table())
         || lane.isOf(altered.relation())
         || lane.output.isOf(altered.relation())
-        || lane.mustFinish(altered.relation())
         || (watch != null && watch.relation() == altered.relation());
   }
 
@@ -98,14 +78,8 @@ final class SourceChanges {
     if (hasName || lane.isOf(relation) || lane.output.isOf(relation)) {
       lane.noteAltered();
     }
-    if (lane.cutOff().filter(cut -> ends(lane, cut.capture(), altered)).isPresent()) {
-      lane.outliveTable();
-    }
-    if (lane.output.isStarted() && ends(lane, lane.output.capture(), altered)) {
-      lane.output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
-    }
-    if (dropped && (lane.isOf(relation) || lane.output.isOf(relation))) {
-      lane.setVerdict(lane.verdict().afterDrop());
+    if (lane.output.isOf(relation)) {
+      noteDeparture(lane, altered);
     }
     if (hasName) {
       if (outdatesItsApproval(lane, altered)) {
@@ -116,20 +90,8 @@ final class SourceChanges {
         lane.note(new Events.Claim(relation, true));
       }
 
-    } else if (!mayBeDetached(lane, altered)) {
-      if (lane.mustFinish(relation) && !lane.outlivesItsTable()) {
-        if (ends(lane, requireNonNull(lane.copy()).capture(), altered)) {
-          lane.outliveTable();
-        } else {
-          lane.endCopy();
-        }
-      }
+    } else {
       disown(lane, relation);
-      if (lane.isOf(relation)
-          && !dropped
-          && altered.now().usableShape().filter(lane.table().capture()::endsAt).isEmpty()) {
-        lane.setVerdict(lane.verdict().afterRename());
-      }
     }
     if (lane.follows(relation)) {
       followed(lane, altered);
@@ -143,8 +105,7 @@ final class SourceChanges {
     }
     if (dropped
         && lane.isOf(relation)
-        && lane.nextWork().awaitsOperator()
-        && lane.verdict().question().isEmpty()
+        && lane.work().awaitsOperator()
         && lane.output.rows() != Rows.OWED
         && !(lane.output.count() instanceof Count.Lost)) {
       // What the operator was to decide has gone with the table.
@@ -155,7 +116,7 @@ final class SourceChanges {
   /** An operator accepts the table as it is at the request, and not what later DDL makes of it. */
   private static boolean outdatesItsApproval(LaneState lane, Entry.Altered altered) {
     LaneOutput output = lane.output;
-    return lane.nextWork().approved()
+    return lane.work().approved()
         && output.isStarted()
         && output.rows().mayHaveTable()
         && output.capture().settings().stopOnSchemaChange()
@@ -171,12 +132,21 @@ final class SourceChanges {
         && (imagesChanged || !now.continues(before));
   }
 
-  /** Whether this DDL drops the captured table, or takes it out of its root. */
-  private static boolean ends(LaneState lane, Capture capture, Entry.Altered altered) {
-    return capture.shape().relation() == altered.relation()
-        && (altered.now() instanceof Description.Dropped
+  /** Notes it if this DDL drops the table of the lane's rows, or takes it out of its root. */
+  private static void noteDeparture(LaneState lane, Entry.Altered altered) {
+    LaneOutput output = lane.output;
+    boolean ends =
+        altered.now() instanceof Description.Dropped
             || (!lane.placement.parents().isEmpty()
-                && altered.now().usableShape().filter(capture::endsAt).isPresent()));
+                && altered.now().usableShape().filter(output.capture()::endsAt).isPresent());
+    if (!ends) {
+      output.note(Rows.Fact.UNDONE);
+      return;
+    }
+    output.note(lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE : Rows.Fact.DROP);
+    if (lane.follows(altered.relation())) {
+      output.goneWhileOwed();
+    }
   }
 
   /** A change that the log announced has ended the generation already. This finds any other. */
@@ -216,7 +186,7 @@ final class SourceChanges {
               shape.withPriorColumns(null),
               altered.imagesChanged() || shape.wasWiderThan(known));
       case Description.Refused(_, String reason) when hasName -> {
-        if (!lane.nextWork().awaitsOperator()) {
+        if (!lane.work().awaitsOperator()) {
           lane.move(new Work.Failed(reason, true, 0));
         }
         lane.unfollow();
@@ -230,8 +200,7 @@ final class SourceChanges {
         }
       }
       case Description.Dropped _ -> {
-        lane.outliveTable();
-        lane.noteDeparture();
+        lane.freeze();
         lane.note(Events.Simple.DROP);
       }
     }
@@ -243,24 +212,15 @@ final class SourceChanges {
     return !(lane.work() instanceof Work.Failed)
         && output.isStarted()
         && !lane.mayHaveLeft(relation)
-        && lane.cutOff().isEmpty()
         && !output.capture().endsAt(lane.table().capture().shape())
         && (output.isOf(relation) || output.rows() == Rows.NONE || output.rows() == Rows.OWED);
-  }
-
-  /** Then the retire mark, which goes by a list, says whether a rename takes the leaf's rows. */
-  private static boolean mayBeDetached(LaneState lane, Entry.Altered altered) {
-    return lane.placement.isTiedLeaf()
-        && lane.mayHaveLeft(altered.relation())
-        && altered.now().usableShape().map(Shape::attachment).isEmpty();
   }
 
   /** What a table does after it has left the topic says nothing of the rows that it left there. */
   private static void disown(LaneState lane, long relation) {
     if (lane.output.isOf(relation)
         && !(lane.work() instanceof Work.Retired)
-        && !lane.output.rows().dropped()
-        && !lane.outlivesItsTable()) {
+        && !lane.output.rows().dropped()) {
       lane.output.note(Rows.Fact.DISOWNED);
     }
   }
@@ -282,17 +242,8 @@ final class SourceChanges {
     }
     if (!sameRows) {
       invalidate(lane);
-    } else if (leaves && lane.placement.isTiedLeaf() && output.capture().endsAt(shape)) {
-      lane.outliveTable();
     } else if (leaves || !lane.mirrorsItsTable() || (lane.copy() != null && reorders(old, shape))) {
       lane.freeze();
-    }
-    Attachment attachment = shape.attachment();
-    if (attachment != null && !attachment.equals(old.shape().attachment())) {
-      lane.noteAttach(attachment);
-    }
-    if (lane.placement.isTiedLeaf() && old.endsAt(shape)) {
-      lane.setVerdict(lane.verdict().afterDetach());
     }
     redefine(lane, shape, sameRows && !leaves);
   }
@@ -333,11 +284,8 @@ final class SourceChanges {
   private static void invalidate(LaneState lane) {
     LaneOutput output = lane.output;
     long relation = lane.table().capture().shape().relation();
-    if (lane.mustFinish(relation)) {
-      requireNonNull(lane.copy()).defer(cut -> cut.after(Rows.Fact.REWRITTEN));
-    }
-    boolean own = output.isOf(relation) && !lane.outlivesItsTable();
-    if (own && output.capture().settings().stopOnSchemaChange() && !lane.nextWork().approved()) {
+    boolean own = output.isOf(relation);
+    if (own && output.capture().settings().stopOnSchemaChange() && !lane.work().approved()) {
       lane.stop(output.obstacle().orElse(LaneStarter.SHAPE_CHANGED));
       return;
     }

@@ -60,8 +60,6 @@ final class TableEvents {
                   && lane.mayHaveLeft(row.relation()) ->
               "will be read again, as it changed before the upgrade had found it still attached";
           case Work.Pending _ -> "will be read again, as " + cause(entry);
-          case Work.Copying _ when lane.copy() != null && !lane.events().following() ->
-              "was dropped, and its copy goes on from what was read before";
           case Work.Copying _ when lane.retraction() != null ->
               "has its emitted rows deleted one by one";
           case Work.Copying _ when requireNonNull(lane.copy()).repair() ->
@@ -79,23 +77,22 @@ final class TableEvents {
                   && lane.output.isStarted()
                   && lane.output.rows() == Rows.NONE ->
               "is no longer captured, and its rows are deleted downstream";
+          case Work.Retired _
+              when lane.output.isLeft() && lane.output.ignoresDrops() && lane.output.hasGone() ->
+              "is no longer captured, and its rows stay downstream under on_drop = \"ignore\"";
           case Work.Retired _ ->
               entry instanceof Entry.Marked(long _, Mark.Retire retire) && !retire.empties()
                   ? "is no longer captured and its output stands, as " + whyItStands(retire)
                   : "is no longer captured, as it was dropped or renamed" + truncated;
         };
     add(lane.work() instanceof Work.Failed, name(lane) + " " + text);
-    if (lane.work() instanceof Work.Retired(boolean incomplete) && incomplete) {
+    if (lane.work() instanceof Work.Retired(boolean incomplete, _) && incomplete) {
       add(true, name(lane) + ": " + LaneReporter.error(lane));
     }
   }
 
   void lostChunk(LaneState lane) {
     add(true, name(lane) + " has a chunk read again, as Kafka has lost it from staging");
-  }
-
-  void lostRows(LaneState lane) {
-    add(true, name(lane) + ": " + LaneReporter.LOST_ROWS);
   }
 
   void lostEarly(LaneState lane) {

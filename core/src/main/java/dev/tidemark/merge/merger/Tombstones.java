@@ -13,6 +13,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Lane;
 import java.util.List;
+import java.util.Optional;
 
 /** Trades a dropped table's lane for its {@link Tombstone}, and back. */
 final class Tombstones {
@@ -39,7 +40,8 @@ final class Tombstones {
       end(lane, tombstone, lane.output.lane());
     } else if (lane.hasTable() || hasOwnGap(lane, tombstone)) {
       if (lane.output.rows() != Rows.NONE && !hasRows) {
-        // A consumer may go by the latest last report alone, and must still find the kept rows.
+        // A consumer may go by the latest last report alone, and must still find the rows that were
+        // left.
         lane.output.emitter.restore(
             new LaneEmitter.Saved(emitted.seq(), emitted.earlySeq(), 1, Digest.EMPTY));
       }
@@ -52,11 +54,6 @@ final class Tombstones {
               ? lane.table().early()
               : new Lane(new Capture(none, lane.placement, any, List.of()), lane.index));
     }
-    lane.output.remember(lane.generation());
-    tombstone
-        .relations()
-        .forEach(
-            gone -> lane.shard.returns.setDropped(gone, lane.shard.transaction.commitMicros()));
     lane.shard.forgotten.add(lane.slot);
   }
 
@@ -84,12 +81,12 @@ final class Tombstones {
 
   /**
    * Kafka may have lost the records that emptied its topic, and only a lane with a capture can emit
-   * those again. Rows that were kept are the only copy, so such a lane is given no means to.
+   * those again. Rows that were left may be the only copy, so such a lane is given no means to.
    */
   static void recall(LaneState lane, Lane ended) {
     LaneProgress last = requireNonNull(ended.lastReport()).lanes().getFirst();
     boolean isEmpty = last.digest().equals(Digest.EMPTY);
-    if (lane.hasTable() || last.settings() == null || (last.keepsOnDrop() && !isEmpty)) {
+    if (lane.hasTable() || last.settings() == null || !isEmpty) {
       return;
     }
     revive(
@@ -98,9 +95,7 @@ final class Tombstones {
             .raised(lane.index, last.seq(), last.earlySeq(), true));
     lane.output.setCapture(ended.capture());
     lane.setTable(ended.capture());
-    if (isEmpty) {
-      Damage.oweRowsAgain(lane.output, last.freshSeq());
-    }
+    Damage.oweRowsAgain(lane.output);
   }
 
   /** A lane that was not forgotten is at or beyond the tombstone, and stays as it is. */
@@ -114,12 +109,12 @@ final class Tombstones {
         emitter.raiseEarlySeq(earlySeq);
         return;
       }
-      // Kept rows stand until this table starts, which it may never do.
+      // Rows that were left stand until this table starts, which it may never do.
+      Optional<Tombstone.Kept> left =
+          tombstone.keptIn(lane.index).filter(kept -> kept.seq() == seq);
+      left.ifPresent(_ -> lane.output.findLeftRows());
       emitter.restore(
-          tombstone
-              .keptIn(lane.index)
-              .filter(kept -> kept.seq() == seq)
-              .map(kept -> new LaneEmitter.Saved(seq, earlySeq, kept.firstSeq(), kept.digest()))
+          left.map(kept -> new LaneEmitter.Saved(seq, earlySeq, kept.firstSeq(), kept.digest()))
               .orElse(new LaneEmitter.Saved(seq, earlySeq, seq + 1, Digest.EMPTY)));
       if (tombstone.leavesRows()) {
         lane.output.note(Rows.Fact.WRITTEN);

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.model.progress.TableState;
 
@@ -32,8 +33,15 @@ sealed interface Work {
    */
   record Failed(String reason, boolean retry, long relation) implements Work, Move {}
 
-  /** If {@code incomplete}, it keeps rows that were not known to equal their table at its drop. */
-  record Retired(boolean incomplete) implements Work, Move {}
+  /**
+   * Its table is no longer captured.
+   *
+   * @param incomplete whether it leaves rows that were not known to equal their table at its drop
+   * @param excluded whether the config has left the table out, so that a later mark may yet take
+   *     the rows back
+   */
+  record Retired(boolean incomplete, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean excluded)
+      implements Work, Move {}
 
   /** What can happen to it. */
   sealed interface Move {}

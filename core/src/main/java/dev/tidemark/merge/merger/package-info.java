@@ -20,7 +20,8 @@
  * answer: the table is frozen as pending, and the next start mark begins a new generation.
  *
  * <p>A lane is emptied only by the source's logged truncate, by a start mark, or by a retire mark
- * that says so. {@code LaneOutput.empty} is the one method that does it.
+ * that says so. The records of the last two say why, by the mark and what the log has shown of the
+ * rows. Nothing remembers the rows of a table that has gone: if any stay, they close its name.
  *
  * <p>The output depends on the journal and the staged chunks only. No clock and no iteration in
  * hash order decides it. A lane whose data Kafka has lost fails, and emits nothing more.

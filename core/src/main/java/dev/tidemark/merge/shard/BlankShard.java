@@ -98,9 +98,7 @@ public final class BlankShard {
             pausedTables(other),
             other.gap(),
             List.of(),
-            0,
-            List.of(),
-            List.of()),
+            0),
         binding,
         null);
   }

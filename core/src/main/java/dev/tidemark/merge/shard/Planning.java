@@ -21,7 +21,7 @@ public interface Planning {
    *
    * @param reads those with open windows that may keep runs in this shard's room
    */
-  default Runnable beforeCommit(Set<Long> reads, long pos, long nowMillis) {
+  default Runnable beforeCommit(Set<Long> reads, long nowMillis) {
     return () -> {};
   }
 }

@@ -290,7 +290,7 @@ public final class ShardRunner implements AutoCloseable {
     }
     Checkpoint checkpoint = save ? replayer.checkpoint() : null;
     merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
-    log.afterNextCommit(planning.beforeCommit(merger.scanReads(), pos(), nowMillis));
+    log.afterNextCommit(planning.beforeCommit(merger.scanReads(), nowMillis));
     log.commit(
         replayer.place().encode(),
         checkpoint == null ? null : checkpoint.encode(),

@@ -156,7 +156,6 @@ public sealed interface Mark {
    * @param late whether the pipeline was running without this table
    * @param replacesDropped whether the relation that the lanes last had is gone
    * @param seqBase a lane that knows no table yet jumps there, and is copied afresh
-   * @param left the rows that the table has left in this topic, which only a first start heeds
    */
   record Start(
       Capture capture,
@@ -168,43 +167,9 @@ public sealed interface Mark {
       long describedAfter,
       boolean late,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replacesDropped,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tombstone left)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long seqBase)
       implements ForTable {
-    public Start(
-        Capture capture,
-        int epoch,
-        long basis,
-        boolean written,
-        long estimatedBytes,
-        long estimatedRows,
-        long describedAfter,
-        boolean late,
-        boolean replacesDropped,
-        long seqBase) {
-      this(
-          capture,
-          epoch,
-          basis,
-          written,
-          estimatedBytes,
-          estimatedRows,
-          describedAfter,
-          late,
-          replacesDropped,
-          seqBase,
-          null);
-    }
-
-    public Start returningTo(Tombstone rows) {
-      return with(describedAfter, late, rows);
-    }
-
     public Start confirmed(long pos, boolean isLate) {
-      return with(pos, isLate, left);
-    }
-
-    private Start with(long pos, boolean isLate, @Nullable Tombstone rows) {
       return new Start(
           capture,
           epoch,
@@ -215,8 +180,7 @@ public sealed interface Mark {
           pos,
           isLate,
           replacesDropped,
-          seqBase,
-          rows);
+          seqBase);
     }
 
     public long relation() {
@@ -251,8 +215,7 @@ public sealed interface Mark {
    *
    * @param empties whether its rows go with it; if not, they stand
    * @param listedAfter a token from before the list that lacked the table; null if it was listed
-   * @param detached whether rows are to stay of a table that has left its root and still exists
-   * @param rejoins whether it joins the same topic again, so that an operator decides on its rows
+   * @param recopy whether the table was renamed or has moved, and not dropped or detached
    */
   record Retire(
       Placement placement,
@@ -260,8 +223,7 @@ public sealed interface Mark {
       boolean written,
       @JsonProperty("dropped") boolean empties,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean detached,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rejoins)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean recopy)
       implements ForTable {
     public Retire(
         Placement placement,
@@ -269,7 +231,7 @@ public sealed interface Mark {
         boolean written,
         boolean empties,
         @Nullable Token listedAfter) {
-      this(placement, basis, written, empties, listedAfter, false, false);
+      this(placement, basis, written, empties, listedAfter, false);
     }
 
     public Retire(Placement placement, long basis, boolean written, boolean empties) {
@@ -277,16 +239,11 @@ public sealed interface Mark {
     }
 
     /** For a placement that its table has left. That never comes back, so nothing overtakes it. */
-    public static Retire ofMove(Placement old, boolean written, boolean empties) {
-      return new Retire(old, Long.MAX_VALUE, written, empties, null, !empties, false);
+    public static Retire ofMove(Placement old, boolean written, boolean recopy) {
+      return new Retire(old, Long.MAX_VALUE, written, true, null, recopy);
     }
 
-    /** As {@link #ofMove}, for a kept catch-all that another leaf's records may have hit. */
-    public static Retire ofExposed(Placement old, boolean written) {
-      return new Retire(old, Long.MAX_VALUE, written, false, null, false, true);
-    }
-
-    /** As {@link #ofMove}, for rows that stay although no list has shown a detach. */
+    /** As {@link #ofMove}, for a topic that the config has given up, whose rows stay. */
     public static Retire ofAbandoned(Placement old, boolean written) {
       return new Retire(old, Long.MAX_VALUE, written, false);
     }
@@ -307,12 +264,6 @@ public sealed interface Mark {
   }
 
   /**
-   * The table whose kept rows this forgotten lane has left is live in that topic again, under
-   * another name. The lane ended with these seqs in this epoch, and is to add a truncate.
-   */
-  record Reclaim(Capture capture, int lane, int epoch, long seq, long earlySeq) implements Mark {}
-
-  /**
    * A table has taken the name of one that may have been forgotten, and goes on from its seqs.
    *
    * @param moving whether the lanes of its former placement still take its changes
@@ -329,27 +280,8 @@ public sealed interface Mark {
     }
   }
 
-  /**
-   * An operator wants the table read again. Also clears a failure.
-   *
-   * @param keepsRows whether the rows of a table that had the name before are to stay; null unless
-   *     a lane has asked
-   * @param askedAt the position of that question; with zero, only the lanes that ask heed the
-   *     answer
-   */
-  record Resnapshot(
-      Placement placement,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean keepsRows,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long askedAt)
-      implements ForTable {
-    public Resnapshot(Placement placement, @Nullable Boolean keepsRows) {
-      this(placement, keepsRows, 0);
-    }
-
-    public Resnapshot(Placement placement) {
-      this(placement, null);
-    }
-  }
+  /** An operator wants the table read again. Also clears a failure. */
+  record Resnapshot(Placement placement) implements ForTable {}
 
   /**
    * As {@link Resnapshot}, but every row is emitted again, whatever the topic holds.
@@ -405,12 +337,15 @@ public sealed interface Mark {
   /** A reader found that the retained output is not what was emitted, so it cannot be repaired. */
   record OutputLost(Placement placement, long generation) implements ForTable {}
 
-  /** Stands for the marks of 0.5.0 that ask for nothing any more. A backlog may hold them. */
+  /**
+   * Stands for the marks of earlier releases that ask for nothing any more. A backlog may hold
+   * them.
+   */
   @JsonSubTypes(
       @JsonSubTypes.Type(
           value = Obsolete.class,
-          names = {"Restate", "KeysChecked"}))
-  record Obsolete(Placement placement) implements ForTable {}
+          names = {"Restate", "KeysChecked", "Reclaim"}))
+  record Obsolete() implements Mark {}
 
   /** Bounds that cut the table into regions, which can be read side by side. */
   record Regions(Placement placement, long generation, List<List<String>> bounds)

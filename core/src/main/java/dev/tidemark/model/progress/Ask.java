@@ -5,7 +5,6 @@ import java.util.Optional;
 
 /** The option of {@code resnapshot} that a failed lane needs. Its error ends with that. */
 public enum Ask {
-  KEEP_ROWS("--keep-rows"),
   FRESH("--fresh"),
   EMPTIED("--emptied");
 
@@ -40,6 +39,6 @@ public enum Ask {
   }
 
   private static boolean isWriting(LaneProgress lane) {
-    return (lane.state() == TableState.LIVE || lane.state().hasCopy()) && !lane.finishing();
+    return lane.state() == TableState.LIVE || lane.state().hasCopy();
   }
 }

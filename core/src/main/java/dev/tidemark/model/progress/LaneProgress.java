@@ -1,15 +1,11 @@
 package dev.tidemark.model.progress;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowHasher;
-import dev.tidemark.model.table.Attachment;
-import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
@@ -40,17 +36,11 @@ import org.jspecify.annotations.Nullable;
  * @param freshSeq as in its records
  * @param disowned whether its table was truncated or renamed, and its rows await their deletes
  * @param parked null unless it is shown as failed because a topic has yet to take some records
- * @param droppedFrom how its table was attached when the log showed its drop. With no root, it
- *     names parents that came and went before any start. Null if there were none.
  * @param doubted whether a sink may hold keys of records that Kafka has lost
- * @param finishing whether it emits a stored copy that takes no more changes, and then stands still
- * @param intake null unless it is one of several lanes or follows a namesake, and heeds only the
- *     changes of its own rows
+ * @param intake null unless it is one of several lanes and heeds only the changes of its own rows
  * @param deliveredSeq null unless its seq is about to jump. Later records may have been given up.
- * @param debut null unless it has retired with rows that are kept
- * @param ownSeq the kept rows of earlier tables lie below this; zero if none are known
- * @param wasLive null unless it has been live, and its table has moved or may leave its root's
- *     topic
+ * @param ownSeq a release before 0.8.0 has kept the rows of earlier tables below this; or zero
+ * @param closed whether its rows have stayed when their table ceased to be captured
  */
 public record LaneProgress(
     Placement placement,
@@ -81,14 +71,11 @@ public record LaneProgress(
     long freshSeq,
     boolean disowned,
     @Nullable Parked parked,
-    @Nullable Attachment droppedFrom,
     boolean doubted,
-    boolean finishing,
     @Nullable Intake intake,
-    @Nullable Debut debut,
     @Nullable Long deliveredSeq,
     long ownSeq,
-    @Nullable WasLive wasLive) {
+    boolean closed) {
 
   /** The seq up to which consumers are to expect records. */
   public long shownSeq() {
@@ -125,14 +112,11 @@ public record LaneProgress(
         freshSeq,
         disowned,
         parked,
-        droppedFrom,
         doubted,
-        finishing,
         intake,
-        debut,
         lastSeq,
         ownSeq,
-        wasLive);
+        closed);
   }
 
   /** Whether it has no events until the coordinator starts it, for which it needs no operator. */
@@ -182,14 +166,11 @@ public record LaneProgress(
         0,
         true,
         null,
-        null,
         true,
-        false,
-        null,
         null,
         null,
         0,
-        null);
+        false);
   }
 
   /** For a lane that has ended. */
@@ -232,14 +213,11 @@ public record LaneProgress(
         freshSeq,
         disowned && last != TableState.RETIRED,
         null,
-        droppedFrom,
         doubt,
-        false,
         null,
-        debut,
         null,
         ownSeq,
-        wasLive);
+        closed);
   }
 
   /**
@@ -279,14 +257,11 @@ public record LaneProgress(
         // Its deletes may be among the parked records, which a new epoch drops.
         disowned || (before != null && before.owesOldKeys()),
         new Parked(bytes, state, awaitsStart()),
-        droppedFrom,
         doubted,
-        finishing,
         intake,
-        debut,
         before == null ? null : before.deliveredSeq,
         ownSeq,
-        wasLive);
+        closed);
   }
 
   public boolean asksFor(Ask ask) {
@@ -312,12 +287,7 @@ public record LaneProgress(
    * Whether it may have yet to delete keys that only its topic knows, which can lie in any range.
    */
   public boolean owesOldKeys() {
-    return inherited() || (disowned && (freshSeq != 0 || parked != null || replacing()));
-  }
-
-  /** Whether it has a copy that takes the place of its rows, and is not compared with them. */
-  public boolean replacing() {
-    return state == TableState.REPAIRING && frozen == null;
+    return inherited() || (disowned && (freshSeq != 0 || parked != null));
   }
 
   /** Whether the lane is deleting what it has emitted, row by row. */
@@ -325,34 +295,19 @@ public record LaneProgress(
     return state == TableState.REPAIRING && relation == 0;
   }
 
-  /** Whether its events are those of a new table, while its rows are still the last one's. */
-  public boolean followsANamesake() {
-    return relation != 0 && intake != null && intake.relation() != relation;
-  }
-
   public boolean beingRead() {
     return state.hasCopy() && !paused;
   }
 
-  /**
-   * Whether consumers may hold rows of a retired lane. A format with no truncate gives up counting
-   * the rows that it keeps, so its digest does not show them.
-   */
+  /** Whether consumers may hold rows of a retired lane. */
   public boolean leavesRows() {
-    return !digest.equals(Digest.EMPTY)
-        || (keepsOnDrop() && !requireNonNull(settings).format().hasTruncate() && seq > 0);
+    return closed || !digest.equals(Digest.EMPTY);
   }
 
-  /**
-   * The tombstone with this lane counted. What a fresh copy has given up is in no digest, and in a
-   * format with no truncate a namesake gives up all earlier rows.
-   */
+  /** The tombstone with this lane counted. What a fresh copy has given up is in no digest. */
   public Tombstone raise(Tombstone table) {
-    Tombstone raised =
-        table.raised(lane, seq, earlySeq, leavesRows() || freshSeq != 0).withLater(debut);
-    return digest.equals(Digest.EMPTY) || (settings != null && !settings.format().hasTruncate())
-        ? raised
-        : raised.keeping(new Tombstone.Kept(lane, firstSeq, seq, digest));
+    Tombstone raised = table.raised(lane, seq, earlySeq, leavesRows() || freshSeq != 0);
+    return leavesRows() ? raised.keeping(new Tombstone.Kept(lane, firstSeq, seq, digest)) : raised;
   }
 
   /** The name that its debezium records give. */
@@ -370,8 +325,8 @@ public record LaneProgress(
     return digest.rows() != 0 && settings != null && settings.format().hasKeyedSinks();
   }
 
-  public boolean keepsOnDrop() {
-    return settings != null && settings.keepOnDrop();
+  public boolean ignoresDrops() {
+    return settings != null && settings.ignoresDrops();
   }
 
   /** The lane follows this relation in this layout, and these cells say which rows are its own. */

@@ -5,13 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.model.row.Digest;
-import dev.tidemark.model.table.Attachment;
-import dev.tidemark.model.table.Debut;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
-import dev.tidemark.model.table.SinkKey;
 import dev.tidemark.model.table.TableName;
 import java.util.HexFormat;
 import java.util.List;
@@ -193,7 +190,6 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean doubted,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean finishing,
       @Nullable ParkedReport parked,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
@@ -204,23 +200,21 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ignoresDrops,
       @Nullable String pipeline,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
-      @Nullable SinkKey formerKey,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<NameReport> parents,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int placement,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean family,
       @Nullable LaneKey laneKey,
       Placement.@Nullable Tie tie,
-      @Nullable Attachment droppedFrom,
       LaneProgress.@Nullable Intake intake,
-      @Nullable Debut debut,
       @Nullable Long usedSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
-      @Nullable WasLive wasLive) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -260,7 +254,6 @@ public final class ProgressJson {
           lane.freshSeq(),
           lane.disowned(),
           lane.doubted(),
-          lane.finishing(),
           ParkedReport.of(lane),
           placement.shared(),
           lane.paused(),
@@ -271,11 +264,11 @@ public final class ProgressJson {
           settings != null && settings.tombstones(),
           settings != null && settings.decimalStrings(),
           settings != null && settings.compact(),
-          settings != null && settings.keepOnDrop(),
+          settings != null && settings.ignoresDrops(),
           settings == null ? null : settings.pipeline(),
           settings != null && settings.plainKeys(),
           settings != null && settings.keyPrecision(),
-          settings == null ? null : settings.formerKey(),
+          settings != null && settings.truncateEvents(),
           placement.parents().stream()
               .map(one -> new NameReport(one.schema(), one.table()))
               .toList(),
@@ -284,12 +277,10 @@ public final class ProgressJson {
           placement.family(),
           placement.laneKey(),
           placement.tie(),
-          lane.droppedFrom(),
           lane.intake(),
-          lane.debut(),
           lane.deliveredSeq() == null ? null : lane.seq(),
           lane.ownSeq(),
-          lane.wasLive());
+          lane.closed());
     }
 
     LaneProgress toModel() {
@@ -321,13 +312,13 @@ public final class ProgressJson {
                   tombstones,
                   decimalStrings,
                   compact,
-                  keepOnDrop,
+                  ignoresDrops,
                   format == Format.DEBEZIUM
                       ? requireNonNullElse(pipeline, Settings.nameIn(topic))
                       : null,
                   plainKeys,
                   keyPrecision,
-                  formerKey),
+                  truncateEvents),
           generation,
           usedSeq == null ? seq : usedSeq,
           earlySeq,
@@ -352,14 +343,11 @@ public final class ProgressJson {
           freshSeq,
           disowned,
           parked == null ? null : parked.toModel(),
-          droppedFrom,
           doubted,
-          finishing,
           intake,
-          debut,
           usedSeq == null ? null : seq,
           ownSeq,
-          wasLive);
+          closed);
     }
   }
 }

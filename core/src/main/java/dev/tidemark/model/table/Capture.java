@@ -53,17 +53,17 @@ public record Capture(
         keepsHashes ? hashes : RowHashes.choose(next, placement, List.of()));
   }
 
-  public Capture keepingOnDrop() {
-    return new Capture(shape, placement, settings.withKeepOnDrop(true), chunkColumns, hashes);
-  }
-
   /**
    * Whether one record can empty its lanes. Debezium's truncate event empties a sink's whole table
-   * and has no key, so it is right only in a topic of one lane that is not compacted.
+   * and has no key, so it is right only in a topic of one lane that is not compacted. Stock sinks
+   * skip it, so it must also be asked for.
    */
   public boolean takesTruncate() {
     return settings.format().hasTruncate()
-        || (!placement.shared() && placement.lanes() == 1 && !isCompacted());
+        || (settings.truncateEvents()
+            && !placement.shared()
+            && placement.lanes() == 1
+            && !isCompacted());
   }
 
   public RowHasher hasher() {
@@ -112,30 +112,13 @@ public record Capture(
 
   /** Empty unless a sink can go by its records' keys. */
   public Optional<SinkKey> sinkKey() {
-    return SinkKey.of(shape, placement)
-        .or(() ->
-            Optional.ofNullable(settings.formerKey()).filter(key -> key.in(shape).isPresent()))
-        .filter(_ -> settings.format().hasKeyedSinks());
-  }
-
-  /** Its shape, with the key that its records have. Rows may share that, if it is a former one. */
-  public Shape keyedShape() {
-    SinkKey former = settings.formerKey();
-    return former == null || !shape.key().isEmpty() ? shape : former.in(shape).orElse(shape);
-  }
-
-  /**
-   * Whether its records have a key that its rows have lost. A repair orders those by whole rows,
-   * and could delete a key just after its new row. So such a lane is emptied and copied instead.
-   */
-  public boolean hasFormerKey() {
-    return shape.key().isEmpty() && sinkKey().isPresent();
+    return SinkKey.of(shape, placement).filter(_ -> settings.format().hasKeyedSinks());
   }
 
   /** How it deals out its keys, if it has several lanes and a sink can go by key. */
   public Optional<Dealing> dealing() {
     return placement.lanes() > 1 && sinkKey().isPresent()
-        ? Dealing.of(keyedShape(), 0, hasher().laneCells())
+        ? Dealing.of(shape, 0, hasher().laneCells())
         : Optional.empty();
   }
 

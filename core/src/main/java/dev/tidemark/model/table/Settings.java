@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
  * The part of the configuration that decides a table's output. It reaches mergers in a mark, never
  * from their own configuration, so nodes that disagree still emit the same bytes.
  *
+ * @param ignoresDrops whether a drop or a detach emits nothing
+ * @param truncateEvents whether a debezium table may get a truncate event
  * @param pipeline the name that debezium records give; null in other formats
  * @param plainKeys whether the topic's Kafka keys lack what keeps them distinct. No config asks for
  *     that, so such a table is given new ones.
  * @param keyPrecision whether a key's schema gives a whole decimal a precision. Releases before
  *     0.7.0 gave none.
- * @param formerKey that of the records of a debezium table which has lost its primary key, or its
- *     root's. It comes from the catalog, and not from the config.
  */
 public record Settings(
     Format format,
@@ -22,18 +22,19 @@ public record Settings(
     boolean tombstones,
     boolean decimalStrings,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ignoresDrops,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String pipeline,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean plainKeys,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyPrecision,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SinkKey formerKey) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean truncateEvents) {
 
   /** With every option off. */
   public static Settings of(Format format) {
-    return new Settings(format, false, false, false, false, false, false, null, false, false, null);
+    return new Settings(
+        format, false, false, false, false, false, false, null, false, false, false);
   }
 
-  public Settings withKeepOnDrop(boolean keeps) {
+  public Settings withIgnoresDrops(boolean ignores) {
     return new Settings(
         format,
         stopOnSchemaChange,
@@ -41,11 +42,11 @@ public record Settings(
         tombstones,
         decimalStrings,
         compact,
-        keeps,
+        ignores,
         pipeline,
         plainKeys,
         keyPrecision,
-        formerKey);
+        truncateEvents);
   }
 
   /** With another {@link #pipeline} and {@link #plainKeys}, which both shape its Kafka keys. */
@@ -57,31 +58,16 @@ public record Settings(
         tombstones,
         decimalStrings,
         compact,
-        keepOnDrop,
+        ignoresDrops,
         name,
         plain,
         keyPrecision,
-        formerKey);
-  }
-
-  public Settings withFormerKey(@Nullable SinkKey key) {
-    return new Settings(
-        format,
-        stopOnSchemaChange,
-        debeziumSchemas,
-        tombstones,
-        decimalStrings,
-        compact,
-        keepOnDrop,
-        pipeline,
-        plainKeys,
-        keyPrecision,
-        key);
+        truncateEvents);
   }
 
   /** For those of the config: whether a lane that reports the others has taken them up. */
   public boolean areInForce(@Nullable Settings reported) {
-    return reported != null && equals(reported.withFormerKey(null));
+    return equals(reported);
   }
 
   /** Debezium settings that have no name stand for the topic's first word, and for plain keys. */

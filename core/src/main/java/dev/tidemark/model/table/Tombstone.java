@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that is kept of a table that was dropped. A later table of the same name goes on from here,
@@ -19,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param relations those that had the name, none of which exists any more
  * @param seqs by lane, the last that was used, as are {@code earlySeqs}
  * @param leavesRows whether consumers may still hold rows of it
- * @param kept how the lanes that leave rows have counted them
- * @param debut the latest of a table that has left rows; null if none is known
+ * @param kept how the lanes that leave rows have counted them. In a debezium topic, these close the
+ *     name.
  */
 public record Tombstone(
     Placement placement,
@@ -28,8 +27,8 @@ public record Tombstone(
     List<Long> seqs,
     List<Long> earlySeqs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Kept> kept,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debut debut) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Kept> kept) {
 
   /** The lane's records from {@code firstSeq} to {@code seq} add up to {@code digest}. */
   public record Kept(int lane, long firstSeq, long seq, Digest digest) {}
@@ -37,7 +36,7 @@ public record Tombstone(
   /** One that has used no seq. */
   public static Tombstone of(Placement placement, List<Long> relations) {
     List<Long> zeros = placement.shards().stream().map(_ -> 0L).toList();
-    return new Tombstone(placement, relations, zeros, zeros, false, List.of(), null);
+    return new Tombstone(placement, relations, zeros, zeros, false, List.of());
   }
 
   /** One from which every lane goes on at this seq, with a fresh copy. */
@@ -47,11 +46,11 @@ public record Tombstone(
 
   private static Tombstone base(Placement placement, long seq, boolean leavesRows) {
     List<Long> seqs = Collections.nCopies(placement.lanes(), seq);
-    return new Tombstone(placement, List.of(), seqs, seqs, leavesRows, List.of(), null);
+    return new Tombstone(placement, List.of(), seqs, seqs, leavesRows, List.of());
   }
 
   Tombstone in(Placement other) {
-    return new Tombstone(other, relations, seqs, earlySeqs, leavesRows, kept, debut);
+    return new Tombstone(other, relations, seqs, earlySeqs, leavesRows, kept);
   }
 
   /** As this, with one lane's seqs raised to these, and its rows counted if it leaves any. */
@@ -64,8 +63,7 @@ public record Tombstone(
             raised(seqs, lane, seq),
             raised(earlySeqs, lane, earlySeq),
             leavesRows || rows,
-            kept.stream().filter(own -> own.lane() != lane || own.seq() >= seq).toList(),
-            debut);
+            kept.stream().filter(own -> own.lane() != lane || own.seq() >= seq).toList());
   }
 
   /** As this, with these rows, unless their lane has gone further or is counted already. */
@@ -79,7 +77,7 @@ public record Tombstone(
         Stream.concat(kept.stream(), Stream.of(rows))
             .sorted(Comparator.comparingInt(Kept::lane))
             .toList();
-    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, all, debut);
+    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, all);
   }
 
   public Optional<Kept> keptIn(int lane) {
@@ -87,22 +85,21 @@ public record Tombstone(
   }
 
   public Tombstone withRelations(List<Long> others) {
-    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, kept, debut);
-  }
-
-  public Tombstone withLater(@Nullable Debut other) {
-    return other == null
-        ? this
-        : new Tombstone(
-            placement, relations, seqs, earlySeqs, leavesRows, kept, other.orLater(debut));
+    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, kept);
   }
 
   /** For a namesake's mark. Below the base, its seqs may be from before a loss. */
   public Tombstone above(long epochsBase, boolean mayLeaveRows) {
     long seqBase = placement.baseAfter(epochsBase);
-    return seqs.stream().allMatch(seq -> seq >= seqBase)
-        ? this
-        : and(base(placement, seqBase, mayLeaveRows));
+    if (seqs.stream().allMatch(seq -> seq >= seqBase)) {
+      return this;
+    }
+    Tombstone lifted = and(base(placement, seqBase, mayLeaveRows));
+    for (Kept rows : kept) {
+      // Those rows can no longer be counted, but they still close the name.
+      lifted = lifted.keeping(new Kept(rows.lane(), seqBase + 1, seqBase, Digest.EMPTY));
+    }
+    return lifted;
   }
 
   /** Whether the table has written to its topic. */
@@ -122,15 +119,14 @@ public record Tombstone(
             seqs,
             earlySeqs,
             leavesRows,
-            kept,
-            debut);
+            kept);
     for (int lane = 0; lane < other.seqs.size(); lane++) {
       both = both.raised(lane, other.seqs.get(lane), other.earlySeqs.get(lane), other.leavesRows);
     }
     for (Kept rows : other.kept) {
       both = both.keeping(rows);
     }
-    return both.withLater(other.debut);
+    return both;
   }
 
   private static List<Long> raised(List<Long> values, int lane, long least) {

@@ -33,7 +33,7 @@ final class ConnectSchemas {
   private final boolean qualified;
 
   ConnectSchemas(Capture capture, List<Encoding> encodings) {
-    shape = capture.keyedShape();
+    shape = capture.shape();
     qualified = capture.qualifiesKeys();
     this.encodings = encodings;
     keyEncodings =

@@ -53,7 +53,6 @@ public final class DebeziumCodec implements Codec {
   private final JsonObjects row;
   private final JsonObjects key;
   private final AmbiguousKeys ambiguousKeys;
-  private final boolean hasFormerKey;
   private final boolean compacted;
   private final boolean tombstones;
   private final ConnectSchemas schemas;
@@ -64,8 +63,7 @@ public final class DebeziumCodec implements Codec {
   private final Slice sourceOpening;
 
   public DebeziumCodec(Capture capture) {
-    shape = capture.keyedShape();
-    hasFormerKey = capture.hasFormerKey();
+    shape = capture.shape();
     Settings settings = capture.settings();
     List<Encoding> encodings =
         shape.columns().stream()
@@ -256,7 +254,7 @@ public final class DebeziumCodec implements Codec {
         RecordFlags ending,
         @Nullable Slice otherKey) {
       StoredKey stored =
-          before != null && outputRow.origin() == Change.Origin.REPAIR
+          before != null && outputRow.origin() != null && outputRow.txid() == 0
               ? StoredKey.in(before, shape)
               : null;
       ByteWriter out = sink.value();
@@ -371,9 +369,6 @@ public final class DebeziumCodec implements Codec {
       if (otherKey != null) {
         // Kafka Connect reads headers with a converter of their own, which knows no schemas.
         sink.header(keyHeader, bareKey(otherKey));
-      }
-      if (hasFormerKey) {
-        sink.header(FORMER_KEY, 1);
       }
       sink.header(PART, part++);
       sink.finish(outputRow.seq(), outputRow.pos());

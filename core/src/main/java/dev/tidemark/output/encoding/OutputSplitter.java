@@ -61,7 +61,7 @@ public final class OutputSplitter {
   private long pos;
   private long micros;
   private long number;
-  private boolean repair;
+  private Change.@Nullable Origin origin;
   private RecordFlags ending = RecordFlags.MORE;
 
   public OutputSplitter(Capture capture, Pieces pieces) {
@@ -131,7 +131,7 @@ public final class OutputSplitter {
   public void rows(CopiedRows copied, RecordFlags last) {
     Segment rows = copied.rows();
     endRun(RecordFlags.MORE);
-    RowHasher byKey = copied.repair() ? keys : null;
+    RowHasher byKey = copied.origin() == null ? null : keys;
     if (byKey == null) {
       releaseReads();
       boolean fits = rows.entries() * rowWeightBytes <= PIECE_BYTES;
@@ -145,7 +145,7 @@ public final class OutputSplitter {
     pos = copied.pos();
     micros = copied.commitMicros();
     number = copied.number();
-    repair = copied.repair();
+    origin = copied.origin();
     ending = last;
     rows.forEach(
         byKey == null ? this::put : (image, count) -> reorder(byKey.hash(image), image, count));
@@ -241,7 +241,7 @@ public final class OutputSplitter {
     long firstSeq = nextSeq;
     nextSeq += seqs(rows);
     add(
-        new CopiedRows(firstSeq, pos, micros, rows, repair, number),
+        new CopiedRows(firstSeq, pos, micros, rows, origin, number),
         nextSeq == endSeq ? ending : RecordFlags.MORE);
   }
 

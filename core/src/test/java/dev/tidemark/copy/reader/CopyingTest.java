@@ -269,7 +269,7 @@ class CopyingTest {
 
     for (long millis = 10_000; millis < 20_000; millis += 1_000) {
       frozen.plan(List.of(), 0, 0, millis);
-      var _ = frozen.beforeCommit(Set.of(), 0, millis);
+      var _ = frozen.beforeCommit(Set.of(), millis);
     }
     finish(crew);
     assertThat(crew.table.rowsRead).isEqualTo(ROWS);

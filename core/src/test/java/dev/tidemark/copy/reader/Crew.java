@@ -119,7 +119,7 @@ final class Crew implements RunStore {
           nowMillis);
       Set<Long> reads = new HashSet<>();
       copies.forEach(one -> reads.addAll(one.windows().keySet()));
-      Runnable afterwards = planner.beforeCommit(reads, copy.pos, nowMillis);
+      Runnable afterwards = planner.beforeCommit(reads, nowMillis);
       if (commits) {
         afterwards.run();
       }

@@ -96,44 +96,6 @@ class OwnedRowsTest {
   }
 
   @Test
-  void aTableThatIsBackOwesOnlyWhatItHasLeftUnderItsFormerName() {
-    for (Integer[] key : List.of(new Integer[] {0}, new Integer[0])) {
-      topic.clear();
-      Capture former = table("former", true, key);
-      List.of("1", "2", "3").forEach(id -> insert(former, id, "a"));
-      Repair.Abandoned owed =
-          new Repair.Abandoned(9, Repair.Abandoned.UNREPORTED, false, 0)
-              .and(List.of(new Repair.Stretch(former.name(), 2, 2, 0)));
-
-      assertThat(scan(table("t", true, key), owed)).isTrue();
-      Recorder.Written delete = deletes(table("t", true, key)).getFirst();
-      assertThat(owned).hasSize(1);
-      assertThat(delete.value().text()).contains("\"before\":{\"id\":\"2\"");
-      assertThat(delete.key()).isEqualTo(key.length == 0 ? "" : topic.get(1).key().text());
-      topic.subList(0, 2).clear();
-      assertThat(scan(table("t", true, key), owed))
-          .as("whether expired rows pass for known")
-          .isFalse();
-    }
-  }
-
-  @Test
-  void itDoesNotDeleteAgainWhatItsHeirHasDeletedForAnotherKey() {
-    Capture former = table("t", true, 0);
-    Capture heir = table("heir", true, 0);
-    insert(former, "1", "a");
-    insert(heir, "1", "a");
-    change(heir, Image.of(List.of("1", "a")), null);
-    insert(table("heir", true, 0, 1), "1", "a");
-    Repair.Abandoned owed =
-        new Repair.Abandoned(9, Repair.Abandoned.UNREPORTED, false, 0)
-            .and(List.of(new Repair.Stretch(former.name(), 1, 1, 0)));
-
-    assertThat(scan(table("t", true, 0, 1), owed)).isTrue();
-    assertThat(owned).isEmpty();
-  }
-
-  @Test
   void aPlacementDoesNotOweWhatTheLastOneHasEmittedSinceALoss() {
     Capture former = table("t", true);
     insert(former, "1", "a");
@@ -146,15 +108,6 @@ class OwnedRowsTest {
     assertThat(scan(next, new Repair.Abandoned(1001, Repair.Abandoned.UNREPORTED, false, 0)))
         .isTrue();
     assertThat(owned).isEmpty();
-  }
-
-  @Test
-  void aKeyWithARecordThatIsKeptStays() {
-    Capture table = table("t", true, 0);
-    List.of("1", "2", "2", "3").forEach(id -> insert(table, id, "a"));
-
-    assertThat(scan(table, new Repair.Records(0, 1, 4, true, 3), null)).isTrue();
-    assertThat(owned).containsExactly(Image.of(List.of("1", "a")));
   }
 
   @Test

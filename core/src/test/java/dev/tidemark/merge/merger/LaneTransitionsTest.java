@@ -53,7 +53,6 @@ class LaneTransitionsTest {
     STALE,
     OUTPUT_LOST,
     RESNAPSHOT,
-    KEEP_ROWS,
     FRESH,
     FRESH_EMPTIED,
     RETIRE_EMPTIED,
@@ -75,15 +74,15 @@ class LaneTransitionsTest {
   @ParameterizedTest
   @CsvSource({
     "JSON, false, false, false, true",
-    "JSON, false, true, true, true",
+    "JSON, false, false, true, true",
     "DEBEZIUM, false, false, true, false",
     "DEBEZIUM, true, true, false, true"
   })
   void everyStateTakesEveryEntry(
-      Format format, boolean shared, boolean keep, boolean stop, boolean keyed) {
+      Format format, boolean shared, boolean ignore, boolean stop, boolean keyed) {
     key = keyed ? List.of(0) : List.of();
     placement = new Placement(new TableName("public", "t"), "p.t", shared, List.of(0));
-    settings = Fixtures.settings(format, stop, false, false, false, false, keep);
+    settings = Fixtures.settings(format, stop, false, false, false, false, ignore);
     ScriptedMerger first = new ScriptedMerger(spills, MergerState.EMPTY);
     first.mark(new Mark.Revive(Tombstone.of(placement, List.of())));
     Deque<Reached> open = new ArrayDeque<>(List.of(new Reached(first.merger.save(), List.of())));
@@ -127,10 +126,7 @@ class LaneTransitionsTest {
     boolean emptied =
         after.firstSeq() != before.firstSeq()
             || (after.retracting() && after.generation() != before.generation());
-    boolean goesOn =
-        (step == Step.SCANNED || step == Step.COVER)
-            && (was.retraction() != null
-                || (was.copy() != null && was.copy().terms().mode() == LaneCopy.Mode.REPLACE));
+    boolean goesOn = (step == Step.SCANNED || step == Step.COVER) && was.retraction() != null;
     boolean retires =
         step == Step.RETIRE_EMPTIED
             || (RETIREMENTS.contains(step)
@@ -212,7 +208,6 @@ class LaneTransitionsTest {
       case STALE -> shard.mark(new Mark.Stale(placement, generation, own.shape(), false));
       case OUTPUT_LOST -> shard.mark(new Mark.OutputLost(placement, generation));
       case RESNAPSHOT -> shard.mark(new Mark.Resnapshot(placement));
-      case KEEP_ROWS -> shard.mark(new Mark.Resnapshot(placement, true));
       case FRESH -> shard.mark(Fixtures.freshCopy(placement));
       case FRESH_EMPTIED -> shard.mark(Fixtures.freshCopy(placement, shard.pos * 10_000_000, true));
       case RETIRE_EMPTIED -> shard.mark(new Mark.Retire(placement, shard.pos, false, true, now));
@@ -246,6 +241,7 @@ class LaneTransitionsTest {
         lane.copy() == null ? "" : lane.copy().terms().mode(),
         lane.copy() != null && !lane.copy().windows().open().isEmpty(),
         lane.retraction() != null,
+        lane.output().left(),
         topic == null,
         table == null || (topic != null && table.relation() == topic.shape().relation()),
         table == null || (topic != null && table.layout() == topic.shape().layout()));

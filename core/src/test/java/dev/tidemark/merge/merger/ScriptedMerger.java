@@ -104,12 +104,7 @@ public final class ScriptedMerger extends MutedOutput {
             lane.placement(),
             generation,
             1,
-            merger.copies().stream()
-                .filter(CopyView::finishing)
-                .flatMap(copy -> copy.scans().stream())
-                .map(Mark.Scanned::token)
-                .findFirst()
-                .orElse(new Token(pos + 1, List.of())),
+            new Token(pos + 1, List.of()),
             chunk,
             List.of(rows),
             lane.frozen() != null,

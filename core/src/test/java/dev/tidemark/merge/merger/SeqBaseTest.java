@@ -117,8 +117,9 @@ class SeqBaseTest {
 
   @Test
   void soDoesALaneThatIsSavedAsDamaged() {
-    Settings kept = Samples.capture(TABLE, Format.DEBEZIUM).keepingOnDrop().settings();
-    Capture keyed = Samples.capture(TABLE, kept, List.of(Samples.column("id", "text")), List.of(0));
+    Settings settings = Samples.capture(TABLE, Format.DEBEZIUM).settings();
+    Capture keyed =
+        Samples.capture(TABLE, settings, List.of(Samples.column("id", "text")), List.of(0));
     shard.mark(shard.startOf(keyed));
     shard.cover();
     shard.insert(keyed);

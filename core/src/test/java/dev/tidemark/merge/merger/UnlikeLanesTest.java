@@ -3,11 +3,7 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.follow.journal.Entry;
-import dev.tidemark.model.chunk.Chunk;
-import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.mark.Staged;
-import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -24,36 +20,9 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A kept lane waits for a whole copy, while the planning lane has begun blank and cuts ranges. */
+/** The lanes of one table do not all obey the same marks. */
 class UnlikeLanesTest {
   private static final Placement TABLE = Samples.placement("p", "t", 0);
-
-  @Test
-  void itTakesNoChunkThatItCannotPlaceAndStartsAgain(@TempDir Path spills) {
-    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
-    Capture old = Samples.capture(TABLE, Format.JSON).keepingOnDrop();
-    shard.mark(shard.startOf(old));
-    shard.cover();
-    shard.insert(old);
-    Shape other =
-        new Shape(
-            old.name(), 99, 1, List.of(Samples.column("other", "text")), List.of(), List.of());
-    Capture next = new Capture(other, TABLE, old.settings(), List.of(0));
-    shard.mark(shard.startOf(next));
-
-    long generation = shard.pos;
-    Range part = new Range(List.of(), List.of("5"));
-    shard.mark(new Mark.Heartbeat(new Token(shard.pos + 2, List.of()), generation));
-    shard.mark(new Mark.Low(TABLE, generation, 1, part));
-    Token token = new Token(shard.pos + 1, List.of());
-    List<Staged> none = List.of(Staged.NOTHING);
-    shard.mark(new Mark.High(TABLE, generation, 1, token, Chunk.of(part), none, false, true));
-    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
-
-    shard.mark(shard.startOf(next));
-    assertThat(shard.merger.copies().getFirst().capture().chunkColumns()).containsExactly(0);
-    assertThat(shard.records).containsExactly("change 1", "truncate 2");
-  }
 
   @Test
   void aLaneThatIgnoresAStartStillDealsRowsOutAsThoseThatObeyIt(@TempDir Path spills) {

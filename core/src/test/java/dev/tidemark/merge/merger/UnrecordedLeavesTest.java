@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Two kept leaves whose captures have no attachment, as after an upgrade. One is dropped. */
+/** Two leaves whose captures have no attachment, as after an upgrade. One is dropped. */
 class UnrecordedLeavesTest {
   private static final Capture STAYING = leaf("a", 7);
   private static final Capture LEAVING = leaf("b", 8);
@@ -42,15 +42,8 @@ class UnrecordedLeavesTest {
   }
 
   @Test
-  void theOtherStaysLiveIfNoRowIsDeleted() {
-    drop(false);
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
-  }
-
-  @Test
-  void itStandsStillIfTheyAreDeletedAfterAll() {
-    drop(true);
+  void theRemainingLeafStandsStillWhileTheDroppedOnesRowsAreDeleted() {
+    drop();
 
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
   }
@@ -60,7 +53,7 @@ class UnrecordedLeavesTest {
     Attachment attachment = new Attachment(100, "a", false, true);
     shard.mark(new Mark.Attached(STAYING.placement(), 7, attachment));
 
-    drop(true);
+    drop();
     Shape same = STAYING.shape().withAttachment(attachment);
     shard.commit(new Entry.Altered(1, 7, new Description.Usable(same), false));
 
@@ -94,9 +87,9 @@ class UnrecordedLeavesTest {
     assertThat(shard.reopen().lanes()).map(SavedLane::overwritten).containsExactly(false, true);
   }
 
-  private void drop(boolean empties) {
+  private void drop() {
     shard.commit(new Entry.Altered(1, 8, new Description.Dropped(), true));
-    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, empties));
+    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, false));
   }
 
   private static Capture leaf(String table, long relation) {
@@ -104,7 +97,7 @@ class UnrecordedLeavesTest {
     List<TableName> parents = List.of(new TableName("public", "root"));
     Placement placement =
         new Placement(name, "p.root", true, List.of(0), parents).inFamily(List.of(0), null);
-    Capture any = Samples.capture(placement, Format.DEBEZIUM).keepingOnDrop();
+    Capture any = Samples.capture(placement, Format.DEBEZIUM);
     return any.with(
         new Shape(name, relation, 9, any.shape().columns(), List.of(0), List.of()), List.of());
   }

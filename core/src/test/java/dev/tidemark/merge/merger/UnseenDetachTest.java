@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
@@ -51,31 +49,6 @@ class UnseenDetachTest {
   private ScriptedMerger shard;
 
   @Test
-  void aTruncateAfterAGapLeavesKeptRows() {
-    afterAGap();
-    truncate();
-
-    assertThat(keepsItsRowsAfterTheAnswer(true, "which came first")).isTrue();
-  }
-
-  @Test
-  void soDoesARenameThatShowsNoAttachment() {
-    afterAGap();
-    alter(new Description.Refused(ARCHIVED, "it is not included"));
-
-    assertThat(keepsItsRowsAfterTheAnswer(true, "not live")).isTrue();
-  }
-
-  @Test
-  void aRenameThatShowsItAttachedTakesThem() {
-    afterAGap();
-    rename(ATTACHED);
-
-    assertThat(keepsItsRows()).isFalse();
-    assertThat(shard.lane().state()).isNotEqualTo(TableState.FAILED);
-  }
-
-  @Test
   void aLeafThatWasTruncatedAndStaysIsRepaired() {
     afterAGap();
     truncate();
@@ -85,13 +58,12 @@ class UnseenDetachTest {
   }
 
   @Test
-  void afterAnUpgradeItsChangesAreEarlyAndLeaveKeptRows() {
+  void afterAnUpgradeItsChangesAreEarly() {
     afterAnUpgrade();
     shard.insert(capture(null));
     truncate();
-    rename(null);
+    rename();
 
-    assertThat(keepsItsRowsAfterTheAnswer(true, "which came first")).isTrue();
     assertThat(shard.records).containsExactly("early 1", "early 2");
     assertThat(shard.lane().gap()).isNull();
   }
@@ -137,169 +109,6 @@ class UnseenDetachTest {
     assertThat(shard.records).containsExactly("early 1");
   }
 
-  @Test
-  void oneThatLeavesItsRowsWhileNotLiveEndsWithAnError() {
-    afterAGap();
-    shard.mark(Mark.Retire.ofMove(LEAF, true, false));
-
-    assertThat(shard.lane().error()).contains("left its topic while it was not live");
-  }
-
-  @Test
-  void aLiveOneHasNone() {
-    live(ATTACHED);
-    alter(new Description.Usable(capture(Attachment.NONE).shape()));
-    shard.mark(Mark.Retire.ofMove(LEAF, true, false));
-
-    assertThat(shard.lane().error()).isNull();
-  }
-
-  @Test
-  void aDetachWhileARowAwaitsTheCopyStopsIt() {
-    shard = new ScriptedMerger(spills, MergerState.EMPTY);
-    shard.mark(shard.startOf(capture(ATTACHED).keepingOnDrop()));
-    shard.insert(capture(ATTACHED));
-    alter(new Description.Usable(capture(Attachment.NONE).shape()));
-    shard.mark(Mark.Retire.ofMove(LEAF, true, false));
-
-    assertThat(keepsItsRowsAfterTheAnswer(true, "not live")).isTrue();
-  }
-
-  @Test
-  void aTruncateBetweenAGapAndADetachStopsItUntilTheRowsAreDeleted() {
-    afterAGap();
-    truncate();
-    alter(new Description.Usable(capture(Attachment.NONE).shape()));
-
-    assertThat(keepsItsRowsAfterTheAnswer(false, "which came first")).isFalse();
-    assertThat(shard.lane().retracting() || shard.records.contains("truncate 2")).isTrue();
-  }
-
-  @Test
-  void aNamesakesStartWaitsForTheAnswer() {
-    afterAGap();
-    truncate();
-    alter(new Description.Dropped());
-    Shape was = capture(null).shape();
-    Shape now =
-        new Shape(was.name(), RELATION + 1, was.layout(), was.columns(), was.key(), List.of());
-    Capture namesake = capture(null).keepingOnDrop().with(now.withAttachment(ATTACHED), List.of());
-    shard.mark(new Mark.Created(namesake, false, false, false, null));
-    shard.mark(shard.startOf(namesake));
-    if (format == Format.DEBEZIUM) {
-      assertThat(shard.lane().error()).contains("which came first");
-      shard.mark(new Mark.Resnapshot(LEAF, false));
-      shard.mark(shard.startOf(namesake));
-      assertThat(shard.lane().frozen().digest().rows()).as("to be repaired away").isOne();
-    } else {
-      assertThat(shard.records).contains("truncate 2");
-    }
-  }
-
-  @Test
-  void itAsksWhichCameFirstEvenAfterADropAndThenDeletesThem() {
-    afterAGap();
-    truncate();
-    alter(new Description.Dropped());
-
-    assertThat(keepsItsRowsAfterTheAnswer(false, "which came first")).isFalse();
-    assertThat(shard.lane().retracting() || shard.records.contains("truncate 2")).isTrue();
-  }
-
-  @Test
-  void aDropEndsTheQuestionAboutRowsThatNothingCanBringAnyMore() {
-    afterAGap();
-    assertThat(keepsItsRows()).isFalse();
-    alter(new Description.Dropped());
-
-    assertThat(keepsItsRows()).isTrue();
-    assertThat(shard.lane().error()).contains("may be incomplete");
-  }
-
-  @Test
-  void aTopicThatTheConfigGivesUpAsksNothingOfRowsThatAreNotKept() {
-    afterAGap();
-    truncate();
-    shard.mark(Mark.Retire.ofAbandoned(LEAF, true));
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-    assertThat(shard.lane().error()).contains("out of date");
-    assertThat(shard.records).containsExactly("change 1");
-  }
-
-  @Test
-  void oneThatChangedItsRootUnderAnotherNameAsksNothingWhenItIsBack() {
-    live(ATTACHED);
-    rename(ATTACHED);
-    shard.mark(new Mark.Retire(LEAF, shard.pos, false, true));
-    if (shard.lane().retracting()) {
-      shard.cover();
-    }
-    Capture back = capture(new Attachment(6, "2", false, true)).keepingOnDrop();
-    shard.mark(new Mark.Created(back, false, true, false, null));
-
-    assertThat(keepsItsRows()).isTrue();
-  }
-
-  @Test
-  void aTruncateAfterItsMoveRaisesNoQuestionWhileItsStoredCopyEnds() {
-    shard = new ScriptedMerger(spills, MergerState.EMPTY);
-    Capture kept = capture(ATTACHED).keepingOnDrop();
-    shard.mark(shard.startOf(kept));
-    shard.cover();
-    shard.insert(kept);
-    Shape was = kept.shape();
-    Shape narrower =
-        new Shape(was.name(), RELATION, was.layout() + 1, List.of(), List.of(), List.of());
-    shard.mark(shard.startOf(kept.with(narrower.withAttachment(ATTACHED), List.of())));
-    Mark.Scanned scan = shard.scan();
-    if (format == Format.DEBEZIUM) {
-      shard.cover();
-    }
-    shard.mark(Mark.Retire.ofAbandoned(LEAF, true));
-    assertThat(shard.lane().finishing()).isTrue();
-    truncate();
-    shard.fold(scan);
-    shard.mark(Mark.Retire.ofAbandoned(LEAF, true));
-
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-  }
-
-  /** What was written between the two is only in early. */
-  @Test
-  void aPlainTableThatIsAttachedAndDroppedWhileItsStoredCopyEndsHasAnError() {
-    Placement alone = Samples.placement("p", "leaf", 0).with(Placement.Tie.ROOT);
-    Capture plain = Samples.capture(alone, format).keepingOnDrop();
-    Debt debt = new Debt(plain, null, new Abandoned(1, 0L, false, 0));
-    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
-    shard.mark(shard.startOf(plain.with(plain.shape().withAttachment(Attachment.NONE), List.of())));
-    Mark.Scanned scan = shard.scan();
-    if (shard.lane().retracting()) {
-      shard.cover();
-    }
-    alter(new Description.Usable(plain.shape().withAttachment(ATTACHED)));
-    shard.insert(plain);
-    alter(new Description.Dropped());
-    shard.fold(scan);
-    shard.mark(new Mark.Retire(alone, shard.pos, true, false, new Token(shard.pos + 1, List.of())));
-
-    assertThat(shard.lane().error()).startsWith("it was dropped while it was not live");
-  }
-
-  /** It must stop with nothing emitted, and take no other mark for the answer. */
-  private boolean keepsItsRowsAfterTheAnswer(boolean keep, String question) {
-    List<String> before = List.copyOf(shard.records);
-    keepsItsRows();
-    shard.mark(new Mark.Resnapshot(LEAF));
-    shard.reopen();
-    keepsItsRows();
-    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
-    assertThat(shard.lane().error()).contains(question).endsWith("--keep-rows");
-    shard.mark(new Mark.Resnapshot(LEAF, keep));
-    assertThat(shard.records).isEqualTo(before);
-    return keepsItsRows();
-  }
-
   private void afterAGap() {
     live(ATTACHED);
     shard.insert(capture(ATTACHED));
@@ -326,21 +135,14 @@ class UnseenDetachTest {
     shard.cover();
   }
 
-  /** Moves it under "keep". A lane that owes its rows truncates, or stays to delete them. */
-  private boolean keepsItsRows() {
-    List<String> before = List.copyOf(shard.records);
-    shard.mark(Mark.Retire.ofMove(LEAF, true, false));
-    return shard.records.equals(before) && shard.lane().state() == TableState.RETIRED;
-  }
-
   private void truncate() {
     shard.commit(new Entry.Truncate(1, RELATION));
   }
 
-  private void rename(@Nullable Attachment attachment) {
+  private void rename() {
     Shape was = capture(null).shape();
     Shape now = new Shape(ARCHIVED, RELATION, was.layout(), was.columns(), was.key(), List.of());
-    alter(new Description.Usable(now.withAttachment(attachment)));
+    alter(new Description.Usable(now));
   }
 
   private void alter(Description now) {

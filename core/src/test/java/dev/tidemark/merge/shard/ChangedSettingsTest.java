@@ -86,10 +86,10 @@ class ChangedSettingsTest {
     List<Column> columns = List.of(Samples.column("c", "numeric(18,0)"));
     Settings older =
         new Settings(
-            Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, false, null);
+            Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, false, false);
     Settings newer =
         new Settings(
-            Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, true, null);
+            Format.DEBEZIUM, false, true, false, false, compact, false, "p", false, true, false);
     table.capture = capture(PLACEMENT, older, columns, List.of(0));
     table.goLive();
     shard.insert("1");

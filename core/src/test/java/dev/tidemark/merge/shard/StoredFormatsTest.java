@@ -193,7 +193,7 @@ class StoredFormatsTest {
   @Test
   void savedMarksKeepTheirTombstone() throws IOException {
     Tombstone tombstone =
-        new Tombstone(PLACEMENT, List.of(7L), List.of(3L), List.of(2L), false, List.of(), null);
+        new Tombstone(PLACEMENT, List.of(7L), List.of(3L), List.of(2L), false, List.of());
 
     assertThat(sample("tombstone-marks-2.hex").text().lines())
         .map(line -> Mark.decode(Slice.of(HexFormat.of().parseHex(line))))

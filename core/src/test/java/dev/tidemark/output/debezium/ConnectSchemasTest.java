@@ -81,7 +81,7 @@ class ConnectSchemasTest {
             "p",
             false,
             keyPrecision,
-            null);
+            false);
     List<Column> columns = List.of(Samples.column("id", type));
     Recorder out =
         new Recorder(Samples.capture(CAPTURE.placement(), settings, columns, List.of(0)));

@@ -148,6 +148,11 @@ final class MarkChooser {
             ? RowHashes.choose(shape, table.placement(), table.record().laneColumns())
             : dealing.hashes(shape);
     Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
+    if (settings.ignoresDrops() && capture.sinkKey().isEmpty()) {
+      return refuse(
+          table,
+          "on_drop = \"ignore\" needs the debezium format and a primary key; give it those, or set on_drop = \"delete\" for it");
+    }
     boolean isParked = PendingTable.isParked(table.lanes());
     // Every start has the base, as only a lane knows for certain whether it has started blank.
     Mark start =

@@ -33,13 +33,16 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     }
     boolean exists = lanes.stream().anyMatch(lane -> existing.containsKey(lane.relation()));
     boolean gone = !leftOut || (!exists && lanes.stream().anyMatch(lane -> lane.relation() != 0));
+    boolean isRenamed =
+        lanes.stream().anyMatch(lane -> !hasGone(record, existing.get(lane.relation())));
     return Optional.of(
         new Mark.Retire(
             placement,
             PendingTable.basis(lanes),
             PendingTable.written(lanes),
             gone,
-            gone ? listedAfter : null));
+            gone ? listedAfter : null,
+            isRenamed));
   }
 
   /**
@@ -57,7 +60,7 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     boolean written = PendingTable.written(lanes);
     return record.leaving() == Leaving.ABANDON
         ? Mark.Retire.ofAbandoned(old, written)
-        : Mark.Retire.ofMove(old, written, true);
+        : Mark.Retire.ofMove(old, written, record.leaving() != Leaving.DROP);
   }
 
   private static @Nullable Attachment lastListed(TableRecord record) {
