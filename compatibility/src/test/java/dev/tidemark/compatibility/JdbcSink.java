@@ -10,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,24 @@ final class JdbcSink implements AutoCloseable {
   private final Path log;
   private final Process worker;
 
-  JdbcSink(Rig rig, PostgresServer server) throws IOException {
+  static JdbcSink deleting(Rig rig, PostgresServer server) throws IOException {
+    return new JdbcSink(rig, server, manualBlock("properties", 0));
+  }
+
+  static JdbcSink marking(Rig rig, PostgresServer server) throws IOException {
+    return new JdbcSink(rig, server, manualBlock("properties", 0) + manualBlock("properties", 1));
+  }
+
+  static String manualBlock(String language, int index) throws IOException {
+    return Pattern.compile("(?s)```" + language + "\n(.*?)```")
+        .matcher(Files.readString(Path.of("../docs/from-debezium.md")))
+        .results()
+        .toList()
+        .get(index)
+        .group(1);
+  }
+
+  private JdbcSink(Rig rig, PostgresServer server, String connector) throws IOException {
     log = rig.directory().resolve("connect.log");
     String workerConfig =
         """
@@ -38,9 +56,7 @@ final class JdbcSink implements AutoCloseable {
             .formatted(rig.bootstrap(), Ports.freeAddress(), rig.directory().resolve("offsets"));
     // Of two lines with one key, the later counts.
     String manual =
-        Files.readString(Path.of("../docs/from-debezium.md"))
-                .replaceFirst("(?s).*```properties\n(.*?)```.*", "$1")
-                .replace("orders2", Rig.NAME)
+        connector.replace("orders2", Rig.NAME)
             + """
             connection.url=%s
             connection.username=postgres

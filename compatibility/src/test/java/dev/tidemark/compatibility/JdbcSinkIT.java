@@ -7,6 +7,7 @@ import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource;
+import dev.tidemark.testing.TopicAccess;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -44,6 +45,8 @@ class JdbcSinkIT {
           .lines()
           .map(line -> List.of(line.split(" \\| ", -1)))
           .toList();
+
+  private static final String MARKED = " WHERE __deleted = 'true' AND __source_tidemark_origin ";
 
   @AutoClose
   private final Rig rig =
@@ -84,7 +87,7 @@ class JdbcSinkIT {
     rig.run("verify").succeeded();
 
     // A sink that begins late reads one partition far ahead of the next.
-    try (JdbcSink sink = new JdbcSink(rig, server)) {
+    try (JdbcSink sink = JdbcSink.deleting(rig, server)) {
       for (int table = 0; table < KEYS.size(); table++) {
         assertSameRows(sink, "by_" + table);
       }
@@ -93,38 +96,212 @@ class JdbcSinkIT {
   }
 
   @Test
-  void itOutlastsAPartitionedTablesTimeWithoutAKey() throws IOException {
+  void aTableThatLosesItsKeyStopsBeforeTheSinkIsHarmedAndHeals() throws IOException {
+    createScans(2);
+    server.execute(
+        """
+        CREATE TABLE depots (id int PRIMARY KEY, amount int);
+        INSERT INTO depots SELECT n, n FROM generate_series(1, 50) n
+        """);
+    awaitLive();
+
+    try (JdbcSink sink = JdbcSink.deleting(rig, server)) {
+      String scans = amounts("postgres", "scans");
+      String depots = amounts("postgres", "depots");
+      server.execute(
+          "ALTER TABLE scans DROP CONSTRAINT scans_pkey; ALTER TABLE depots DROP CONSTRAINT depots_pkey",
+          "INSERT INTO scans VALUES (1, -1, 'n'), (2, 2, 'n'); DELETE FROM scans WHERE id = 3",
+          "INSERT INTO depots VALUES (1, -1); DELETE FROM depots WHERE id = 3");
+      awaitFailed(3);
+      server.execute(
+          "CREATE TABLE later (id int PRIMARY KEY, amount int); INSERT INTO later VALUES (1, 1)");
+      assertSameRows(sink, "later");
+      assertRows(sink, "scans", scans);
+      assertRows(sink, "depots", depots);
+
+      server.execute(
+          "DELETE FROM scans WHERE amount IN (1, 2); ALTER TABLE scans ADD PRIMARY KEY (id)",
+          "DELETE FROM depots WHERE amount = 1; ALTER TABLE depots ADD PRIMARY KEY (id)");
+      awaitFailed(0);
+      awaitLive();
+      assertSameRows(sink, "scans");
+      assertSameRows(sink, "depots");
+    }
+    rig.run("verify").succeeded();
+  }
+
+  @Test
+  void aMarkingSinkKeepsDroppedRowsAndItsOthersAreTheMirror() throws IOException {
+    createScans(3);
+    try (JdbcSink sink = JdbcSink.marking(rig, server)) {
+      server.execute("DELETE FROM scans WHERE id = 7");
+      String dropped = amounts("postgres", "scans_0");
+      server.execute("DROP TABLE scans_0");
+      assertUnmarkedRowsAreTheSources(sink, "scans");
+      assertRows(sink, "scans" + MARKED + "= 'dropped' AND note = 'n' || id", dropped);
+      assertRows(sink, "scans" + MARKED + "IS NULL AND note = 'n7'", "{7}");
+
+      server.execute("ALTER TABLE scans ALTER amount TYPE int USING amount + 1000");
+      assertUnmarkedRowsAreTheSources(sink, "scans");
+      awaitLive();
+
+      server.execute(
+          """
+          BEGIN;
+          ALTER TABLE scans DETACH PARTITION scans_1;
+          CREATE TABLE scans_low PARTITION OF scans FOR VALUES FROM (100) TO (150);
+          CREATE TABLE scans_high PARTITION OF scans FOR VALUES FROM (150) TO (200);
+          INSERT INTO scans SELECT * FROM scans_1 WHERE id <> 101;
+          DROP TABLE scans_1;
+          COMMIT;
+          DELETE FROM scans WHERE id = 102;
+          UPDATE scans SET amount = -amount WHERE id IN (103, 160)
+          """);
+      awaitLive();
+      assertUnmarkedRowsAreTheSources(sink, "scans");
+      assertRows(sink, "scans" + MARKED + "= 'dropped' AND id >= 100", "{1101}");
+
+      try (Connection billing = server.connect(JdbcSink.DATABASE);
+          Statement statement = billing.createStatement()) {
+        statement.execute(JdbcSink.manualBlock("sql", 0));
+      } catch (SQLException e) {
+        throw new AssertionError(e);
+      }
+      assertRows(sink, "scans_ever WHERE id < 100", dropped);
+    }
+    rig.run("verify").succeeded();
+  }
+
+  @Test
+  void aDeleteThatHasOnlyAKeyBlanksNothingInAMarkingSink() throws IOException {
+    rig.set("source.on_schema_change", "stop");
+    server.execute("CREATE DATABASE " + JdbcSink.DATABASE);
+    server.execute(
+        """
+        CREATE TABLE tariffs (id int PRIMARY KEY, spare text, amount int, note text);
+        ALTER TABLE tariffs REPLICA IDENTITY FULL;
+        INSERT INTO tariffs SELECT n, 's', n, 'n' || n FROM generate_series(1, 9) n
+        """);
+    rig.startNodes();
+    awaitLive();
+    server.execute("ALTER TABLE tariffs DROP spare");
+    awaitFailed(1);
+    server.execute("DELETE FROM tariffs WHERE id = 4");
+    // A new epoch knows only the present columns, and so deletes the old rows by their keys.
+    new TopicAccess(rig).empty(Rig.NAME + "._catalog");
+    rig.run("new-epoch", "--yes").succeeded();
+    awaitLive();
+
+    List<String> deleted = new ArrayList<>();
+    new TopicAccess(rig)
+        .forEachRecord(
+            Rig.NAME + ".public.tariffs", record -> deleted.add(String.valueOf(record.value())));
+    assertThat(deleted).anyMatch(value -> value.contains("\"before\":{\"id\":4},"));
+    try (JdbcSink sink = JdbcSink.marking(rig, server)) {
+      assertUnmarkedRowsAreTheSources(sink, "tariffs");
+      assertRows(sink, "tariffs WHERE __deleted = 'true' AND note = 'n4'", "{4}");
+    }
+  }
+
+  @Test
+  void underIgnoreAPlainSinkKeepsADroppedPartitionsRows() throws IOException {
+    rig.set("tables.\"public.scans*\".on_drop", "ignore");
+    createScans(3);
+    server.execute("DELETE FROM scans WHERE id = 7");
+    String kept = amounts("postgres", "scans WHERE id < 200");
+    server.execute(
+        "DROP TABLE scans_0",
+        "ALTER TABLE scans DETACH PARTITION scans_1",
+        "CREATE TABLE scans_3 PARTITION OF scans FOR VALUES FROM (300) TO (400)");
+    awaitLive();
+    server.execute(
+        "INSERT INTO scans VALUES (300, 300), (301, 301), (302, 302); UPDATE scans SET amount = -amount");
+
+    try (JdbcSink sink = JdbcSink.deleting(rig, server)) {
+      assertSameRows(sink, "scans WHERE id >= 200");
+      assertRows(sink, "scans WHERE id < 200", kept);
+    }
+  }
+
+  @Test
+  void aTableWhoseRecordsHaveExpiredStopsAndSendsNoTruncateEvent() throws IOException {
+    server.execute("CREATE DATABASE " + JdbcSink.DATABASE);
+    try (JdbcSink sink = JdbcSink.deleting(rig, server)) {
+      expireAndTruncateDepots(sink);
+      awaitFailed(1);
+      assertThat(new TopicAccess(rig).read(Rig.NAME + ".public.depots")).isEmpty();
+      assertThat(rig.run("status").out()).contains("--emptied");
+
+      try (Connection billing = server.connect(JdbcSink.DATABASE);
+          Statement statement = billing.createStatement()) {
+        statement.execute("TRUNCATE depots");
+      } catch (SQLException e) {
+        throw new AssertionError(e);
+      }
+      rig.run("resnapshot", "--fresh", "--emptied", "public.depots").succeeded();
+      assertSameRows(sink, "depots");
+    }
+  }
+
+  @Test
+  void withTruncateEventsItHealsByItself() throws IOException {
+    rig.set("output.truncate_events", true);
+    server.execute("CREATE DATABASE " + JdbcSink.DATABASE);
+    try (JdbcSink sink = JdbcSink.deleting(rig, server)) {
+      expireAndTruncateDepots(sink);
+      assertSameRows(sink, "depots");
+    }
+  }
+
+  private void expireAndTruncateDepots(JdbcSink sink) throws IOException {
+    server.execute(
+        """
+        CREATE TABLE depots (id int PRIMARY KEY, amount int);
+        ALTER TABLE depots REPLICA IDENTITY FULL;
+        INSERT INTO depots VALUES (1, 1), (2, 2)
+        """);
+    rig.startNodes();
+    awaitLive();
+    assertSameRows(sink, "depots");
+    new TopicAccess(rig).empty(Rig.NAME + ".public.depots");
+    server.execute("TRUNCATE depots; INSERT INTO depots VALUES (3, 3)");
+  }
+
+  /** Each partition has a hundred rows. */
+  private void createScans(int partitions) {
     rig.set("output.topic", Rig.NAME + ".{root}");
     rig.set("tables.\"public.scans*\".partitions", 2);
     server.execute("CREATE DATABASE " + JdbcSink.DATABASE);
     server.execute(
-        """
-        CREATE TABLE scans (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
-        CREATE TABLE scans_1 PARTITION OF scans FOR VALUES FROM (0) TO (100);
-        ALTER TABLE scans_1 REPLICA IDENTITY FULL;
-        INSERT INTO scans SELECT n, n FROM generate_series(1, 50) n
-        """);
-    rig.startNodes();
-    rig.run("status", "--wait-live", "150").succeeded();
-
-    server.execute(
-        "ALTER TABLE scans DROP CONSTRAINT scans_pkey",
-        "CREATE TABLE scans_2 PARTITION OF scans FOR VALUES FROM (100) TO (200); ALTER TABLE scans_2 REPLICA IDENTITY FULL");
-    rig.run("status", "--wait-live", "150").succeeded();
-    server.execute(
-        "INSERT INTO scans VALUES (1, -1), (2, 2), (150, 150); DELETE FROM scans WHERE id = 3");
-    rig.run("verify").succeeded();
-
-    server.execute(
-        "DELETE FROM scans WHERE amount IN (1, 2)", "ALTER TABLE scans_2 ADD PRIMARY KEY (id)");
-    rig.run("status", "--wait-live", "150").succeeded();
-    server.execute("ALTER TABLE scans ADD PRIMARY KEY (id)");
-    rig.run("status", "--wait-live", "150").succeeded();
-
-    try (JdbcSink sink = new JdbcSink(rig, server)) {
-      assertSameRows(sink, "scans");
+        "CREATE TABLE scans (id int PRIMARY KEY, amount int, note text) PARTITION BY RANGE (id)");
+    for (int index = 0; index < partitions; index++) {
+      server.execute(
+          """
+          CREATE TABLE scans_%1$d PARTITION OF scans FOR VALUES FROM (%1$d00) TO (%2$d00);
+          ALTER TABLE scans_%1$d REPLICA IDENTITY FULL;
+          INSERT INTO scans SELECT n, n, 'n' || n FROM generate_series(%1$d00, %1$d99) n
+          """
+              .formatted(index, index + 1));
     }
-    rig.run("verify").succeeded();
+    rig.startNodes();
+    awaitLive();
+  }
+
+  private void awaitLive() {
+    rig.run("status", "--wait-live", "150").succeeded();
+  }
+
+  private void awaitFailed(int tables) {
+    Programs.await(
+        tables + " tables have failed",
+        () ->
+            rig.run("status", "--json")
+                    .json()
+                    .get("tables")
+                    .valueStream()
+                    .filter(table -> table.get("state").asString().equals("failed"))
+                    .count()
+                == tables);
   }
 
   /** The arguments are the table, its key's names, its key's columns and the four values. */
@@ -138,7 +315,15 @@ class JdbcSinkIT {
   }
 
   private void assertSameRows(JdbcSink sink, String table) throws IOException {
-    String expected = amounts("postgres", table);
+    assertRows(sink, table, amounts("postgres", table));
+  }
+
+  private void assertUnmarkedRowsAreTheSources(JdbcSink sink, String table) throws IOException {
+    assertRows(sink, table + " WHERE __deleted = 'false'", amounts("postgres", table));
+  }
+
+  /** {@code table} may have a condition after it. */
+  private void assertRows(JdbcSink sink, String table, String expected) throws IOException {
     assertThat(expected).matches("\\{[-,\\d]+}");
     long deadline = System.nanoTime() + Programs.PATIENCE.toNanos();
     while (!expected.equals(amounts(JdbcSink.DATABASE, table))
@@ -156,7 +341,7 @@ class JdbcSinkIT {
         ResultSet result =
             statement.executeQuery("SELECT array_agg(amount ORDER BY amount) FROM " + table)) {
       result.next();
-      return result.getString(1);
+      return String.valueOf(result.getString(1));
     } catch (SQLException e) {
       return e.getMessage();
     }

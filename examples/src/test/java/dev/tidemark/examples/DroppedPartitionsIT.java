@@ -86,7 +86,6 @@ class DroppedPartitionsIT {
             Rig.on(TestSource.Kind.POSTGRES)
                 .nodes(1)
                 .set("tables.\"public.day1*\".topic", "days")
-                .set("tables.\"public.day2\".on_drop", "keep")
                 .build();
         Pipeline pipeline = Pipeline.open(rig.config())) {
       PostgresServer server = ((TestPostgres) rig.source()).server();

@@ -34,21 +34,18 @@ class NamedTopicsIT {
           .nodes(1)
           .set("output.topic", "freight.{root}")
           .set("tables.\"public.scans\".topic", "scans")
-          .set("tables.\"public.scans\".on_drop", "keep")
           .set("tables.\"public.bills_*\".format", "debezium")
-          .set("tables.\"public.bills_1\".format", "debezium")
-          .set("tables.\"public.bills_1\".on_drop", "keep")
           .build();
 
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
   private final TopicAccess topics = new TopicAccess(rig);
 
   @Test
-  void partitionsShareATopicAndOutliveTheirDrop() {
+  void partitionsShareATopicThroughDropsAndReturns() {
     eachTableGoesToItsTopic();
     commandsTakeAParentsName();
     aChangedTemplateIsRefused();
-    droppedPartitionsKeepTheirRowsWhereAsked();
+    droppedPartitionsAreEmptiedAndStayInTheHistory();
     aNameThatComesBackStartsAfresh();
     aTableThatIsAttachedLateMovesIn();
 
@@ -105,7 +102,7 @@ class NamedTopicsIT {
     rig.set("tables.\"public.scans\".topic", "scans");
   }
 
-  private void droppedPartitionsKeepTheirRowsWhereAsked() {
+  private void droppedPartitionsAreEmptiedAndStayInTheHistory() {
     server.execute("ALTER TABLE scans DETACH PARTITION scans_2");
     rig.restartNodesInTurn();
     awaitLive();
@@ -119,11 +116,13 @@ class NamedTopicsIT {
 
     assertThat(ops("scans"))
         .containsAllEntriesOf(
-            Map.of("scans_1", "r", "scans_2", "r", "scans_3", "rt", "renamed", "r"));
+            Map.of("scans_1", "rt", "scans_2", "rt", "scans_3", "rt", "renamed", "r"));
     assertThat(ops("freight.public.bills"))
-        .containsAllEntriesOf(Map.of("bills_1", "r", "bills_2", "rd"));
+        .containsAllEntriesOf(Map.of("bills_1", "rd", "bills_2", "rd"));
     assertThat(rig.run("tail", "public.scans").succeeded().out()).contains("\"day\":1");
-    assertThat(rowsOfALateConsumer("public.scans_1")).containsExactly(Change.Op.READ);
+    assertThat(historyOfALateConsumer("public.scans_1"))
+        .filteredOn(op -> op != Change.Op.LIVE)
+        .containsExactly(Change.Op.READ, Change.Op.TRUNCATE);
   }
 
   private void aNameThatComesBackStartsAfresh() {
@@ -131,11 +130,7 @@ class NamedTopicsIT {
     awaitLive();
 
     assertThat(ops("scans")).containsEntry("scans_1", "rtr");
-    assertThat(ops("freight.public.bills")).containsEntry("bills_1", "rr");
-    assertThat(topics.read(Rig.NAME + ".schemas"))
-        .filteredOn(schema -> schema.get("name").asString().equals("bills_1"))
-        .last()
-        .satisfies(schema -> assertThat(schema.path("fresh_seq").asLong()).isEqualTo(2));
+    assertThat(ops("freight.public.bills")).containsEntry("bills_1", "rdr");
     rig.run("verify").succeeded();
   }
 
@@ -173,11 +168,12 @@ class NamedTopicsIT {
     return ops;
   }
 
-  private List<Change.Op> rowsOfALateConsumer(String table) {
+  private List<Change.Op> historyOfALateConsumer(String table) {
     List<Change.Op> ops = new ArrayList<>();
     try (Subscription rows =
         Subscription.to(Rig.NAME, Map.of("bootstrap.servers", rig.bootstrap()))
             .tables(List.of(table))
+            .history()
             .open()) {
       Programs.await(
           "the first cut",

@@ -202,6 +202,25 @@ class CompactionIT extends OnGuardedKafka {
     assertThat(operator.ok("verify")).isEqualToIgnoringNewLines("Exact: 1 table, 10 rows.");
   }
 
+  /** Kafka's cleaner can let a null value expire though it has replaced nothing (KAFKA-21410). */
+  @Test
+  void aConsumerThatGetsNoNullValueKeepsNoDeletedKey() throws Exception {
+    table("orders", 200);
+    configure(NODE, COMPACT.replace("'200'", "'3600000'"));
+    up();
+    operator.ok("status", "--wait-live=60");
+    sql("TRUNCATE orders; INSERT INTO orders SELECT n, 'new' FROM generate_series(1, 50) n");
+    operator.ok("verify");
+    sql("DELETE FROM orders WHERE id <= 10; UPDATE orders SET id = -id WHERE id > 40");
+    operator.ok("verify");
+    sql("ALTER TABLE orders ALTER id TYPE bigint USING id + 1000");
+    operator.ok("verify");
+
+    var records = kafka.read(topic("orders"));
+    assertThat(records.removeIf(one -> one.value() == null)).isTrue();
+    assertThat(latest(records)).hasSize(40).isEqualTo(rows("orders"));
+  }
+
   private void upTwo() {
     operator.ok("up", "--nodes=2", "--heap-mb=384", "--jvm-option=-XX:TieredStopAtLevel=1");
   }
@@ -250,6 +269,7 @@ class CompactionIT extends OnGuardedKafka {
   private static Map<Integer, String> latest(List<ConsumerRecord<String, String>> records) {
     Map<String, String> latest = new HashMap<>();
     records.forEach(one -> latest.compute(one.key(), (_, _) -> one.value()));
+    latest.values().removeIf(value -> value.contains("\"op\":\"d\""));
     Map<Integer, String> rows = new HashMap<>();
     for (String value : latest.values()) {
       JsonNode row = JsonMapper.shared().readTree(value).findValue("after");

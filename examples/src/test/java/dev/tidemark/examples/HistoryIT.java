@@ -1,0 +1,227 @@
+package dev.tidemark.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.Batch;
+import dev.tidemark.client.Cut;
+import dev.tidemark.client.Subscription;
+import dev.tidemark.client.TablePosition;
+import dev.tidemark.local.JavaProcess;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The manual's ways of keeping the rows of partitions that the source lets go of. */
+class HistoryIT {
+  private static final int DAYS = 6;
+
+  private Rig rig;
+  private PostgresServer server;
+  private JavaProcess mirror;
+
+  @Test
+  void theManualPrintsTheRecipeThatIsTested() throws IOException {
+    String recipe =
+        Files.readString(Path.of("src/main/java/dev/tidemark/examples/RowArchive.java"));
+    assertThat(Files.readString(Path.of("../docs/consuming.md")))
+        .contains(recipe.substring(recipe.indexOf("final class")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json, 1", "arrow, 2"})
+  void noRowOfADroppedPartitionIsLost(String format, int lanes) {
+    try (Rig started =
+        Rig.on(TestSource.Kind.POSTGRES)
+            .nodes(1)
+            .set("output.format", format)
+            .set("output.topic", "freight.{root}")
+            .set("tables.\"public.day*\".partitions", lanes)
+            .build()) {
+      rig = started;
+      server = ((TestPostgres) rig.source()).server();
+      createDays();
+      startMirror(List.of());
+      awaitInMirror("SELECT count(*) FROM day1", "100");
+      mirror.kill();
+      startMirror(List.of("--keep-dropped"));
+
+      // Each entry has the number of rows and the sum of their values.
+      Map<String, String> expected = new TreeMap<>();
+      expected.put("dropped day1", "99 4950");
+      expected.put("dropped day2", "100 5050");
+      expected.put("recopy day4", "100 5050");
+      expected.put("dropped renamed", "100 5050");
+      Map<String, String> archived = Map.copyOf(expected);
+      Stream.of("day2", "day3", "day6").forEach(day -> expected.put("present " + day, "100 5050"));
+      expected.put("present day4", "1 7");
+
+      RowArchive running = new RowArchive();
+      try (Subscription history = open()) {
+        follow(history, running, Cut::isExact);
+        letPartitionsGo();
+        follow(history, running, HistoryIT::hasTheLastTable);
+      }
+      assertThat(summary(running)).isEqualTo(expected);
+
+      rig.watch().await("the dropped tables have left the reports", () -> lanes() == 4L * lanes);
+      RowArchive late = new RowArchive();
+      try (Subscription history = open()) {
+        follow(history, late, HistoryIT::hasTheLastTable);
+      }
+      assertThat(summary(late)).isEqualTo(expected);
+
+      awaitInMirror("SELECT count(*) FROM day4 WHERE n = 7 AND day = 44", "1");
+      awaitInMirror(
+          """
+          SELECT string_agg(format('%s=%s', name, total), ', ' ORDER BY name) FROM (
+            SELECT origin || ' ' || substr(name, 8) AS name, count(*) || ' ' || sum(n) AS total
+            FROM tidemark_mirror.history, json_populate_record(NULL::day1, cells) GROUP BY 1) totals
+          """,
+          new TreeMap<>(archived).toString().replaceAll("[{}]", ""));
+      awaitInMirror("SELECT count(*) FROM day2", "100");
+      rig.run("verify").succeeded();
+    } finally {
+      if (mirror != null) {
+        mirror.kill();
+      }
+    }
+  }
+
+  private void createDays() {
+    server.execute(
+        "CREATE DATABASE mirror", "CREATE TABLE scans (day int, n int) PARTITION BY LIST (day)");
+    for (int day = 1; day <= DAYS; day++) {
+      server.execute(
+          """
+          CREATE TABLE day%1$d PARTITION OF scans FOR VALUES IN (%1$d);
+          ALTER TABLE day%1$d REPLICA IDENTITY FULL;
+          INSERT INTO scans SELECT %1$d, n FROM generate_series(1, 100) n
+          """
+              .formatted(day));
+    }
+    rig.startNodes();
+    awaitLive();
+  }
+
+  private void letPartitionsGo() {
+    server.execute(
+        "DELETE FROM day1 WHERE n = 100",
+        "DROP TABLE day1",
+        "ALTER TABLE scans DETACH PARTITION day2",
+        "ALTER TABLE day5 RENAME TO renamed");
+    rig.run("resnapshot", "--fresh", "public.day3").succeeded();
+    awaitLive();
+    server.execute("DROP TABLE renamed");
+
+    rig.run("pause", "public.day4").succeeded();
+    rig.run("resnapshot", "--fresh", "public.day4").succeeded();
+    awaitInMirror("SELECT count(*) FROM day4", "0");
+    mirror.kill();
+    startMirror(List.of("--keep-dropped"));
+    server.execute("DROP TABLE day4");
+    rig.run("resume", "public.day4");
+    server.execute(
+        "CREATE TABLE day4 PARTITION OF scans FOR VALUES IN (44); INSERT INTO scans VALUES (44, 7)",
+        "ALTER TABLE scans ADD done boolean");
+    awaitLive();
+  }
+
+  private static boolean hasTheLastTable(Cut cut) {
+    TablePosition last = cut.tables().get("public.day4");
+    return cut.isExact() && last.exact() && last.schema().orElseThrow().columns().size() == 3;
+  }
+
+  private Subscription open() {
+    return Subscription.to(Rig.NAME, Map.of("bootstrap.servers", rig.bootstrap())).history().open();
+  }
+
+  private static void follow(Subscription history, RowArchive archive, Predicate<Cut> done) {
+    Programs.await(
+        "the history is read",
+        () -> {
+          Batch batch = history.poll(Duration.ofSeconds(1));
+          batch.changes().forEach(archive::apply);
+          return batch.cut().filter(done).isPresent();
+        });
+  }
+
+  private static Map<String, String> summary(RowArchive kept) {
+    Map<String, List<Long>> values = new TreeMap<>();
+    kept.present.forEach((lane, rows) -> add(values, "present " + lane.table(), rows));
+    kept.archive.forEach(old ->
+        add(values, old.why().name().toLowerCase(Locale.ROOT) + " " + old.table(), old.rows()));
+    Map<String, String> summary = new TreeMap<>();
+    values.forEach((name, all) ->
+        summary.put(
+            name.replace("public.", ""),
+            all.size() + " " + all.stream().mapToLong(Long::longValue).sum()));
+    return summary;
+  }
+
+  private static void add(Map<String, List<Long>> values, String name, Map<Object, Long> rows) {
+    rows.forEach((row, count) -> {
+      assertThat(count).isOne();
+      values.computeIfAbsent(name, _ -> new ArrayList<>()).add((Long) ((Map<?, ?>) row).get("n"));
+    });
+  }
+
+  private void startMirror(List<String> options) {
+    List<String> arguments = new ArrayList<>(options);
+    arguments.addAll(List.of(rig.bootstrap(), Rig.NAME, server.jdbcUrl("mirror")));
+    mirror =
+        JavaProcess.start(
+            rig.directory().resolve("mirror.log"),
+            List.of("-Xmx128m"),
+            Map.of(),
+            BillingMirror.class.getName(),
+            arguments);
+  }
+
+  private void awaitInMirror(String query, String expected) {
+    long deadline = System.nanoTime() + Programs.PATIENCE.toNanos();
+    while (!expected.equals(inMirror(query)) && deadline - System.nanoTime() > 0) {
+      Programs.sleep(Duration.ofMillis(200));
+    }
+    assertThat(inMirror(query)).as(query).isEqualTo(expected);
+  }
+
+  /** Or the error, as the mirror has no table at first. */
+  private String inMirror(String query) {
+    try (Connection connection = server.connect("mirror");
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(query)) {
+      result.next();
+      return String.valueOf(result.getString(1));
+    } catch (SQLException e) {
+      return e.toString();
+    }
+  }
+
+  private long lanes() {
+    return rig.watch().shards().stream().mapToLong(shard -> shard.lanes().size()).sum();
+  }
+
+  private void awaitLive() {
+    rig.run("status", "--wait-live", "150").succeeded();
+  }
+}
