@@ -33,7 +33,7 @@ class LayoutDigestTest {
           partitions = 2,      partitions = 3,          false
           {root},              {table},                 false
           public.*,            *.*,                     false
-          chunk_column = "id", on_drop = "keep",        false
+          chunk_column = "id", on_drop = "delete",      false
           chunk_column = "id", topic = "t",             false
           chunk_column = "id", format = "debezium",     false
           """)

@@ -73,7 +73,7 @@ class TopicNamingTest {
           tables.'a.b'.topic = 'p._{table}'                 | for itself
           tables.'a.b'.topic = '__consumer_offsets'         | for itself
           output.topic = 'a'; output.topics = 'shared'      | remove one
-          tables.'a.b'.on_drop = 'kep'                      | keep
+          tables.'a.b'.on_drop = 'kep'                      | ignore
           """)
   void badKeysAreNamed(String keys, String reason) {
     assertThatThrownBy(() -> naming(keys))

@@ -111,4 +111,13 @@ public final class Samples {
     Settings settings = table.settings().withIgnoresDrops(true);
     return new Capture(table.shape(), table.placement(), settings, table.chunkColumns());
   }
+
+  /** Another table with the same name and columns. */
+  public static Capture namesakeOf(Capture table) {
+    Shape old = table.shape();
+    return table.with(
+        new Shape(
+            old.name(), old.relation() + 1, old.layout(), old.columns(), old.key(), List.of()),
+        List.of());
+  }
 }

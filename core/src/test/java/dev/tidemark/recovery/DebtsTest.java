@@ -30,7 +30,8 @@ class DebtsTest {
   private static final long ID = TABLE.shape().relation();
   private static final LaneProgress LIVE = Samples.live(TABLE, 5);
   private static final LaneProgress IGNORING = Samples.live(Samples.ignoringDrops(TABLE), 5);
-  private static final String IGNORE = "tables.'public.t'.on_drop = 'keep'";
+  private static final String IGNORE =
+      "tables.'public.t' = {format = 'debezium', on_drop = 'ignore'}";
   private static final String EXCLUDE = "source.exclude = ['public.t']";
 
   private final Map<Long, TableName> listed = new HashMap<>();

@@ -85,8 +85,7 @@ final class Tombstones {
    */
   static void recall(LaneState lane, Lane ended) {
     LaneProgress last = requireNonNull(ended.lastReport()).lanes().getFirst();
-    boolean isEmpty = last.digest().equals(Digest.EMPTY);
-    if (lane.hasTable() || last.settings() == null || !isEmpty) {
+    if (lane.hasTable() || last.settings() == null || last.leavesRows()) {
       return;
     }
     revive(

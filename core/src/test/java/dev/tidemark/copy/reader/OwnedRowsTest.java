@@ -47,20 +47,6 @@ class OwnedRowsTest {
   }
 
   @Test
-  void aNamesakesPassingRowLeavesTheLanesOwnInItsCount() {
-    Capture table = table("t", true, 0);
-    Slice passing = Image.of(List.of("1", "b"));
-    insert(table, "1", "a");
-    change(table, null, passing, Change.Origin.PASSING);
-    change(table, passing, null, Change.Origin.PASSING);
-    TopicReader.Stored delete = topic.getLast();
-    topic.add(new TopicReader.Stored(4, delete.table(), 3, 3, null, delete.key()));
-
-    assertThat(scan(table, null)).isTrue();
-    assertThat(owned).containsExactly(Image.of(List.of("1", "a")));
-  }
-
-  @Test
   void anUnrelatedTableTakesNoKey() {
     Capture one = table("one", false, 0);
     insert(one, "1", "a");

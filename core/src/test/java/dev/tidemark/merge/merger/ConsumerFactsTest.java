@@ -282,23 +282,11 @@ class ConsumerFactsTest extends MutedOutput {
   }
 
   @Test
-  void aFailedDebeziumTableThatIsDroppedKeepsItsRowsFromItsNamesake() {
-    Capture kept = liveAndKept();
-    commit(
-        new Entry.Altered(
-            1, RELATION, new Description.Refused(CAPTURE.name(), "no identity"), false));
-    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
-    startANamesake(kept);
-
-    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
-  }
-
-  @Test
-  void aKeptTableThatIsSwappedIsRepairedThoughTheNewOneFailsAtFirst() {
-    Capture kept = liveAndKept();
+  void aTableThatIgnoresDropsAndIsSwappedIsRepairedThoughTheNewOneFailsAtFirst() {
+    Capture table = liveAndIgnoringDrops();
     commit(renamedTo("aside"));
     mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true));
-    startANamesake(kept);
+    startANamesake(table);
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
   }
@@ -306,8 +294,8 @@ class ConsumerFactsTest extends MutedOutput {
   /** The mark goes by the report of another lane, which is behind. */
   @Test
   void aSecondStartOfANamesakeRepairsIt() {
-    Capture kept = liveAndKept();
-    mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true, 0));
+    Capture table = liveAndIgnoringDrops();
+    mark(new Mark.Start(table, 0, pos, false, 0, 0, 0, true, true, 0));
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
   }
@@ -383,21 +371,21 @@ class ConsumerFactsTest extends MutedOutput {
     return new Shape(old.name(), RELATION, old.layout() + 1, columns, old.key(), List.of());
   }
 
-  private void startANamesake(Capture kept) {
-    Shape old = kept.shape();
+  private void startANamesake(Capture table) {
+    Shape old = table.shape();
     Shape shape =
         new Shape(old.name(), RELATION + 1, old.layout(), old.columns(), old.key(), List.of());
-    Capture namesake = new Capture(shape, kept.placement(), kept.settings(), List.of());
+    Capture namesake = new Capture(shape, table.placement(), table.settings(), List.of());
     mark(new Mark.Start(namesake, 0, pos, false, 0, 0, 0, true, true, 0));
   }
 
-  private Capture liveAndKept() {
-    Settings keep = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
-    Capture kept = new Capture(CAPTURE.shape(), CAPTURE.placement(), keep, List.of());
-    mark(Fixtures.start(kept, 0, pos, false, 0, 0));
+  private Capture liveAndIgnoringDrops() {
+    Settings ignoring = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    Capture table = new Capture(CAPTURE.shape(), CAPTURE.placement(), ignoring, List.of());
+    mark(Fixtures.start(table, 0, pos, false, 0, 0));
     goLive();
     insert();
-    return kept;
+    return table;
   }
 
   private void goLive() {

@@ -28,21 +28,6 @@ class ConsumersLimitsTest {
   @TempDir private Path spills;
 
   @Test
-  @KnownIssue("a stock sink skips the truncate event that stands for expired rows' deletes")
-  void noSinkDependsOnATruncateEvent() {
-    Capture table = Samples.capture(TABLE, Format.DEBEZIUM);
-    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
-    shard.goLiveWithARow(table);
-    shard.mark(new Mark.Resnapshot(TABLE));
-    shard.mark(shard.startOf(table));
-
-    shard.mark(new Mark.OutputLost(TABLE, shard.lane().generation()));
-    shard.mark(shard.startOf(table));
-
-    assertThat(shard.records).noneMatch(record -> record.startsWith("truncate"));
-  }
-
-  @Test
   void anOldClientEitherFindsADroppedTableOrStops() {
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.goLiveWithARow(Samples.capture(TABLE, Format.JSON));

@@ -35,6 +35,9 @@ public final class ScriptedMerger extends MutedOutput {
   /** The seq and the early seq of each schema. */
   final List<List<Long>> schemas = new ArrayList<>();
 
+  /** The origins of the records in tables' topics that have one. */
+  final List<Change.Origin> origins = new ArrayList<>();
+
   Merger merger;
   long pos;
   private final Path spills;
@@ -111,33 +114,6 @@ public final class ScriptedMerger extends MutedOutput {
             true));
   }
 
-  /** Has the present copy's table scanned and stored. */
-  Mark.Scanned scan() {
-    LaneProgress lane = lane();
-    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), lane.generation()));
-    mark(new Mark.Low(lane.placement(), lane.generation(), 2, Range.ALL));
-    Token token = new Token(pos + 1, List.of());
-    Mark.Scanned scan =
-        new Mark.Scanned(lane.placement(), lane.generation(), 2, token, 1, List.of(), false, false);
-    mark(scan);
-    return scan;
-  }
-
-  /** Emits all of that scan, which found no rows. */
-  void fold(Mark.Scanned scan) {
-    mark(new Mark.Fold(scan.placement(), 3, scan.read()));
-    mark(
-        new Mark.High(
-            scan.placement(),
-            scan.generation(),
-            3,
-            scan.token(),
-            Chunk.of(Range.ALL),
-            List.of(Staged.NOTHING),
-            false,
-            true));
-  }
-
   public void insert(Capture capture) {
     Slice row = Samples.image(String.valueOf(pos));
     commit(new Entry.Row(1, capture.shape().relation(), capture.shape().layout(), null, row));
@@ -181,11 +157,13 @@ public final class ScriptedMerger extends MutedOutput {
   public void change(Lane lane, Change change, RecordFlags ending) {
     boolean truncate = change.before() == null && change.after() == null;
     records.add((truncate ? "truncate " : "change ") + change.seq());
+    Optional.ofNullable(change.origin()).ifPresent(origins::add);
   }
 
   @Override
   public void rows(Lane lane, CopiedRows copied, RecordFlags end) {
     records.add("rows " + copied.firstSeq());
+    Optional.ofNullable(copied.origin()).ifPresent(origins::add);
   }
 
   @Override

@@ -49,12 +49,13 @@ class UnseenDetachTest {
   private ScriptedMerger shard;
 
   @Test
-  void aLeafThatWasTruncatedAndStaysIsRepaired() {
+  void aLeafThatWasTruncatedAndStaysIsReadAgain() {
     afterAGap();
     truncate();
     shard.mark(shard.startOf(capture(ATTACHED)));
 
-    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    assertThat(shard.lane().state())
+        .isEqualTo(format == Format.JSON ? TableState.COPYING : TableState.REPAIRING);
   }
 
   @Test

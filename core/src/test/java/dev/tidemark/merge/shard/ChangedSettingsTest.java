@@ -9,7 +9,6 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
-import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.List;
@@ -129,23 +128,6 @@ class ChangedSettingsTest {
     shard.settle();
 
     assertThat(table.values()).containsExactly("old", "truncate", "new");
-  }
-
-  @Test
-  void soAreKeptRowsWhenANewTableTakesTheirName() {
-    Settings keep = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
-    table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
-    table.goLive();
-    shard.insert("old");
-    shard.drop();
-    Shape old = table.capture.shape();
-    Shape namesake = new Shape(old.name(), 2, 1, old.columns(), List.of(), List.of());
-    Settings json = Fixtures.settings(Format.JSON, false, false, false, false, false, true);
-    table.capture = new Capture(namesake, PLACEMENT, json, List.of());
-    shard.mark(Fixtures.created(table.capture, false, null));
-    table.goLive();
-
-    assertThat(table.values()).containsExactly("old", "truncate");
   }
 
   private void changeDecimalStrings(String type) {

@@ -205,13 +205,9 @@ class HolesTest {
     assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
   }
 
-  /** By then nothing tells the coordinator of the rename, so its mark says to keep the rows. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void soItDoesIfARenameHadEmptiedAKeptTable(boolean isForgotten) {
-    Settings kept = Fixtures.settings(Format.JSON, false, false, false, false, false, true);
-    table.capture =
-        ScriptedTable.capture(PLACEMENT, kept, table.capture.shape().columns(), List.of(0));
+  void aLostTruncateIsEmittedAgainThoughTheNextMarkLeavesRows(boolean isForgotten) {
     table.goLive();
     shard.insert("old");
     if (isForgotten) {
@@ -258,7 +254,7 @@ class HolesTest {
   }
 
   @Test
-  void aDebeziumTableThatWasKeptLosesNoRow() {
+  void aDebeziumTableWhoseDropWasIgnoredLosesNoRow() {
     Settings kept = Fixtures.settings(Format.DEBEZIUM, false, false, false, false, false, true);
     table.capture =
         ScriptedTable.capture(PLACEMENT, kept, table.capture.shape().columns(), List.of(0));

@@ -81,18 +81,6 @@ class LeftRowsTest {
   }
 
   @Test
-  void inATopicOfItsOwnATruncateTakesThePlaceOfThoseDeletes() {
-    goLiveInDebezium();
-    shard.drop();
-    retireEmptied();
-    shard.mark(new Mark.OutputLost(PLACEMENT, shard.lane().generation()));
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("row", "truncate");
-    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
-  }
-
-  @Test
   void itOwesNoneForAKeptDrop() {
     goLiveWithARow();
     shard.drop();

@@ -1,0 +1,208 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.Fixtures;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A debezium table's rows stay, as it ignores drops or was excluded, and its name is used again.
+ */
+class ClosedNamesTest {
+  private static final Placement TABLE = Samples.placement("p", "t", 0);
+  private static final Capture PLAIN =
+      Samples.capture(
+          TABLE, Settings.of(Format.DEBEZIUM), List.of(Samples.column("id", "text")), List.of(0));
+  private static final Capture IGNORING = Samples.ignoringDrops(PLAIN);
+  private static final long RELATION = PLAIN.shape().relation();
+
+  private ScriptedMerger shard;
+
+  @BeforeEach
+  void open(@TempDir Path spills) {
+    shard = new ScriptedMerger(spills, MergerState.EMPTY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anIgnoredDropEmitsNothingAndHasAnErrorUnlessTheTableWasLive(boolean isLive) {
+    shard.goLiveWithARow(IGNORING);
+    if (!isLive) {
+      shard.gapTo(shard.pos + 10);
+    }
+    drop();
+    retire(false);
+
+    assertThat(shard.records).containsExactly("change 1");
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error() == null).isEqualTo(isLive);
+  }
+
+  @Test
+  void aRenameIsNotIgnored() {
+    shard.goLiveWithARow(IGNORING);
+    retire(true);
+
+    assertThat(shard.lane().retracting()).isTrue();
+  }
+
+  @Test
+  void aDropJustAfterATruncateIsIgnored() {
+    shard.goLiveWithARow(IGNORING);
+    shard.commit(new Entry.Truncate(1, RELATION));
+    drop();
+    startANamesake(IGNORING);
+
+    assertClosedUntilAFreshCopy(IGNORING);
+  }
+
+  @Test
+  void aNamesakeThatComesBeforeTheRetirementFindsTheNameClosed() {
+    shard.goLiveWithARow(IGNORING);
+    drop();
+    startANamesake(IGNORING);
+
+    assertClosedUntilAFreshCopy(IGNORING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false,0", "true,true,0", "true,true,5000", "false,false,0", "false,true,0"})
+  void aNamesakeOfARetiredTableFindsTheNameClosed(boolean ignores, boolean forgotten, long base) {
+    Capture table = ignores ? IGNORING : PLAIN;
+    shard.goLiveWithARow(table);
+    if (!ignores) {
+      exclude();
+    }
+    drop();
+    if (ignores) {
+      retire(false);
+    }
+    if (forgotten) {
+      forgetAndRevive(base);
+    }
+    startANamesake(table);
+
+    assertClosedUntilAFreshCopy(table);
+  }
+
+  @Test
+  void aNamesakeThatIsDroppedInTurnLeavesTheNameClosed() {
+    shard.goLiveWithARow(PLAIN);
+    exclude();
+    drop();
+    startANamesake(PLAIN);
+    shard.commit(new Entry.Altered(1, RELATION + 1, new Description.Dropped(), false));
+    retire(false);
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    forgetAndRevive(0);
+    startANamesake(PLAIN);
+
+    assertClosedUntilAFreshCopy(PLAIN);
+  }
+
+  @Test
+  void aTableThatLeavesNoRowClosesNothing() {
+    shard.mark(shard.startOf(IGNORING));
+    shard.cover();
+    drop();
+    retire(false);
+    forgetAndRevive(5000);
+    startANamesake(IGNORING);
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+  }
+
+  @Test
+  void aTableThatIsIncludedAgainIsRepaired() {
+    shard.goLiveWithARow(PLAIN);
+    exclude();
+    shard.mark(shard.startOf(PLAIN));
+
+    assertThat(shard.lane().frozen().digest().rows()).isOne();
+    assertThat(shard.lane().closed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rowsWhoseRecordsHaveExpiredGetATruncateEventOnlyIfThatIsAskedFor(boolean asked) {
+    Settings settings =
+        new Settings(
+            Format.DEBEZIUM, false, false, false, false, false, false, "p", false, false, asked);
+    Capture table = new Capture(PLAIN.shape(), TABLE, settings, List.of());
+    shard.goLiveWithARow(table);
+    shard.mark(new Mark.Resnapshot(TABLE));
+    shard.mark(shard.startOf(table));
+
+    shard.mark(new Mark.OutputLost(TABLE, shard.lane().generation()));
+    shard.mark(shard.startOf(table));
+
+    assertThat(shard.records.contains("truncate 2")).isEqualTo(asked);
+    assertThat(shard.lane().failsWith("--fresh --emptied")).isEqualTo(!asked);
+  }
+
+  private void assertClosedUntilAFreshCopy(Capture table) {
+    shard.mark(new Mark.Resnapshot(TABLE));
+    shard.reopen();
+    startANamesake(table);
+    assertThat(shard.lane().error()).contains("has left rows").endsWith("resnapshot --fresh");
+    shard.insert(Samples.namesakeOf(table));
+    assertThat(shard.records)
+        .filteredOn(one -> !one.startsWith("early"))
+        .containsExactly("change 1");
+    assertThat(shard.records.getLast()).startsWith("early");
+
+    shard.mark(Fixtures.freshCopy(TABLE));
+    shard.reopen();
+    startANamesake(table);
+    assertThat(shard.merger.copies().getFirst().abandoned().orElseThrow().fromSeq()).isOne();
+    shard.cover();
+    startANamesake(table);
+    shard.cover();
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+    assertThat(shard.lane().closed()).isFalse();
+  }
+
+  private void drop() {
+    shard.commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+  }
+
+  private void retire(boolean recopy) {
+    Token listed = new Token(shard.pos + 1, List.of());
+    shard.mark(new Mark.Retire(TABLE, shard.pos, true, true, listed, recopy));
+  }
+
+  private void exclude() {
+    shard.mark(new Mark.Retire(TABLE, shard.pos, true, false));
+  }
+
+  /** {@code base} is that of a new epoch which comes between the two, or zero. */
+  private void forgetAndRevive(long base) {
+    Tombstone dead = shard.lane().raise(Tombstone.of(TABLE, List.of(RELATION)));
+    shard.mark(new Mark.Forget(dead));
+    assertThat(shard.reopen().lanes()).isEmpty();
+    shard.mark(new Mark.Revive(dead.above(base, true)));
+  }
+
+  private void startANamesake(Capture table) {
+    Capture namesake = Samples.namesakeOf(table);
+    shard.mark(new Mark.Start(namesake, 0, shard.pos, false, 0, 0, 0, true, true, 0));
+  }
+}
