@@ -199,7 +199,8 @@ public record GateRules(ColumnLists lists, GateView view) {
         state = Optional.of(hasSection ? State.DOUBTED : State.SUSPECT);
       } else if (state.isEmpty()
           && occasion instanceof Edit
-          && view.mayBeRestored(table.relation(), column.name())) {
+          && (view.mayBeRestored(table.relation(), column.name())
+              || view.isDoubtedBySiblings(table, column.name()))) {
         state = Optional.of(State.DOUBTED);
       } else if (state.isEmpty() && hasSection && isOnlyDoubtedElsewhere(table, column)) {
         state = Optional.of(State.ALLOWED);

@@ -218,7 +218,13 @@ final class GateTransaction {
   private boolean needsGate(TableColumns table, Occasion occasion, BooleanSupplier routed) {
     if (occasion instanceof Occasion.Edit edit) {
       // The coordinator may have sent it before it knew of a gap, and will send it again.
-      return !edit.allow().isEmpty() || routed.getAsBoolean() || !view.awaitsSiblings(table);
+      return !edit.allow().isEmpty()
+          || routed.getAsBoolean()
+          || !(view.awaitsSiblings(table) || view.awaitsFirstGates(table));
+    }
+    if (view.awaitsFirstGates(table) && !routed.getAsBoolean()) {
+      // Its rows are refused, and the coordinator will ask for its gate.
+      return false;
     }
     return view.former(table.name()).map(GateHistory::latest).isPresent()
         || (rules.excludesAny()

@@ -201,9 +201,38 @@ public final class GateView {
 
   /** Whether a partition of its root has no gate yet, and had other names when it was sighted. */
   boolean differsFromSightedSiblings(TableColumns table) {
-    return !table.parents().isEmpty()
-        && sightedByRoot.getOrDefault(table.parents().getLast(), List.of()).stream()
-            .anyMatch(gate -> !hasNamesOf(gate, table));
+    return sightedSiblings(table).stream().anyMatch(gate -> !hasNamesOf(gate, table));
+  }
+
+  /**
+   * Whether only a sibling's first gate can show what its names mean. A migration may have moved a
+   * secret since the siblings were sighted and left all names as they were, and only their column
+   * ids show that.
+   */
+  boolean awaitsFirstGates(TableColumns table) {
+    return !hasPast(table)
+        && siblings(table).isEmpty()
+        && sightedSiblings(table).stream().anyMatch(gate -> included.test(gate.name()));
+  }
+
+  /** Whether a partition of its root doubts a column of this name, and none lets it through. */
+  boolean isDoubtedBySiblings(TableColumns table, String name) {
+    if (!isUnlisted(name)) {
+      return false;
+    }
+    List<State> states =
+        siblings(table).stream()
+            .flatMap(gate -> gate.present().stream())
+            .filter(cell -> cell.name().equals(name))
+            .map(Cell::state)
+            .toList();
+    return states.contains(State.DOUBTED) && !states.contains(State.ALLOWED);
+  }
+
+  private List<Gate> sightedSiblings(TableColumns table) {
+    return table.parents().isEmpty()
+        ? List.of()
+        : sightedByRoot.getOrDefault(table.parents().getLast(), List.of());
   }
 
   private static boolean hasNamesOf(Gate gate, TableColumns table) {

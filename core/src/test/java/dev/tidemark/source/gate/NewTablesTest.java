@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which new tables wait in a pipeline with exclusions. */
 class NewTablesTest {
@@ -174,34 +176,46 @@ class NewTablesTest {
   }
 
   @Test
-  void aPartitionThatPrecedesItsSiblingsFirstGatesWaitsIfTheirNamesHaveChanged() {
-    log.configure(Map.of("days", Set.of("pan")));
-    TableColumns first = table(8, "days_1<days 1:id 2:pan");
-    log.reviseGates(
-        List.of(GateHistory.ofSight(8, log.all().latest().next(first, Occasion.Edit.plain(8)))));
+  void aPartitionWaitsForTheFirstGateOfASightedSibling() {
+    TableColumns first = sight("days_1<days 1:id 2:pan");
+    TableColumns later = table(9, "days_2<days 1:id 2:pan");
 
-    assertThat(log.create(table(9, "days_2<days 1:id 2:pan")).refusal()).isNull();
-    assertThat(log.create(table(10, "days_3<days 1:id 2:old 3:pan")).refusal()).contains("old");
+    assertThat(log.create(later).refusal()).isNotNull();
+    log.edit(later);
+    assertThat(log.write(later)).startsWith("refused");
+
+    log.start(first);
+    log.start(later);
+    assertThat(log.write(later)).isEqualTo("id");
+    assertThat(log.create(table(10, "days_3<days 1:id 2:pan")).refusal()).isNull();
   }
 
-  @Test
-  @KnownIssue("such a partition goes by its names, which a disguise has left as they were")
-  void orOnceASiblingShowsThatASecretHasTakenACapturedName() {
-    log.configure(Map.of("days", Set.of("pan")));
-    TableColumns first = table(8, "days_1<days 1:id 2:note 3:pan");
-    log.reviseGates(
-        List.of(GateHistory.ofSight(8, log.all().latest().next(first, Occasion.Edit.plain(8)))));
-    // Before the slot is made: DROP note; RENAME pan TO note; ADD pan.
-    TableColumns disguised = table(8, "days_1<days 1:id 3:note 4:pan");
-    TableColumns later = table(9, "days_2<days 1:id 2:note 3:pan");
+  /** The ids are those of the sighted partition, after a migration that no log shows. */
+  @ParameterizedTest
+  @CsvSource({
+    "1:id 3:old 4:pan, 1:id 2:old 3:pan, old",
+    "1:id 3:note 4:pan, 1:id 2:note 3:pan, note",
+    "1:id 4:note 5:pan, 1:id 2:note 3:pan, note"
+  })
+  void aPartitionSharesTheDoubtOfASightedSiblingsFirstGate(String ids, String own, String secret) {
+    sight("days_1<days 1:id 2:note 3:pan");
+    TableColumns later = table(9, "days_2<days " + own);
 
     log.create(later);
-    log.start(disguised);
+    assertThat(log.write(later)).startsWith("refused");
+    log.start(table(8, "days_1<days " + ids));
     log.start(later);
 
-    assertThat(log.write(later))
-        .as("its sibling passes %s", log.write(disguised))
-        .isNotEqualTo("id note");
+    assertThat(log.objection(9)).get().asString().contains(secret);
+    assertThat(log.write(later)).matches("id|refused.*");
+  }
+
+  private TableColumns sight(String partition) {
+    log.configure(Map.of("days", Set.of("pan")));
+    TableColumns first = table(8, partition);
+    log.reviseGates(
+        List.of(GateHistory.ofSight(8, log.all().latest().next(first, Occasion.Edit.plain(8)))));
+    return first;
   }
 
   @Test
