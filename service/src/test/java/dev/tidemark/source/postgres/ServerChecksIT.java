@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code check} and a node make of the server's settings and the slot. */
 class ServerChecksIT {
@@ -31,6 +32,39 @@ class ServerChecksIT {
         "ALTER ROLE migrator IN DATABASE " + database.name + " SET event_triggers = false");
     assertThatThrownBy(database::log).hasMessageContainingAll("migrator", "hidden_ddl");
     database.source(SERVER.url(database.name), database.name, "hidden_ddl").tail("relay").close();
+  }
+
+  /** The bundled server lacks Neon's library, but keeps its setting all the same. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DATABASE %s", "ROLE %s_app"})
+  void refusesNeonsSwitchForEventTriggers(String scope) {
+    String alter = "ALTER " + scope.formatted(database.name);
+    database.execute("CREATE ROLE " + database.name + "_app");
+    database.execute(alter + " SET neon.event_triggers = off");
+    try {
+      assertThat(database.source().admin().check()).singleElement().matches(Problem::fatal);
+      assertThatThrownBy(database::log).hasMessageContainingAll("neon.event", "hidden_ddl");
+    } finally {
+      database.execute(alter + " RESET ALL");
+    }
+  }
+
+  @Test
+  void refusesTriggersThatSupautilsSkips() {
+    String api = database.name + "_api";
+    database.session();
+    database.disconnect();
+    database.execute(
+        "CREATE ROLE %s; CREATE ROLE %s_admin".formatted(api, database.name),
+        "ALTER DATABASE %s SET supautils.reserved_roles = 'absent, %s*'"
+            .formatted(database.name, api));
+    assertThat(database.source().admin().check()).isEmpty();
+
+    database.execute(
+        "ALTER FUNCTION tidemark_%s.on_ddl OWNER TO %1$s_admin".formatted(database.name));
+
+    assertThat(database.source().admin().check()).singleElement().matches(Problem::fatal);
+    assertThatThrownBy(database::log).hasMessageContainingAll("supautils", api, "hidden_ddl");
   }
 
   @ParameterizedTest

@@ -183,22 +183,8 @@ public record ServerChecks(Database database, Names names, SourceOptions options
                   + " each of its connections to stay one session of the server",
               "use the server's own host and port"));
     }
-    // Tidemark's own session sees only the server's and its database's value.
-    for (String other :
-        database.texts(
-            """
-            SELECT DISTINCT pg_get_userbyid(setrole)::text FROM pg_db_role_setting, unnest(setconfig) setting
-            WHERE setrole <> 0 AND setting ~* '^event_triggers=(of|[fn0])'
-              AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-            ORDER BY 1
-            """)) {
-      problems.add(
-          risk(
-              "hidden_ddl",
-              "event_triggers is off for the role %s, so its DDL would be found only after the fact"
-                  .formatted(other),
-              "run ALTER ROLE %s RESET event_triggers, with IN DATABASE if it was set so"
-                  .formatted(Names.quote(other))));
+    for (HiddenDdl way : HiddenDdl.find(database, names)) {
+      problems.add(risk("hidden_ddl", way.cause(), way.remedy()));
     }
     String standbys = setting("synchronous_standby_names").toLowerCase(Locale.ROOT);
     if (standbys.contains("*") || standbys.contains(names.applicationPrefix())) {
