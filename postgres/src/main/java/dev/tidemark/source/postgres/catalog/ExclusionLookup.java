@@ -25,6 +25,10 @@ public final class ExclusionLookup {
        WHERE p.oid <> c.oid)
       """;
 
+  /** The columns that {@link #about} needs of {@code c}. */
+  public static final String COLUMNS =
+      PARENTS + " AS parents, " + Originals.LISTED + " AS originals";
+
   private final Database database;
   private final SourceOptions options;
   private @Nullable List<TableName> all;
@@ -34,9 +38,14 @@ public final class ExclusionLookup {
     this.options = options;
   }
 
-  /** For a row that begins with a table's schema and name, and has {@link #PARENTS} in a column. */
-  public Optional<Problem> about(ResultSet row, int parentsColumn) throws SQLException {
-    return options.exclusionCheck().about(name(row), parents(row, parentsColumn), this::all);
+  /** For a row that begins with a table's schema and name, and has the {@link #COLUMNS}. */
+  public Optional<Problem> about(ResultSet row) throws SQLException {
+    TableName name = name(row);
+    List<String> originals = Inventory.texts(row, "originals");
+    return options
+        .exclusionCheck()
+        .about(name, parents(row, row.findColumn("parents")), this::all)
+        .or(() -> Originals.problem(name, originals, options.patterns()));
   }
 
   static List<TableName> parents(ResultSet row, int parentsColumn) throws SQLException {

@@ -110,8 +110,7 @@ public record Inventory(
             ConflictingPublication.sql(database) + " AS clash",
             Subscriptions.FILLER + " AS subscribed",
             "ARRAY(SELECT relid::oid::text FROM pg_partition_ancestors(c.oid)) AS line, c.oid",
-            ExclusionLookup.PARENTS
-                + " AS parents"
+            ExclusionLookup.COLUMNS
                 + TABLES
                 + " AND c.oid = ANY (?::bigint[]::oid[]) ORDER BY 1, 2");
     record Found(InventoriedTable table, String relation, List<String> line) {}
@@ -242,7 +241,7 @@ public record Inventory(
         Optional.ofNullable(row.getString("code")),
         row.getBoolean("published"),
         outsider(name, row),
-        exclusionLookup.about(row, row.findColumn("parents")));
+        exclusionLookup.about(row));
   }
 
   public static List<String> texts(ResultSet row, String column) throws SQLException {

@@ -46,7 +46,7 @@ public final class Messages {
   private final boolean readsSpares;
   private final MarkReader marks;
   private final Receipts receipts;
-  private final MessageDigest sha256;
+  private final MessageDigest sha256 = newSha256();
 
   /** The hashes of the passes that count in the transaction at {@code ticketsPos}. */
   private final Set<Slice> tickets = new HashSet<>();
@@ -68,8 +68,11 @@ public final class Messages {
     this.guard = guard;
     this.marks = marks;
     this.receipts = receipts;
+  }
+
+  static MessageDigest newSha256() {
     try {
-      sha256 = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }
@@ -87,7 +90,8 @@ public final class Messages {
         || length > HEADER_BYTES + MAX_PAYLOAD_BYTES + MarkCipher.EXTRA_BYTES) {
       return;
     }
-    ByteReader content = new ByteReader(wire.read(length));
+    Slice whole = wire.read(length);
+    ByteReader content = new ByteReader(whole);
     byte[] signature = content.read(SIGNATURE_BYTES).toArray();
     Slice signed = content.rest();
     if (commitPos != ticketsPos) {
@@ -96,33 +100,33 @@ public final class Messages {
     }
     boolean proved = !tickets.isEmpty() && tickets.contains(Slice.of(sha256.digest(signature)));
     if (Arrays.equals(signature, UNSIGNED)) {
-      if (!receipts.has(pos, txid)) {
+      if (!receipts.has(pos, txid, whole)) {
         return;
       }
+      proved = true;
     } else if (!proved
         && !secrets.anyMatch(
             txid, secret -> MessageDigest.isEqual(signature, sign(secret, txid, signed)))) {
       secretWatch.missigned(pos);
       return;
     }
-    try {
-      obey(new ByteReader(signed), proved, pos, commitPos, transaction);
-    } catch (JacksonException e) {
-      throw new ImpasseException("a signed message cannot be parsed");
-    }
-  }
-
-  private void obey(
-      ByteReader body, boolean proved, long pos, long commitPos, TransactionBuffer transaction) {
+    ByteReader body = new ByteReader(signed);
     if (body.readByte() != VERSION) {
       throw new ImpasseException(
           "a newer release set the source up; upgrade Tidemark on this node");
     }
     int kind = body.readByte();
-    Slice payload = body.rest();
     if (!proved && kind != 'M' && kind != 'G') {
-      receipts.require(pos, commitPos);
+      receipts.require(pos, commitPos, txid, whole);
     }
+    try {
+      obey(kind, body.rest(), pos, transaction);
+    } catch (JacksonException e) {
+      throw new ImpasseException("a signed message cannot be parsed");
+    }
+  }
+
+  private void obey(int kind, Slice payload, long pos, TransactionBuffer transaction) {
     switch (kind) {
       case 'M' -> marks.read(payload, pos).ifPresent(transaction::addMark);
       case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
@@ -21,6 +22,7 @@ final class Receipts {
   private final String question;
   private final long sincePos;
   private final long judgedPos;
+  private final DigestReceipts digests = new DigestReceipts();
   private Set<Long> known = Set.of();
   private @Nullable Blank blank;
 
@@ -55,18 +57,25 @@ final class Receipts {
    * For the message that ends at {@code pos}. One with no receipt is not just ignored, as it would
    * be hidden DDL if an administrator had removed the receipt.
    */
-  void require(long pos, long commitPos) {
+  void require(long pos, long commitPos, long txid, Slice content) {
     if (pos <= sincePos || commitPos <= judgedPos || known.contains(pos)) {
       return;
     }
-    lookUp(pos);
-    if (!known.contains(pos)) {
+    if (digests.isEmpty()) {
+      lookUp(pos);
+    }
+    if (!has(pos, txid, content)) {
       throw new ImpasseException("a role that can read Tidemark's secret has forged a message");
     }
   }
 
   /** For a message with no signature. Any user can log those, so a flood costs few questions. */
-  boolean has(long pos, long txid) {
+  boolean has(long pos, long txid, Slice content) {
+    return hasPosition(pos, txid) || digests.take(pos, txid, content);
+  }
+
+  /** If not, the digests of this transaction have been read. */
+  private boolean hasPosition(long pos, long txid) {
     if (known.contains(pos)) {
       return true;
     }
@@ -97,6 +106,6 @@ final class Receipts {
   }
 
   private void lookUp(long pos) {
-    known = Set.copyOf(database.query(question, row -> row.getLong(1), pos));
+    known = digests.replaceFrom(database.query(question, row -> row.getLong(1), pos));
   }
 }

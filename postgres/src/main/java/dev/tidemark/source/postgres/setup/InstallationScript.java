@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.tidemark.source.postgres.catalog.ConflictingPublication;
 import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.Originals;
 import dev.tidemark.source.postgres.catalog.OwnersCode;
 import dev.tidemark.source.postgres.catalog.Subscriptions;
 import dev.tidemark.source.postgres.catalog.TypeParts;
@@ -14,7 +15,7 @@ import java.util.List;
 /** The SQL that makes a pipeline's objects, or brings those of an earlier release up to date. */
 final class InstallationScript {
   /** Rises whenever nodes need something that earlier scripts did not make. */
-  static final int VERSION = 7;
+  static final int VERSION = 8;
 
   /**
    * Follows {@code SELECT}. The large object of ledger.sql is in no schema, and bears a comment.
@@ -111,6 +112,8 @@ final class InstallationScript {
             .replace("@mute@", MUTE)
             .replace("@lenders@", OtherTriggers.BY_MODE)
             .replace("@owners_code@", OwnersCode.sql("runner"))
+            .replace("@originals@", Originals.sql("reader"))
+            .replace("@name_parts@", Originals.NAME_PARTS)
             .replace("@version@", Integer.toString(VERSION))
             .replace("@spares@", Integer.toString(Names.SPARE_PUBLICATIONS))
             .replace("@clash@", ConflictingPublication.SQL)

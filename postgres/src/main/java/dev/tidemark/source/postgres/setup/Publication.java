@@ -122,13 +122,13 @@ public record Publication(Database database, Installation installation, SourceOp
         JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.name::name
         WHERE c.relkind = 'r' ORDER BY place
         """
-            .formatted(ExclusionLookup.PARENTS, Inventory.PUBLISHED),
+            .formatted(Inventory.PUBLISHED, ExclusionLookup.COLUMNS),
         row ->
             new Found(
                 new TableName(row.getString(1), row.getString(2)),
                 row.getLong(3),
-                row.getBoolean(5),
-                row.getBoolean(5) ? Optional.empty() : exclusionLookup.about(row, 4)),
+                row.getBoolean(4),
+                row.getBoolean(4) ? Optional.empty() : exclusionLookup.about(row)),
         installation.names().object(),
         tables.stream().map(TableName::schema).toArray(String[]::new),
         tables.stream().map(TableName::table).toArray(String[]::new));

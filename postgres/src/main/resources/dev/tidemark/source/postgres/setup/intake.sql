@@ -131,7 +131,10 @@ BEGIN
     RETURN @name@.take_in(relation, reason, locked);
   END IF;
   BEGIN
-    RETURN @name@.take_in(relation, reason, locked);
+    IF reason <> 'renamed' OR NOT @name@.latest('@name@.may_be_swapped_out(%s)', relation::oid::text)::boolean THEN
+      RETURN @name@.take_in(relation, reason, locked);
+    END IF;
+    PERFORM @name@.postpone(relation, reason);
   EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
     PERFORM @name@.postpone(relation, reason);
   WHEN OTHERS THEN

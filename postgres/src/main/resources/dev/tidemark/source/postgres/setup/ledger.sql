@@ -1,8 +1,8 @@
 -- The copy of the receipts that outlasts a crash and a promotion. It is a large object, as those are
 -- logged, need a right to be written, and are in no publication.
 --
---   home() | serial at the packing | length of this part | packed positions ...
---   one page of 2 kB for each later serial, which begins with its position
+--   home() | serial at the packing | length of this part | packed receipts ...
+--   one page of 2 kB for each later serial, which begins with its receipt
 --
 -- Each number has 8 bytes. A page is a row of the system catalog, so writers never wait for each other.
 CREATE SEQUENCE IF NOT EXISTS @name@.ledger_id MINVALUE 0;
@@ -61,7 +61,7 @@ BEGIN
 END $$;
 
 -- The caller has a lock on the table of receipts, which keeps pack_ledger() away until it commits.
-CREATE OR REPLACE FUNCTION @name@.add_to_ledger(pos bigint) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @name@.add_to_ledger(VARIADIC receipt bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   ledger CONSTANT record := @name@.open_ledger();
   later bigint;
@@ -71,13 +71,16 @@ BEGIN
     -- A job that sets every sequence must neither fail DDL nor make the object huge.
     IF later BETWEEN 1 AND 10000000 THEN
       PERFORM lo_lseek64(ledger.file, (ledger.length / 2048 + later) * 2048, 0);
-      PERFORM lowrite(ledger.file, int8send(pos));
+      PERFORM lowrite(ledger.file, int8send(receipt[1]) || coalesce(int8send(receipt[2]), ''));
     END IF;
     PERFORM lo_close(ledger.file);
   END IF;
 END $$;
 
--- Its positions. They mean nothing in another log, to which a dump can carry them.
+-- That of 0.7.0 would take the calls with one number.
+DROP FUNCTION IF EXISTS @name@.add_to_ledger(bigint);
+
+-- Its receipts. They mean nothing in another log, to which a dump can carry them.
 CREATE OR REPLACE FUNCTION @name@.read_ledger() RETURNS SETOF bigint LANGUAGE plpgsql AS $$
 DECLARE
   ledger CONSTANT record := @name@.open_ledger();
@@ -93,14 +96,14 @@ BEGIN
     LOOP
       bytes := loread(ledger.file, 1 << 20);
       EXIT WHEN bytes = '';
-      RETURN QUERY SELECT pos FROM generate_series(0, length(bytes) - 8, 2048) place,
-        @name@.number_at(bytes, place) pos WHERE pos <> 0;
+      RETURN QUERY SELECT unnest(CASE WHEN pos > 0 THEN ARRAY[pos] ELSE ARRAY[pos, @name@.number_at(bytes, place + 8)] END)
+        FROM generate_series(0, length(bytes) - 8, 2048) place, @name@.number_at(bytes, place) pos WHERE pos <> 0;
     END LOOP;
   END IF;
   PERFORM lo_close(ledger.file);
 END $$;
 
--- Leaves only these positions in it.
+-- Leaves only these receipts in it.
 CREATE OR REPLACE FUNCTION @name@.pack_ledger(id oid, positions bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   file CONSTANT int := lo_open(id, x'60000'::int);

@@ -9,17 +9,40 @@ BEGIN
   PERFORM @name@.add_to_ledger(logged);
 END $$;
 
+-- The receipt of a message of which only a "bound" is known: it ends there or below. In place of a position
+-- stands a digest, which is negative. Wherever receipts are a list of numbers, its bound follows it.
+CREATE OR REPLACE FUNCTION @name@.add_digest(content_hash bytea, bound bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  digest CONSTANT bigint := (1::bigint << 63) | @name@.number_at(
+    sha256(int8send(pg_current_xact_id()::text::bigint) || int8send(bound) || content_hash), 0);
+BEGIN
+  IF to_regclass('@name@.tidemark_scratch_receipts') IS NOT NULL THEN
+    INSERT INTO @name@.tidemark_scratch_receipts VALUES (digest, NULL, bound) ON CONFLICT DO NOTHING;
+  END IF;
+  PERFORM @name@.add_to_ledger(digest, bound);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.digests() RETURNS SETOF bigint LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY SELECT unnest(ARRAY[pos, bound]) FROM @name@.tidemark_scratch_receipts WHERE pos < 0;
+END $$;
+
 CREATE OR REPLACE FUNCTION @name@.refill_receipts() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   -- Before the ledger is opened, so that it is not packed in the middle of the reading.
   LOCK @name@.tidemark_scratch_receipts IN ROW EXCLUSIVE MODE;
-  INSERT INTO @name@.tidemark_scratch_receipts SELECT @name@.read_ledger() ON CONFLICT DO NOTHING;
+  INSERT INTO @name@.tidemark_scratch_receipts (pos, bound)
+  SELECT number, CASE WHEN number < 0 THEN following END FROM (
+    SELECT number, lead(number) OVER listed, lag(number, 1, 0::bigint) OVER listed
+    FROM @name@.read_ledger() WITH ORDINALITY numbers (number, place) WINDOW listed AS (ORDER BY place)
+  ) neighbours (number, following, preceding) WHERE preceding >= 0
+  ON CONFLICT DO NOTHING;
 END $$;
 
 -- Removes the receipts that no relay will ask for, and those that a dump has brought from another log.
 CREATE OR REPLACE FUNCTION @name@.trim_receipts() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  DELETE FROM @name@.tidemark_scratch_receipts WHERE pos <> 0 AND pos NOT BETWEEN
+  DELETE FROM @name@.tidemark_scratch_receipts WHERE pos <> 0 AND coalesce(bound, pos) NOT BETWEEN
     (SELECT (restart_lsn - '0/0')::bigint FROM pg_replication_slots WHERE slot_name = '@name@')
     AND (SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint);
   IF to_regclass('@name@.tidemark_scratch_counters') IS NOT NULL THEN
@@ -35,7 +58,8 @@ BEGIN
   LOCK @name@.tidemark_scratch_receipts IN EXCLUSIVE MODE NOWAIT;
   PERFORM @name@.refill_receipts();
   PERFORM @name@.trim_receipts();
-  PERFORM @name@.pack_ledger(id, ARRAY(SELECT pos FROM @name@.tidemark_scratch_receipts WHERE pos <> 0))
+  PERFORM @name@.pack_ledger(id,
+    ARRAY(SELECT pos FROM @name@.tidemark_scratch_receipts WHERE pos > 0) || ARRAY(SELECT @name@.digests()))
   FROM @name@.ledger() id WHERE id IS NOT NULL;
 EXCEPTION WHEN lock_not_available THEN
   PERFORM @name@.trim_receipts();
@@ -56,8 +80,12 @@ CREATE OR REPLACE FUNCTION @name@.prepare_receipts() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF to_regclass('@name@.tidemark_scratch_receipts') IS NULL THEN
-    PERFORM @name@.run('CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (pos bigint PRIMARY KEY, ledger oid)
-      WITH (vacuum_truncate = false)');
+    PERFORM @name@.run('CREATE UNLOGGED TABLE @name@.tidemark_scratch_receipts (
+      pos bigint PRIMARY KEY, ledger oid, bound bigint) WITH (vacuum_truncate = false)');
+  ELSIF NOT EXISTS (SELECT FROM pg_attribute
+                    WHERE attrelid = to_regclass('@name@.tidemark_scratch_receipts') AND attname = 'bound') THEN
+    -- Up to 0.7.0 there were no digests.
+    PERFORM @name@.run('ALTER TABLE @name@.tidemark_scratch_receipts ADD bound bigint');
   END IF;
   PERFORM @name@.run(format('CREATE OR REPLACE TRIGGER refuse_others BEFORE INSERT OR UPDATE OR DELETE ON %s
                              EXECUTE FUNCTION @name@.refuse_others()', id))
@@ -71,7 +99,7 @@ BEGIN
   RETURN @name@.ledger() IS NOT NULL;
 END $$;
 
--- The wanted receipt, if there is one, and the next ones. The log can show a commit long before queries
+-- The wanted receipt, if there is one, the next ones, and all digests. The log can show a commit long before queries
 -- do, so it is also looked for in the index, where a row that is not yet visible blocks its like.
 CREATE OR REPLACE FUNCTION @name@.receipts(wanted bigint) RETURNS SETOF bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '5s' SET jit = off AS $$
@@ -89,6 +117,7 @@ BEGIN
     PERFORM @name@.refill_receipts();
   END IF;
   RETURN QUERY SELECT pos FROM @name@.tidemark_scratch_receipts WHERE pos > wanted ORDER BY pos LIMIT 5000;
+  RETURN QUERY SELECT @name@.digests();
   BEGIN
     SET LOCAL lock_timeout = '50ms';
     INSERT INTO @name@.tidemark_scratch_receipts VALUES (wanted);

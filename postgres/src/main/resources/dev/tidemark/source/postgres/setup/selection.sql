@@ -71,10 +71,34 @@ BEGIN
       AND @name@.closest(relid, 'include') = @name@.closest(relation, 'include'));
 END $$;
 
+-- Whether it is a working copy that is to be held back. Originals.java has the rule.
+CREATE OR REPLACE FUNCTION @name@.is_copy(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  reader CONSTANT oid := @name@.capture_role();
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_class c, LATERAL (@originals@ OFFSET 0) originals
+                 WHERE c.oid = relation AND (held OR @name@.listed(id, 'exclude'))) THEN
+    RETURN false;
+  END IF;
+  RETURN @name@.published(relation) IS NULL AND strpos(@name@.closest(relation, 'include'), '*') > 0;
+END $$;
+
+-- Whether it is unpublished, and a part of its name is excluded. A tool that swaps an excluded table for
+-- its copy gives the table such a name. It passes for a copy only once the other has taken its place.
+CREATE OR REPLACE FUNCTION @name@.may_be_swapped_out(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN @name@.published(relation) IS NULL AND EXISTS (
+    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (@name_parts@) parts,
+      @name@.patterns('exclude')
+    WHERE c.oid = relation AND NOT c.relispartition AND n.nspname || '.' || part LIKE as_like);
+END $$;
+
 -- Whether the patterns select a table. Nodes trust what is published, so this must hold back what they would.
 CREATE OR REPLACE FUNCTION @name@.selected(relation oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN @name@.listed(relation, 'include') AND NOT @name@.listed(relation, 'exclude')
-    AND NOT @name@.held_back(relation);
+    AND NOT @name@.held_back(relation) AND NOT @name@.is_copy(relation);
 END $$;

@@ -110,6 +110,7 @@ END $$;
 -- Any user may log a message. The signature covers the transaction id, so none can be replayed.
 -- In its place stands the pass of commit.sql if no receipt can be written, or zeros if the secret is
 -- locked. A relay ignores zeros that have no receipt, so that one must outlast a crash.
+-- Returns a position above all earlier commits, and no higher than the message's end.
 CREATE OR REPLACE FUNCTION @name@.emit(kind text, payload bytea) RETURNS pg_lsn
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -118,6 +119,9 @@ DECLARE
   -- The triggers of an earlier release may call this in the middle of the script.
   receipted CONSTANT boolean := kind NOT IN ('M', 'G') AND to_regproc('@name@.add_receipt') IS NOT NULL;
   unsigned boolean := false;
+  content bytea;
+  earliest pg_lsn;
+  latest pg_lsn;
   logged pg_lsn;
 BEGIN
   IF receipted AND current_setting('transaction_read_only')::boolean AND current_setting('@name@.pass', true) <> '' THEN
@@ -126,11 +130,20 @@ BEGIN
     unsigned := @name@.ledger() IS NOT NULL;
   END IF;
   IF unsigned THEN
-    logged := pg_logical_emit_message(true, '@name@', decode(repeat('00', 32), 'hex') || body);
+    content := decode(repeat('00', 32), 'hex') || body;
   ELSE
-    logged := pg_logical_emit_message(true, '@name@',
-      sha256((SELECT secret FROM @name@.tidemark_state)
-             || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body);
+    content := sha256((SELECT secret FROM @name@.tidemark_state)
+                      || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body;
+  END IF;
+  earliest := pg_current_wal_insert_lsn() + 1;
+  logged := pg_logical_emit_message(true, '@name@', content);
+  latest := pg_current_wal_insert_lsn();
+  -- Aurora is reported to return, now and then, a position that is not the message's.
+  IF logged NOT BETWEEN earliest AND latest THEN
+    IF receipted THEN
+      PERFORM @name@.add_digest(sha256(content), (latest - '0/0')::bigint);
+    END IF;
+    RETURN earliest;
   END IF;
   IF receipted THEN
     PERFORM @name@.add_receipt((logged - '0/0')::bigint);

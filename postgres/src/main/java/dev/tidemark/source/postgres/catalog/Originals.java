@@ -1,0 +1,90 @@
+package dev.tidemark.source.postgres.catalog;
+
+import dev.tidemark.config.TablePatterns;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.SourceAdmin.Problem;
+import dev.tidemark.source.SourceOptions.Patterns;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds the table of which another is a working copy, as pg_repack and pg-osc make them. No catalog
+ * records that. But such a copy has most of its original's columns, or a column of its row type,
+ * and it is named after it: by its id, or by its name within one schema.
+ *
+ * <p>A copy is held back if its original is, and also if an extension keeps it under the original's
+ * id. The triggers apply the same rule, in selection.sql.
+ */
+public final class Originals {
+  /** Each shorter run of the words in the name of {@code c}, as {@code part}. */
+  public static final String NAME_PARTS =
+      """
+      SELECT part FROM string_to_array(c.relname, '_') words, generate_subscripts(words, 1) head,
+        generate_series(head, cardinality(words)) tail, array_to_string(words[head:tail], '_') part
+      WHERE part <> c.relname\
+      """;
+
+  /** {@code OFFSET 0} keeps each lookup on its index. */
+  private static final String SQL =
+      """
+      SELECT line.id, s.nspname::text, t.relname::text,
+        (o.by_id AND EXISTS (
+           SELECT FROM pg_depend WHERE classid = 'pg_namespace'::regclass AND objid = c.relnamespace AND deptype = 'e'))
+        OR (o.relkind = 'r' AND has_any_column_privilege(@reader@, c.oid, 'SELECT') AND NOT (
+           has_any_column_privilege(@reader@, o.oid, 'SELECT') AND has_schema_privilege(@reader@, o.relnamespace, 'USAGE'))
+        ) IS TRUE AS held
+      FROM (@name_parts@) parts, LATERAL (
+          SELECT oid, relkind, reltype, relnamespace, false AS by_id FROM pg_class
+          WHERE relname = part::name AND relnamespace = c.relnamespace
+          UNION ALL SELECT oid, relkind, reltype, relnamespace, true FROM pg_class
+          WHERE oid = CASE WHEN part !~ '^[0-9]{5,10}$' THEN NULL WHEN part::bigint < 4294967296 THEN part::oid END
+          OFFSET 0) o,
+        LATERAL (SELECT o.oid UNION SELECT relid::oid FROM pg_partition_ancestors(o.oid)) line (id),
+        LATERAL (SELECT relname, relnamespace FROM pg_class WHERE oid = line.id OFFSET 0) t,
+        LATERAL (SELECT nspname FROM pg_namespace WHERE oid = t.relnamespace OFFSET 0) s
+      WHERE c.relkind = 'r' AND NOT c.relispartition AND o.relkind IN ('r', 'p') AND o.oid <> c.oid AND (
+        EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid = o.reltype)
+        OR (SELECT 2 * count(*) FILTER (WHERE EXISTS (
+              SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = a.attname)) > count(*)
+            FROM pg_attribute a WHERE attrelid = o.oid AND attnum > 0 AND NOT attisdropped))\
+      """
+          .replace("@name_parts@", NAME_PARTS);
+
+  /** For {@link #problem}: the schema, name and {@code held} of each, one after the other. */
+  static final String LISTED =
+      "ARRAY(SELECT unnest(ARRAY[nspname, relname, held::text]) FROM (%s) originals)"
+          .formatted(sql("current_user"));
+
+  private Originals() {}
+
+  /**
+   * A query for the originals of {@code c} and the tables above them. {@code held} is true if the
+   * copy is held back whatever the patterns say of these.
+   *
+   * @param reader an expression for Tidemark's role
+   */
+  public static String sql(String reader) {
+    return SQL.replace("@reader@", reader);
+  }
+
+  /**
+   * Why this table must not be started, if it is such a copy and is included only by a wildcard.
+   */
+  static Optional<Problem> problem(TableName table, List<String> listed, Patterns patterns) {
+    if (patterns.include().contains(table.toString())) {
+      return Optional.empty();
+    }
+    for (int at = 0; at < listed.size(); at += 3) {
+      TableName original = new TableName(listed.get(at), listed.get(at + 1));
+      if (Boolean.parseBoolean(listed.get(at + 2))
+          || new TablePatterns(patterns.exclude()).matches(original)) {
+        return Optional.of(
+            new Problem(
+                "%s seems to be a working copy of %s, so it is held back"
+                    .formatted(table, original),
+                "if it is to stay, add it to source.exclude, or name it in source.include"));
+      }
+    }
+    return Optional.empty();
+  }
+}
