@@ -23,7 +23,7 @@ Only 2, 17, 19, 29, 32 and 48 were meant to end as limits, and only 3, 7, 37, 50
 | | trigger | outcome | test |
 |---|---|---|---|
 | 1† | Promotion soon after a slot's first sync | gone | `CopiedSlotIT.soItIsIfTheAdministratorMayNotListSnapshots`. It is an announced gap. |
-| 2 | A superuser hides DDL | limit | `SourceHazardsIT.aHiddenRewriteIsAnnouncedBeforeTheNextChange`, still marked |
+| 2 | A superuser hides DDL | limit | `SourceLimitsIT` |
 | 3 | A row enters one partition before it leaves another | remainder | `FamiliesIT.rowsThatAreCopiedOutOfTheDefaultPartitionSurviveTheirDelete`, `FamiliesIT.keysThatOnlyTheLeavesHaveNameTheirTable` |
 | 4 | A drop precedes its successor's attach | gone | `FamiliesIT.aTableThatWasFilledFirstMovesInWhenItIsAttached`, and under a pattern `PatternFamiliesIT.aTableThatIsFilledFirstEntersTheTopicOnlyWhenItIsAttached` |
 | 5† | A drop deletes a key whose other record has expired | gone | `FamiliesIT.aDropDeletesNoKeyOfAPartitionWhoseRecordsHaveExpired`, and for 0.5.0's topics `upgrade-partitions.sh keys` |

@@ -34,14 +34,42 @@ More arguments are in the pages on [consumers](consumers-limits.md), [faults tha
 | A replaced output function, or a catalog that is edited and put back | Neither the log nor a later look shows it. |
 | `destroy` beside a node that reaches neither Kafka nor the source | A stopped node looks the same, and the command must work when Kafka is gone for good. |
 
+## What PostgreSQL's log lacks
+
+These were judged for 0.8.0, by reasoning: none of the fixes below was built. A fix counts only if it neither blocks nor fails the application, and takes no excluded row out of the server. `SourceLimitsIT` has a passing test of each.
+
+**Hidden DDL.** [Two histories leave the same bytes](bugs/hidden-ddl.md), and one must not stop. A look at the catalog would only narrow the window.
+
+**A writer outlasts a `GRANT` or a schema's rename.** Its earlier updates and deletes were logged while the table was unpublished and, as a rule, had no full identity. So the decoder skips them, and the old rows are in no log.
+They commit after the table has become included. Only making the `GRANT` wait for that writer, or fail, puts them before it. Publishing every table beforehand would send the excluded ones.
+So a gap is certain. Its length is not shown to be the least: the table stays unpublished until a node takes it in, as the writer's rows would pass for whole ones.
+
+**`CREATE TABLE AS`.** At `ddl_command_start` the table does not exist, and at `ddl_command_end` its rows are logged. The decoder goes by the publications as they stood at each row.
+- A publication of all tables or of a schema covers them. It needs a superuser, and sends the nodes every insert into excluded tables.
+- The trigger could write all rows to the log again. That holds the application's command up for a second pass over a table of any size, and doubles its log. This is ruled out by its harm, and not by logic.
+- Under `EXPLAIN ANALYZE` no trigger fires at all, so only the first would help.
+
+**Over 32 open migrations.** From 15 on, adding a table locks its publication until the commit, and only a superuser can write the catalog instead. Any fixed number of spares can be used up, and waiting for one blocks.
+That leaves a publication which the migration makes itself. A stream must name its publications when it starts, and before 18 it ends at any change from before a named one existed, which the migration or a concurrent transaction may have. So there is no fix on 15 to 17.
+Version 18 skips a missing publication. There the relay could learn the name from a message and read the transaction again, so **on 18 this is a bug and no limit**.
+
+**A change that cannot be sent.** The server ends the stream at that change, and can resume only at a commit. A client can leave a table out only by not naming the publication that had it at the time.
+To save every other table's events, each needs a publication of its own, which a new table cannot have before 18 for the reason above. Tables that share a fixed number would still lose events.
+On 18 a publication for each table, and a second reading without the failing one, might work. So **on 18 this too stays a bug**.
+
+**Decoding fails because of the catalog.** Such an error can come before the output plugin is asked, so no choice of publications avoids it. The transaction can only be passed over whole, with its messages about DDL.
+Take two histories in which it is equally unreadable. In one it has moved an excluded column to a captured name, or rewritten a table, and in the other it has not. Later changes look the same in both, so to emit them would leak or be wrong in the first.
+They can pass again only once each table has been described and read anew, which is the present gap.
+
+**A right goes and comes back.** What is committed without the right must not be emitted, so a gap is certain. If the right returns with a membership or an attribute, no event trigger fires, and the log does not show where. Only a node's later look can end that gap.
+After a plain `GRANT` the trigger could announce the table, and the gap could end sooner. That would need a failed lane to follow its table again without a start, and was not built. It would shorten the gap, and not remove it.
+
 ## Left to try
 
 The README names their marked tests.
 
 | case | silent? | the fix, and its cost |
 |---|---|---|
-| A hidden rewrite | For seconds | Compare the table's file whenever `pgoutput` describes it again. The catalog shows only the present, so a relay that is behind would take each later honest rewrite for a hidden one. |
-| A hidden detach deletes a sibling's key | Yes | The same, for its parents. |
 | A client of 0.3.0 misses a dropped table's end | Yes | A higher version in the reports stops it, but also every library up to 0.6.0. To keep dropped tables would let the reports grow for ever. |
 | A stock sink skips Debezium's truncate event | Yes, unless it has the manual's `truncate.enabled` | Always stop for `--emptied`, which would take healing from every sink that obeys the event. |
 | Aborted records come again with other headers after an upgrade | Only to readers of uncommitted records | Refuse an upgrade after an unclean stop. |
@@ -54,9 +82,8 @@ The README names their marked tests.
 | No command takes the rows of a table that has left the reports | No | A mark that brings its lane back. `LeftRowsIT` tests the way around. |
 | An heir's delete leaves a kept row, before its move or its repair | Yes | [The other cases are fixed.](bugs/heirs-early-delete-leaves-a-kept-row.md) |
 | Kafka loses records and their intent | Yes | [A write to the source](intents.md#what-is-left) before each transaction of output. Output would then stop when the source does. |
-| The rows of `CREATE TABLE AS` have no events | No | A second publication of all tables, for inserts only, which takes a superuser. |
 | A table appears, or takes a kept one's name, in a gap | No | The triggers run in a gap too, and could record that in a table. |
-| A change that cannot be sent costs other tables | No | Decode its transaction again without that table. |
+| A change that cannot be sent costs other tables | No | On 18, decode its transaction again without that table. |
 
 ## Contradictions in the manual of 0.6.0
 

@@ -19,4 +19,4 @@ The third try replaced the slot. Such a value now costs [only its transaction](l
 Every tail gives the same entries as long as `max_stack_depth` stays the same.
 
 **Still open.** Errors in the catalog of that time come before the server looks at publications, so an empty one does not help. A stream could begin after that commit, but would lack its DDL, and later rows could then have the wrong names or let an excluded column out.
-`UndecodableLogIT.andCostsNoLaterCommit` is marked.
+That is now [a limit](../limits.md).

@@ -2,7 +2,6 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Arrival;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -233,22 +232,6 @@ class ArrivalsIT {
 
     log.events(session);
     assertThat(log.missed()).hasToString("[public.t]");
-  }
-
-  @Test
-  @KnownIssue("no event trigger fires, so nothing publishes the table")
-  void andItsLaterChangesHaveEvents() {
-    run(BY_DEFAULT, "EXPLAIN ANALYZE CREATE TABLE t AS SELECT 1 AS n", "INSERT INTO t VALUES (2)");
-
-    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).isNotEmpty();
-  }
-
-  @Test
-  @KnownIssue("the trigger publishes a table only after its command has filled it")
-  void theRowsThatATableIsMadeWithHaveEvents() {
-    run(BY_DEFAULT, "CREATE TABLE t AS SELECT 1 AS n", "INSERT INTO t VALUES (2)");
-
-    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(2);
   }
 
   @ParameterizedTest

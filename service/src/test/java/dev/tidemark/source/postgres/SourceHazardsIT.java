@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder.Altered;
-import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.io.IOException;
@@ -93,36 +92,6 @@ class SourceHazardsIT {
 
     assertThat(problems).contains(role + " can read Tidemark's secret");
     assertThat(underASuperuser).contains(role + " can read Tidemark's secret");
-  }
-
-  @Test
-  @KnownIssue("DDL that a superuser hides from the event triggers is found only afterwards")
-  void aHiddenRewriteIsAnnouncedBeforeTheNextChange() {
-    assumeTrue(SERVER.majorVersion() >= 17);
-    database.execute("CREATE TABLE t AS SELECT 1 AS n");
-    database.capture("t");
-
-    database.execute(
-        "SET event_triggers = off", "ALTER TABLE t ALTER n TYPE int USING 2", "DELETE FROM t");
-
-    assertThat(database.events()).hasExactlyElementsOfTypes(Altered.class, Changed.class);
-  }
-
-  @Test
-  @KnownIssue("a detach that a superuser hides from the event triggers is found only afterwards")
-  void soIsAHiddenDetach() {
-    assumeTrue(SERVER.majorVersion() >= 17);
-    database.execute(
-        "CREATE TABLE whole (n int PRIMARY KEY) PARTITION BY LIST (n)",
-        "CREATE TABLE t PARTITION OF whole FOR VALUES IN (1)");
-    database.capture("t");
-
-    database.execute(
-        "SET event_triggers = off",
-        "ALTER TABLE whole DETACH PARTITION t",
-        "INSERT INTO t VALUES (2)");
-
-    assertThat(database.events()).hasExactlyElementsOfTypes(Altered.class, Changed.class);
   }
 
   /** The bundled server lacks pglogical, so this asks what that asks of a table. */

@@ -288,17 +288,6 @@ class UnlockedArrivalsIT {
   }
 
   @Test
-  @KnownIssue("after a grant has gone and come back, events resume only once a node has seen that")
-  void aGrantThatComesBackEndsItsGap() {
-    run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
-    assertThatAnInsertIsLogged("t");
-
-    run("REVOKE SELECT ON t FROM @", "GRANT SELECT ON t TO @");
-
-    assertThatAnInsertIsLogged("t");
-  }
-
-  @Test
   void aRestoreMayAddATableToThePublicationThatHasIt() {
     run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
     String holder = database.query("SELECT quote_ident(pubname) FROM pg_publication_tables");
@@ -338,18 +327,6 @@ class UnlockedArrivalsIT {
     other.execute("COMMIT");
     session.capture(List.of(new TableName("shown", "t")));
     assertThat(database.query(present)).isEqualTo("ff");
-  }
-
-  @Test
-  @KnownIssue("a writer that outlasts a swap leaves its table unlogged until a node has seen it")
-  void aWriterMayOutlastTheSwap() {
-    makeAHiddenTable();
-    other.execute("BEGIN", "DELETE FROM hidden.t");
-
-    run("ALTER SCHEMA hidden RENAME TO shown");
-    other.execute("COMMIT");
-
-    assertThatAnInsertIsLogged("shown.t");
   }
 
   @Test

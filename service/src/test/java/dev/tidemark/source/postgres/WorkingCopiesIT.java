@@ -92,7 +92,7 @@ class WorkingCopiesIT {
     String table = pattern.replace("#", database.query("SELECT 'orders'::regclass::oid"));
 
     database.execute(
-        "CREATE TABLE %s; INSERT INTO %s VALUES (1)".formatted(table, table.split(" ")[0]));
+        "CREATE TABLE %s; INSERT INTO %s VALUES (1)".formatted(table, table.split(" ", -1)[0]));
 
     assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
   }
@@ -105,7 +105,7 @@ class WorkingCopiesIT {
   }
 
   private void assertHeldBack(String copy, String original) {
-    String[] name = copy.split("[.]");
+    String[] name = copy.split("[.]", -1);
     database.execute("INSERT INTO " + copy + " DEFAULT VALUES");
 
     assertThat(session.capture(List.of(new TableName(name[0], name[1]))).toString())
