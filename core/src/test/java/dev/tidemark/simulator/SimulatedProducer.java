@@ -88,6 +88,13 @@ final class SimulatedProducer implements Takeover.Partitions {
   }
 
   @Override
+  public Map<Destination, Long> starts(Set<Destination> destinations) {
+    return destinations.stream()
+        .filter(one -> !broker.refusals.denies(one))
+        .collect(Collectors.toMap(one -> one, one -> broker.partition(one).log.start()));
+  }
+
+  @Override
   public void save(Offsets offsets) {
     broker.call(
         host,

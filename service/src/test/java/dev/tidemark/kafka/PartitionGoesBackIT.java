@@ -34,9 +34,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +147,40 @@ class PartitionGoesBackIT {
     ((KafkaShardLog) woken.log).flush();
     woken.abort(3);
     assertThat(woken.takeOver().findings.holes()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void aHoleWhoseWriteAndIntentAreBothGoneIsFoundAfterAnOutageBeyondTheRetention()
+      throws Exception {
+    Case filled = new Case("filled", "public.t");
+    Case brief = new Case("brief", "public.t", Map.of("topic.retention.ms", "86400000"));
+    Case expired = new Case("expired", "public.t");
+    List<Case> all = List.of(filled, brief, expired);
+    all.forEach(one -> one.takeOver().answerWith(1));
+    expired.deleteRecords();
+    all.forEach(one -> one.takeOver());
+    copy(List.of(filled));
+    filled.takeOver().answerWith(2);
+    filled.takeOver();
+    broker.close();
+    Path checkpoints = directory.resolve("broker/data/filled._checkpoints-0");
+    Programs.copy(checkpoints, directory.resolve("without-intent"));
+    putBack(List.of(filled));
+
+    assertThatThrownBy(() -> filled.commitUpTo(3, 3)).hasMessageContaining("lost its last records");
+    filled.abort(3);
+    broker.close();
+    Programs.delete(checkpoints);
+    Programs.copy(directory.resolve("without-intent"), checkpoints);
+    broker.restart();
+    filled.expireByRetention();
+    expired.expireByRetention();
+    brief.deleteRecords();
+
+    assertThat(filled.takeOver().findings.holes().tables()).containsExactly("public.t");
+    assertThat(filled.takeOver().findings.holes().tables()).containsExactly("public.t");
+    assertThat(brief.takeOver().findings.holes()).isEqualTo(Holes.NONE);
+    assertThat(expired.takeOver().findings.holes()).isEqualTo(Holes.NONE);
   }
 
   /** Kafka writes a commit's marker even to a partition that has refused all its records. */
@@ -324,6 +361,19 @@ class PartitionGoesBackIT {
       try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker.bootstrap()))) {
         var all = Map.of(new TopicPartition(table.topic(), 0), RecordsToDelete.beforeOffset(-1));
         admin.deleteRecords(all).all().get();
+      }
+    }
+
+    void expireByRetention() throws Exception {
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, table.topic());
+      var second =
+          new AlterConfigOp(new ConfigEntry("retention.ms", "1000"), AlterConfigOp.OpType.SET);
+      var partition = List.of(new TopicPartition(table.topic(), 0));
+      Map<String, Object> properties = Map.of("bootstrap.servers", broker.bootstrap());
+      try (Admin admin = Admin.create(properties);
+          var consumer = Clients.stockConsumer(properties)) {
+        admin.incrementalAlterConfigs(Map.of(topic, List.of(second))).all().get();
+        await(() -> consumer.beginningOffsets(partition).equals(consumer.endOffsets(partition)));
       }
     }
 

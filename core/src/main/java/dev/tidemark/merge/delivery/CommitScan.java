@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * so they count as one if there has been an election. That includes the marker's own offset if a
  * write may have followed, as one that fills a hole exactly leaves nothing beyond it. So an owner
  * records its intent before each write, outside the transaction. It does not where the marker has
- * already expired, as no committed record is left to lose there.
+ * already expired, as no committed record is left to lose there. Kafka can lose the intent too,
+ * which a {@link Takeover} allows for after a long outage.
  */
 public final class CommitScan implements Scan {
   private final Offsets.Next saved;
@@ -33,6 +34,7 @@ public final class CommitScan implements Scan {
   private final Set<Long> openProducers = new HashSet<>();
   private long next;
   private boolean wentBack;
+  private boolean hasExpired;
   private @Nullable Written ahead;
 
   /** {@code end} is the word of the true leader, after all transactions have ended. */
@@ -64,6 +66,7 @@ public final class CommitScan implements Scan {
   @Override
   public void begin(long offset) {
     wentBack |= offset > Math.max(next, saved.seen()) && !end.hasLeadersOf(saved);
+    hasExpired |= offset >= saved.offset();
     next = offset;
   }
 
@@ -97,6 +100,11 @@ public final class CommitScan implements Scan {
     return wentBack;
   }
 
+  /** Whether the marker has gone since an owner last looked, and a leader may have changed too. */
+  boolean hasExpiredAcrossAnElection() {
+    return hasExpired && !saved.isExpired() && !end.hasLeadersOf(saved);
+  }
+
   /** The stretch beyond the saved offset that has committed records. */
   Optional<Written> ahead() {
     return Optional.ofNullable(ahead);
@@ -112,6 +120,7 @@ public final class CommitScan implements Scan {
 
   /** The saved offset, with all that has been read as seen. */
   Offsets.Next checked() {
-    return saved.seenTo(next).after((next < end.offset() ? saved : end).elections());
+    Offsets.Next at = saved.seenTo(next).after((next < end.offset() ? saved : end).elections());
+    return hasExpired ? at.expired() : at;
   }
 }

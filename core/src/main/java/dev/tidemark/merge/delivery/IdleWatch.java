@@ -1,6 +1,7 @@
 package dev.tidemark.merge.delivery;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Kafka may repeat a commit's marker, and may elect a leader that has lost nothing. Once the
  * records have expired, a {@link CommitScan} could tell neither from a filled hole. So they are
  * looked at while they are there. A real loss ends this owner, and the takeover reports it.
+ *
+ * <p>It also notes which partitions have expired whole, as a long outage casts no doubt on those.
  */
 final class IdleWatch {
   /** As {@link Outlet#aside}. */
@@ -21,11 +24,15 @@ final class IdleWatch {
 
   private static final long LOOK_MILLIS = 3000;
 
+  /** A retention is rarely shorter, and most topics have none. */
+  private static final long STARTS_MILLIS = 60_000;
+
   private final Aside aside;
   private final Ledger ledger;
   private Map<Destination, Offsets.Next> earlier = Map.of();
   private @Nullable Future<Map<Destination, CommitScan>> look;
   private long dueMillis = Long.MIN_VALUE;
+  private long startsDueMillis = Long.MIN_VALUE;
 
   IdleWatch(Aside aside, Ledger ledger) {
     this.aside = aside;
@@ -50,17 +57,33 @@ final class IdleWatch {
       Map<Destination, Offsets.Next> idle = ledger.committed();
       idle.entrySet().retainAll(earlier.entrySet());
       earlier = ledger.committed();
-      look = idle.isEmpty() ? null : aside.run(reader -> scanChanged(reader, idle));
+      if (!idle.isEmpty()) {
+        boolean asksForStarts = nowMillis >= startsDueMillis;
+        startsDueMillis = asksForStarts ? nowMillis + STARTS_MILLIS : startsDueMillis;
+        look =
+            aside.run(reader ->
+                scanChanged(reader, idle, asksForStarts ? newlyExpired(reader, idle) : Set.of()));
+      }
     }
   }
 
-  private static Map<Destination, CommitScan> scanChanged(
+  private static Set<Destination> newlyExpired(
       PartitionReader reader, Map<Destination, Offsets.Next> idle) {
+    Map<Destination, Offsets.Next> left = new TreeMap<>(idle);
+    left.values().removeIf(Offsets.Next::isExpired);
+    Map<Destination, Long> starts = reader.starts(left.keySet());
+    left.entrySet()
+        .removeIf(one -> starts.getOrDefault(one.getKey(), 0L) < one.getValue().offset());
+    return left.keySet();
+  }
+
+  private static Map<Destination, CommitScan> scanChanged(
+      PartitionReader reader, Map<Destination, Offsets.Next> idle, Set<Destination> expired) {
     Map<Destination, Offsets.Next> ends = reader.ends(idle.keySet());
     Map<Destination, CommitScan> scans = new TreeMap<>();
     idle.forEach((one, saved) -> {
       Offsets.Next end = ends.getOrDefault(one, Offsets.Next.START);
-      if (end.lacks(saved)) {
+      if (end.lacks(saved) || (end.isInTopicOf(saved) && expired.contains(one))) {
         scans.put(one, new CommitScan(saved, end));
       } else if (end.isInTopicOf(saved)
           && (end.offset() != saved.seen() || end.elections() != saved.elections())) {

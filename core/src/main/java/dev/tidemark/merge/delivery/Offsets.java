@@ -16,7 +16,8 @@ import java.util.TreeMap;
  *
  * <pre>
  * body      = partitions | partition* | backlog* | stray*
- * partition = sized topic | index | topic id: 4 | offset | seen - offset | released: 1 | elections
+ * partition = sized topic | index | topic id: 4 | offset | seen - offset | flags: 1 | elections
+ * flags     = 1 if released, plus 2 if expired
  * backlog   = sized topic | index | sized table | from | end | bytes | sized reason
  * stray     = sized empty topic | 0 | from | end
  * </pre>
@@ -29,6 +30,8 @@ public record Offsets(
     SortedMap<Track, Backlog> backlogs,
     SortedMap<Long, Long> strays) {
   public static final int VERSION = 2;
+  private static final int RELEASED = 1;
+  private static final int EXPIRED = 2;
   private static final Destination NOWHERE = new Destination("", 0);
 
   public Offsets(SortedMap<Destination, Next> next, SortedMap<Track, Backlog> backlogs) {
@@ -43,22 +46,25 @@ public record Offsets(
    * @param seen that marker has been found, and nothing committed from there up to this; below the
    *     offset if the marker has to be found again
    * @param isReleased whether all its lanes have retired since, so that its topic may be deleted
+   * @param isExpired whether an owner has seen that all below the offset is deleted, so that no
+   *     committed record is left to lose
    * @param elections a count, from when this was right, that rises whenever the partition or that
    *     of the checkpoints gets a leader; zero if it is not known
    */
-  public record Next(int topicId, long offset, long seen, boolean isReleased, long elections) {
+  public record Next(
+      int topicId, long offset, long seen, boolean isReleased, boolean isExpired, long elections) {
     static final Next START = new Next(0, 0);
 
     public Next(int topicId, long offset) {
-      this(topicId, offset, offset, false, 0);
+      this(topicId, offset, offset, false, false, 0);
     }
 
     Next seenTo(long end) {
-      return new Next(topicId, offset, Math.max(seen, end), isReleased, elections);
+      return new Next(topicId, offset, Math.max(seen, end), isReleased, isExpired, elections);
     }
 
     Next unseen() {
-      return new Next(topicId, offset, offset - 1, isReleased, elections);
+      return new Next(topicId, offset, offset - 1, isReleased, isExpired, elections);
     }
 
     /** A partition of the same topic ends before this, however it is filled. */
@@ -67,11 +73,15 @@ public record Offsets(
     }
 
     Next released() {
-      return new Next(topicId, offset, seen, true, elections);
+      return new Next(topicId, offset, seen, true, isExpired, elections);
+    }
+
+    Next expired() {
+      return new Next(topicId, offset, seen, isReleased, true, elections);
     }
 
     public Next after(long count) {
-      return new Next(topicId, offset, seen, isReleased, count);
+      return new Next(topicId, offset, seen, isReleased, isExpired, count);
     }
 
     /** Only a new leader can lack records that were acknowledged. */
@@ -106,7 +116,7 @@ public record Offsets(
       out.writeInt(at.topicId());
       out.writeVarLong(at.offset());
       out.writeVarLong(at.seen() - at.offset());
-      out.writeByte(at.isReleased() ? 1 : 0);
+      out.writeByte((at.isReleased() ? RELEASED : 0) | (at.isExpired() ? EXPIRED : 0));
       out.writeVarLong(at.elections());
     });
     backlogs.forEach((track, backlog) -> {
@@ -132,10 +142,17 @@ public record Offsets(
       Destination destination = Destination.read(in);
       int topicId = in.readInt();
       long offset = in.readVarLong();
+      long seen = offset + in.readVarLong();
+      int flags = in.readByte();
       offsets.next.put(
           destination,
           new Next(
-              topicId, offset, offset + in.readVarLong(), in.readByte() != 0, in.readVarLong()));
+              topicId,
+              offset,
+              seen,
+              (flags & RELEASED) != 0,
+              (flags & EXPIRED) != 0,
+              in.readVarLong()));
     }
     while (in.hasMore()) {
       Destination to = Destination.read(in);

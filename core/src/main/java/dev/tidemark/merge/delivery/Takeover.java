@@ -30,6 +30,20 @@ public final class Takeover {
     /** Commits these in place of the last commit's. */
     void save(Offsets offsets);
 
+    /** The transactions since the last commit that Kafka may have torn, and no marker shows it. */
+    default List<Attempt> abortedAttempts() {
+      return List.of();
+    }
+
+    /**
+     * Those in which a write can have been made and have expired since the last commit, with no
+     * trace in the checkpoints. That takes an outage as long as their retention, and a new leader
+     * for the checkpoints, which may lack the write's intent.
+     */
+    default Set<Destination> mayHideAWrite(Set<Destination> destinations) {
+      return Set.of();
+    }
+
     /** What {@link FirstWrites} finds in the partitions with these ends. */
     default Map<Destination, Written> firstWrites(Map<Destination, Offsets.Next> unsaved) {
       return Map.of();
@@ -89,6 +103,8 @@ public final class Takeover {
     checkParkedStart();
     compareEnds();
     scan();
+    doubtHiddenWrites();
+    doubtExpiredParts();
     if (saved != null) {
       Map<Destination, Offsets.Next> unsaved = new TreeMap<>(ends);
       unsaved.keySet().removeAll(saved.next().keySet());
@@ -154,6 +170,37 @@ public final class Takeover {
     });
   }
 
+  /**
+   * Such a write may have filled a hole exactly, which would leave just what an idle table does.
+   */
+  private void doubtHiddenWrites() {
+    Map<Destination, CommitScan> expired = new TreeMap<>(scans);
+    expired.values().removeIf(scan -> !scan.agrees() || !scan.hasExpiredAcrossAnElection());
+    if (!expired.isEmpty()) {
+      wentBack.addAll(partitions.mayHideAWrite(expired.keySet()));
+    }
+  }
+
+  /**
+   * A part that has expired may have had the only commit marker of a torn transaction. Consumers
+   * may then have read it, so its records can be neither sent again nor left out.
+   */
+  private void doubtExpiredParts() {
+    for (Attempt attempt : partitions.abortedAttempts()) {
+      SortedMap<Destination, Manifest.Part> parts = new TreeMap<>(attempt.manifest().parts());
+      parts.keySet().retainAll(ends.keySet());
+      parts.remove(parked);
+      Map<Destination, Long> starts = partitions.starts(parts.keySet());
+      parts.forEach((one, part) -> {
+        if (starts.getOrDefault(one, 0L) > part.from()) {
+          counted.putIfAbsent(one, requireNonNull(ends.get(one)));
+          ahead.remove(one);
+          wentBack.add(one);
+        }
+      });
+    }
+  }
+
   /** A late copy of a marker commits what the next transaction has stored so far. */
   private Set<String> overtaken() {
     Set<String> topics = new TreeSet<>();
@@ -210,7 +257,10 @@ public final class Takeover {
     Set<String> topics = new TreeSet<>();
     Set<String> tables = new TreeSet<>();
     for (Destination one : wentBack) {
-      LOG.warn("Partition {} of {} lacks records that it had", one.partition(), one.topic());
+      LOG.warn(
+          "Partition {} of {} lacks records that it had, or may have had",
+          one.partition(),
+          one.topic());
       topics.add(one.topic());
       tables.addAll(partitions.tablesIn(one));
     }

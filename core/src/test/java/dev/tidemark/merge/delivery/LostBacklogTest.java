@@ -58,6 +58,11 @@ class LostBacklogTest {
     }
 
     @Override
+    public Map<Destination, Long> starts(Set<Destination> destinations) {
+      return Map.of();
+    }
+
+    @Override
     public void save(Offsets offsets) {}
 
     @Override

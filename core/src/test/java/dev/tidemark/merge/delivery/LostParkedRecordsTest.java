@@ -49,6 +49,11 @@ class LostParkedRecordsTest {
     }
 
     @Override
+    public Map<Destination, Long> starts(Set<Destination> destinations) {
+      return Map.of();
+    }
+
+    @Override
     public void save(Offsets offsets) {}
 
     @Override

@@ -20,7 +20,7 @@ class OffsetsTest {
     Destination to = new Destination("t", 3);
     Offsets offsets =
         new Offsets(
-            new TreeMap<>(Map.of(to, new Offsets.Next(-1, 128, 130, true, 4))),
+            new TreeMap<>(Map.of(to, new Offsets.Next(-1, 128, 130, true, false, 4))),
             new TreeMap<>(Map.of(new Track(to, "a"), new Backlog(5, 7, 9, "n"))));
 
     assertThat(Offsets.decode(Slice.of(saved))).isEqualTo(offsets);
@@ -28,7 +28,19 @@ class OffsetsTest {
   }
 
   @Test
-  void soDoThoseOfStrays() {
+  void savedBytesOfAnExpiredPartitionKeepTheirMeaning() {
+    byte[] saved =
+        Envelope.seal(2, Slice.of(HexFormat.of().parseHex("0102740300000001" + "05000204")));
+    var expired = new Offsets.Next(1, 5, 5, false, true, 4);
+    Offsets offsets =
+        new Offsets(new TreeMap<>(Map.of(new Destination("t", 3), expired)), new TreeMap<>());
+
+    assertThat(Offsets.decode(Slice.of(saved))).isEqualTo(offsets);
+    assertThat(offsets.encode()).isEqualTo(saved);
+  }
+
+  @Test
+  void savedBytesOfStraysKeepTheirMeaning() {
     byte[] saved = Envelope.seal(2, Slice.of(HexFormat.of().parseHex("00" + "01000509")));
     Offsets offsets = new Offsets(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(Map.of(5L, 9L)));
 

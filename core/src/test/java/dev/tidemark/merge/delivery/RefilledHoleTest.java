@@ -106,15 +106,87 @@ class RefilledHoleTest {
   }
 
   @Test
-  @KnownIssue("without the intent, the partition looks like an idle one that has expired")
-  void evenIfKafkaLosesTheIntentAsWell() {
+  void aHoleThatIsFilledExactlyIsKnownThoughKafkaHasLostTheIntent() {
     Offsets withoutIntent = kafka.saved;
     kafka.loseTheLastCommit();
     kafka.abort(1);
     kafka.saved = withoutIntent;
+    kafka.stayDownBeyondTheRetention();
+
+    assertThat(takeOver().tables()).containsExactly("public.t");
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void aLongOutageWithNoElectionIsNoHole() {
+    kafka.stayDownBeyondTheRetention();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void aLongOutageSparesAPartitionThatARunningOwnerHadSeenExpire() {
+    kafka.deleteAll();
+    runIdle();
+    kafka.elections++;
+    kafka.stayDownBeyondTheRetention();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void aLongOutageSparesAPartitionThatATakeoverHadSeenExpire() {
+    kafka.deleteAll();
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+    kafka.elections++;
+    kafka.stayDownBeyondTheRetention();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+  }
+
+  @Test
+  void aPartitionThatHadExpiredIsInDoubtAgainOnceItHasHadACommit() {
+    kafka.deleteAll();
+    runIdle();
+    Ledger ledger = new Ledger();
+    ledger.goOnFrom(kafka.saved.next(), Map.of());
+    kafka.log.addAll(List.of(Stored.RECORD, Stored.COMMIT));
+    ledger.note(TOPIC, new Written(1, 4, 5).in(1, kafka.elections));
+    kafka.save(new Offsets(ledger.close(), new TreeMap<>()));
+    runIdle();
+    kafka.elections++;
+    kafka.stayDownBeyondTheRetention();
+
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void anExpiredPartOfATransactionThatMayBeTornIsAHoleToEachOwner() {
+    kafka.abortWithAManifest(5);
     kafka.deleteAll();
 
     assertThat(takeOver().tables()).containsExactly("public.t");
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void anExpiredPartIsAHoleInAPartitionWithNoSavedOffset() {
+    kafka.saved.next().clear();
+    kafka.abortWithAManifest(5);
+    kafka.deleteAll();
+
+    assertThat(takeOver().tables()).containsExactly("public.t");
+    assertThat(takeOver().tables()).containsExactly("public.t");
+  }
+
+  @Test
+  void anAbortedPartIsNoHoleIfOnlyEarlierRecordsHaveExpired() {
+    kafka.deleteAll();
+    kafka.abortWithAManifest(5);
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
+    kafka.deleteAll();
+
+    assertThat(takeOver()).isEqualTo(Holes.NONE);
   }
 
   @Test
@@ -130,7 +202,7 @@ class RefilledHoleTest {
   }
 
   @Test
-  void anIdlePartitionMayExpireAndGetANewLeader() {
+  void anIdlePartitionMayExpireAndGetANewLeaderInAShortOutage() {
     kafka.elections++;
     kafka.deleteAll();
 
@@ -263,6 +335,8 @@ class RefilledHoleTest {
     private int topicId = 1;
     private int elections = 1;
     private int start;
+    private boolean isOutageLong;
+    private List<Attempt> aborted = List.of();
     private Offsets saved = new Offsets(new TreeMap<>(ends(Set.of(TOPIC))), new TreeMap<>());
 
     void loseTheLastCommit() {
@@ -271,7 +345,7 @@ class RefilledHoleTest {
     }
 
     void intend() {
-      if (start < saved.next().get(TOPIC).offset()) {
+      if (start < saved.next().getOrDefault(TOPIC, Offsets.Next.START).offset()) {
         saved = saved.withIntents(Set.of(TOPIC));
       }
     }
@@ -282,8 +356,36 @@ class RefilledHoleTest {
       log.add(Stored.ABORT);
     }
 
+    void abortWithAManifest(int records) {
+      var part = new Manifest.Part(log.size(), log.size() + records - 1, records, records);
+      var manifest =
+          new Manifest(new Manifest.Producer(1, 0), false, new TreeMap<>(Map.of(TOPIC, part)));
+      abort(records);
+      aborted = List.of(new Attempt(manifest, saved, Slice.utf8(""), null, Attempt.Markers.ABORT));
+    }
+
     void deleteAll() {
       start = log.size();
+    }
+
+    void stayDownBeyondTheRetention() {
+      deleteAll();
+      isOutageLong = true;
+    }
+
+    @Override
+    public Map<Destination, Long> starts(Set<Destination> destinations) {
+      return Map.of(TOPIC, (long) start);
+    }
+
+    @Override
+    public List<Attempt> abortedAttempts() {
+      return aborted;
+    }
+
+    @Override
+    public Set<Destination> mayHideAWrite(Set<Destination> destinations) {
+      return isOutageLong ? destinations : Set.of();
     }
 
     @Override
@@ -294,6 +396,8 @@ class RefilledHoleTest {
     @Override
     public void save(Offsets offsets) {
       saved = Offsets.decode(Slice.of(offsets.encode()));
+      isOutageLong = false;
+      aborted = List.of();
     }
 
     @Override

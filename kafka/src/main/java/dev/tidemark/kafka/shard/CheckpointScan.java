@@ -10,6 +10,7 @@ import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Scan;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,8 @@ final class CheckpointScan implements Scan {
   private int leaderEpoch;
   private OptionalInt committedUnder = OptionalInt.empty();
   private boolean endsWithCommit;
+  private long storedMillis;
+  private long committedMillis;
 
   CheckpointScan(long end) {
     this.end = end;
@@ -64,6 +67,11 @@ final class CheckpointScan implements Scan {
     return committedUnder.equals(OptionalInt.of(leaderEpoch));
   }
 
+  /** The time from the last commit to the last batch, which is the new owner's claim. */
+  Duration outage() {
+    return Duration.ofMillis(storedMillis - committedMillis);
+  }
+
   /** Whether the transaction after the last commit was about to write to all of these. */
   boolean intends(Set<Destination> partitions) {
     return latest.intends(partitions);
@@ -81,6 +89,7 @@ final class CheckpointScan implements Scan {
 
   void take(StoredBatch batch) {
     leaderEpoch = batch.leaderEpoch();
+    storedMillis = batch.storedMillis();
     endsWithCommit = false;
     batch.forEach(record -> {
       Slice key = record.key();
@@ -141,6 +150,7 @@ final class CheckpointScan implements Scan {
     ended.records().forEach(latest::take);
     attempts.clear();
     endsWithCommit = hasManifest;
+    committedMillis = storedMillis;
     committedUnder = hasManifest ? OptionalInt.of(leaderEpoch) : OptionalInt.empty();
     // An upgrade writes no claim and no manifest, and saves no offsets for its own records.
     Manifest.Producer producer = ended.producer();

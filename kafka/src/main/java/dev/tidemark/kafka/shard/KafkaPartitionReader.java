@@ -26,6 +26,11 @@ record KafkaPartitionReader(Elections elections, Topics topics) implements Parti
   }
 
   @Override
+  public Map<Destination, Long> starts(Set<Destination> destinations) {
+    return Destinations.starts(elections.brokerClient(), destinations);
+  }
+
+  @Override
   public void read(Map<Destination, CommitScan> scans) {
     CommitScan parked =
         scans.get(

@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Destinations;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.RecordsAhead;
+import dev.tidemark.merge.delivery.Attempt;
 import dev.tidemark.merge.delivery.Backlog;
 import dev.tidemark.merge.delivery.CommitScan;
 import dev.tidemark.merge.delivery.Destination;
@@ -22,6 +23,8 @@ import dev.tidemark.merge.delivery.PartitionReader;
 import dev.tidemark.merge.delivery.Takeover;
 import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.delivery.Written;
+import java.time.Duration;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +49,8 @@ record KafkaPartitions(
     Map<TopicPartition, Set<String>> tables,
     Function<Offsets, PendingBatch> save)
     implements Takeover.Partitions {
+  /** The outage is timed by other brokers' clocks than the retention, and before the look. */
+  private static final Duration CLOCK_SKEW = Duration.ofSeconds(30);
 
   @Override
   public Set<Destination> destinations() {
@@ -60,6 +65,31 @@ record KafkaPartitions(
   @Override
   public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
     return reader.ends(destinations);
+  }
+
+  @Override
+  public Map<Destination, Long> starts(Set<Destination> destinations) {
+    return reader.starts(destinations);
+  }
+
+  @Override
+  public List<Attempt> abortedAttempts() {
+    return checkpoints.attempts().stream().filter(attempt -> !attempt.isCommitted()).toList();
+  }
+
+  @Override
+  public Set<Destination> mayHideAWrite(Set<Destination> destinations) {
+    if (checkpoints.hasKeptItsLeader()) {
+      return Set.of();
+    }
+    Set<String> outlasting =
+        outlet
+            .topics()
+            .maker()
+            .retaining(
+                destinations.stream().map(Destination::topic).collect(toSet()),
+                checkpoints.outage().plus(CLOCK_SKEW));
+    return destinations.stream().filter(one -> !outlasting.contains(one.topic())).collect(toSet());
   }
 
   @Override

@@ -28,6 +28,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -185,6 +186,19 @@ public final class TopicMaker {
     List<String> denied = new ArrayList<>();
     known(new TreeMap<>(admin.describeTopics(names).topicNameValues()), name -> name, denied::add);
     return denied;
+  }
+
+  /** Those of these topics that are known to delete no record of this age for being too old. */
+  public Set<String> retaining(Collection<String> names, Duration age) {
+    Map<String, Config> found = configs(names);
+    found
+        .values()
+        .removeIf(config -> {
+          long millis =
+              TopicSettings.number(TopicSettings.value(config, TopicConfig.RETENTION_MS_CONFIG), 0);
+          return millis >= 0 && millis <= age.toMillis();
+        });
+    return found.keySet();
   }
 
   /** Leaves out what {@link #visible} does. */

@@ -35,4 +35,14 @@ public final class Destinations {
             (at, end) -> ends.put(of(at), new Offsets.Next(brokerClient.topicId(at.topic()), end)));
     return ends;
   }
+
+  /** As {@link #ends}, for their oldest offsets. */
+  public static Map<Destination, Long> starts(
+      BrokerClient brokerClient, Set<Destination> destinations) {
+    Map<Destination, Long> starts = new HashMap<>();
+    new Fetches(brokerClient, () -> {})
+        .starts(brokerClient.existing(partitions(destinations)))
+        .forEach((at, start) -> starts.put(of(at), start));
+    return starts;
+  }
 }

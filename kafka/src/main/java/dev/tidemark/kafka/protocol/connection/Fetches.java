@@ -107,6 +107,11 @@ public final class Fetches {
     return offsets(partitions, OffsetLookup.END, brokerClient.retries("read the ends of topics"));
   }
 
+  Map<TopicPartition, Long> starts(Set<TopicPartition> partitions) {
+    return offsets(
+        partitions, OffsetLookup.START, brokerClient.retries("read the starts of topics"));
+  }
+
   private long offset(TopicPartition partition, OffsetLookup lookup) {
     return requireNonNull(offsets(Set.of(partition), lookup, retries(partition)).get(partition));
   }

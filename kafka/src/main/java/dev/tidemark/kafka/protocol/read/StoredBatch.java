@@ -38,6 +38,11 @@ public final class StoredBatch {
     return batch.partitionLeaderEpoch();
   }
 
+  /** When it was stored, by its broker's clock. */
+  public long storedMillis() {
+    return batch.maxTimestamp();
+  }
+
   public int lastSequence() {
     return batch.lastSequence();
   }

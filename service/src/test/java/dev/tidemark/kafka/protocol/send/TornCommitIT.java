@@ -175,6 +175,10 @@ class TornCommitIT {
   private void restartAndExpire() {
     pipeline.openShard(0, "fence").close();
     broker.restart();
+    expire();
+  }
+
+  private void expire() {
     var all = Map.of(output, RecordsToDelete.beforeOffset(-1));
     Futures.await("expire", clients.admin().deleteRecords(all).all());
   }
@@ -271,12 +275,31 @@ class TornCommitIT {
   }
 
   @Test
-  @KnownIssue("once its only commit marker has expired, a torn commit passes for an aborted one")
-  void aTornCommitIsFinishedThoughItsCommittedPartHasExpired() {
+  void aTableFailsIfItsPartMayHaveBeenTheOnlyCommittedOneAndHasExpired() {
+    tear(1, SUBSETS - 1);
+    takeOverAt(1);
+    tear(2, SUBSETS - 1 - ALL_BUT_THE_TABLE);
+    pipeline.openShard(0, "fence").close();
+    expire();
+
+    assertEachOwnerFindsAHole();
+  }
+
+  @Test
+  void aTableFailsIfItsExpiredPartHeldItsFirstRecords() {
+    try (ShardLog log = open("owner")) {
+      commitWhole(log, 0);
+    }
     tear(1, SUBSETS - 1 - ALL_BUT_THE_TABLE);
     restartAndExpire();
 
-    takeOverAt(1);
+    assertEachOwnerFindsAHole();
+  }
+
+  private void assertEachOwnerFindsAHole() {
+    for (int owners = 0; owners < 2; owners++) {
+      assertThat(findings().holes().tables()).containsExactly("public.t");
+    }
   }
 
   @ParameterizedTest
