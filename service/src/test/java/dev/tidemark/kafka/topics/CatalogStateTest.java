@@ -6,12 +6,17 @@ import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.model.table.Gate;
 import dev.tidemark.model.table.GateHistory;
+import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.SinkKey;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.MarkKey;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +113,33 @@ class CatalogStateTest {
     apply(CatalogRecord.decode(write.between(binding(1), later).encode()));
     assertThat(state.binding()).contains(later);
     assertThat(state.tables().values()).containsExactly(next);
+  }
+
+  @Test
+  void aTopicsKeysOutlastItsTablesMoveAndASnapshotWhichDropsThoseOfArchivedNames() {
+    SinkKey key = new SinkKey(List.of("id"), false);
+    TableRecord keyed = CAPTURED.withSinkKey(key).withVersion(2);
+    TableRecord moved =
+        keyed.movedTo(PLACEMENT.withTopic("p.other"), TableRecord.Leaving.DELETE, 1).withVersion(3);
+    apply(new CatalogRecord(null, List.of(keyed, moved), Map.of(), null, null));
+    Set<Tombstone> forgotten = new HashSet<>();
+    for (int day = 0; day < 300; day++) {
+      Placement table =
+          new Placement(new TableName("days", "d" + day), "p.d" + day, false, List.of(0));
+      TableRecord buried = TableRecord.ofBuried(List.of(Tombstone.of(table, List.of())));
+      forgotten.add(buried.tombstone());
+      apply(
+          new CatalogRecord(
+              null, List.of(buried.withSinkKey(key).withVersion(1)), Map.of(), null, null));
+    }
+
+    CatalogState later = new CatalogState(new byte[0]);
+    later.apply(CatalogRecord.decode(state.snapshot(forgotten, 0).orElseThrow().encode()));
+
+    assertThat(later.keyedTopics())
+        .contains(KeyedTopic.of(PLACEMENT, false))
+        .hasSameSizeAs(later.tables().values())
+        .hasSizeLessThan(300);
   }
 
   private void apply(CatalogRecord record) {
