@@ -56,6 +56,21 @@ class LeftRowsIT {
   }
 
   @Test
+  void anIgnoredDropStopsANamesakeThatComesInTheSameTransaction() {
+    rig.set("tables.\"public.root\".on_drop", "ignore");
+    start();
+    server.execute(
+        """
+        DROP TABLE root_a;
+        CREATE TABLE root_a PARTITION OF root FOR VALUES IN (1, 2);
+        INSERT INTO root VALUES (2, 'new')
+        """);
+
+    copyAfreshOnceClosed();
+    sinks.assertHas("root", "2new", "3b");
+  }
+
+  @Test
   void aLeftOutPartitionThatIsDroppedStopsANamesakeUntilAFreshCopy() {
     start();
     exclude("public.root_a");

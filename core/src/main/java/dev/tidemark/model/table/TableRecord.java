@@ -66,7 +66,7 @@ public record TableRecord(
     DELETE,
     /** They go as at a drop, since their table has been detached, or dropped for a namesake. */
     DROP,
-    /** They stay, as the config has given that topic up, or as an earlier release kept them. */
+    /** They stay, as the config has given that topic up, or as they had been left there before. */
     ABANDON
   }
 

@@ -5,15 +5,19 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
+import dev.tidemark.model.table.TableRecord.Leaving;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Description;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +31,7 @@ final class LeftRows {
   private final ProgressView progress;
 
   /** The last report of each lane that has ended, which takes long to read. */
-  private @Nullable Map<Placement.Id, Map<Integer, LaneProgress>> endings;
+  private @Nullable Map<TableName, List<LaneProgress>> endings;
 
   LeftRows(Placements placements, ProgressView progress) {
     this.placements = placements;
@@ -35,23 +39,35 @@ final class LeftRows {
   }
 
   /**
-   * For a name that has just moved. If it has left debezium rows in its new topic, its new lanes
-   * count them, and so stop as those of a namesake do.
+   * For a name that has just moved. If it leaves debezium rows in its new topic, its new lanes
+   * count them, and so stop as those of a namesake do. The reports must have caught up with the
+   * move's cause.
    */
   TableRecord inherit(TableRecord before, TableRecord moved) {
-    String topic = moved.placement().topic();
-    List<Tombstone.Kept> rows = new ArrayList<>();
-    for (Placement old : before.earlier()) {
-      if (old.topic().equals(topic) && !topic.equals(before.placement().topic())) {
-        for (LaneProgress lane : lastReports(old)) {
-          if (lane.state() == TableState.RETIRED && lane.hasRowsInKeyedSinks()) {
-            long base = moved.placement().baseSeq();
-            rows.add(new Tombstone.Kept(lane.lane(), lane.firstSeq(), base, lane.digest()));
-          }
-        }
-      }
+    Placement next = moved.placement();
+    Stream<LaneProgress> left = Stream.empty();
+    if (before.placement().topic().equals(next.topic())) {
+      left = progress.lanes(before.placement()).stream().filter(lane -> staysIn(moved, lane));
+    } else if (before.earlier().stream().anyMatch(old -> old.topic().equals(next.topic()))) {
+      left = lastReports(next).stream().filter(LeftRows::hasEndedWithRows);
     }
-    return moved.keeping(rows);
+    return moved.keeping(
+        left.filter(lane -> lane.settings() == null || lane.settings().format().hasKeyedSinks())
+            .map(lane ->
+                new Tombstone.Kept(lane.lane(), lane.firstSeq(), next.baseSeq(), lane.digest()))
+            .toList());
+  }
+
+  /** Whether the lane has rows that the move's mark will not take. */
+  private static boolean staysIn(TableRecord moved, LaneProgress lane) {
+    return (lane.closed() && lane.state() != TableState.RETIRED)
+        || (lane.leavesRows()
+            && (moved.leaving() == Leaving.ABANDON
+                || (moved.leaving() == Leaving.DROP && lane.ignoresDrops() && !lane.disowned())));
+  }
+
+  static boolean hasEndedWithRows(LaneProgress lane) {
+    return lane.state() == TableState.RETIRED && lane.leavesRows();
   }
 
   /** The description, or a refusal if the table has left rows in its topic under another name. */
@@ -78,7 +94,7 @@ final class LeftRows {
         .filter(other -> other.topic().equals(table.placement().topic()))
         // One that is left out may have yet to retire.
         .filter(other -> !config.includes(other.table()) || hasRetired(other))
-        .filter(this::hasRows)
+        .filter(other -> hasRowsOf(table.listing().relation(), other))
         .findFirst();
   }
 
@@ -87,27 +103,31 @@ final class LeftRows {
   }
 
   /** A lane that has started blank has either a debt, or its count in its last report. */
-  private boolean hasRows(Placement table) {
+  private boolean hasRowsOf(long relation, Placement table) {
     List<LaneProgress> lanes = progress.lanes(table);
-    if (lanes.stream().anyMatch(lane -> lane.inherited() || lane.digest().rows() != 0)) {
+    if (lanes.stream()
+        .anyMatch(lane -> lane.inherited() || (lane.relation() == relation && lane.leavesRows()))) {
       return true;
     }
-    return (lanes.isEmpty() || lanes.stream().anyMatch(lane -> lane.relation() == 0))
+    return (lanes.isEmpty()
+            || lanes.stream().anyMatch(lane -> lane.relation() == 0 && !lane.closed()))
         && lastReports(table).stream()
-            .anyMatch(lane -> lane.state() == TableState.RETIRED && lane.digest().rows() != 0);
+            .anyMatch(lane -> lane.relation() != 0 && hasEndedWithRows(lane));
   }
 
+  /** By lane, the latest of this name in this topic. */
   private Collection<LaneProgress> lastReports(Placement table) {
     if (endings == null) {
-      endings = new TreeMap<>();
-      for (var ending : placements.endings()) {
-        for (LaneProgress lane : ending.lanes()) {
-          endings
-              .computeIfAbsent(lane.placement().id(), _ -> new TreeMap<>())
-              .put(lane.lane(), lane);
-        }
-      }
+      endings =
+          placements.endings().stream()
+              .flatMap(ending -> ending.lanes().stream())
+              .collect(Collectors.groupingBy(lane -> lane.placement().table()));
     }
-    return endings.getOrDefault(table.id(), Map.of()).values();
+    Map<Integer, LaneProgress> latest = new TreeMap<>();
+    endings.getOrDefault(table.table(), List.of()).stream()
+        .filter(lane -> lane.placement().topic().equals(table.topic()))
+        .sorted(Comparator.comparingInt(lane -> lane.placement().version()))
+        .forEachOrdered(lane -> latest.put(lane.lane(), lane));
+    return latest.values();
   }
 }

@@ -91,7 +91,8 @@ record MovePlanner(
             ? (seq / Placement.SEQ_STRIDE + 2) * Placement.SEQ_STRIDE
             : seq + Placement.SEQ_STRIDE + 1;
     TableRecord moved =
-        record.movedTo(asLaidOut(record, destination), leaving(record, table, destination), base);
+        record.movedTo(
+            asLaidOut(record, destination), leaving(record, table, destination, lanes), base);
     // With a route before its first gate, it would pass for a table that is older than the lists.
     return config.excludesColumns() ? moved : moved.withRelation(table.relation());
   }
@@ -128,13 +129,21 @@ record MovePlanner(
   /**
    * A table that has left its root and its topic is gone from there. Any other emits its rows
    * again, as after a rename. A topic that the config gives up stays as it is, since a sink that
-   * reads both would meet its deletes in no order.
+   * reads both would meet its deletes in no order. Rows that an earlier table of the name has left
+   * stay too.
    */
-  private Leaving leaving(TableRecord record, Listing table, Placement destination) {
-    if (isSentByConfig(record, table)) {
+  private Leaving leaving(
+      TableRecord record, Listing table, Placement destination, List<LaneProgress> lanes) {
+    Admission admission = record.admission();
+    boolean followsLeftRows =
+        lanes.stream()
+            .anyMatch(lane ->
+                LeftRows.hasEndedWithRows(lane)
+                    && lane.relation() != 0
+                    && lane.relation() != table.relation());
+    if (isSentByConfig(record, table) || followsLeftRows) {
       return Leaving.ABANDON;
     }
-    Admission admission = record.admission();
     Attachment was = admission == null ? null : admission.attachment();
     // With no start on record, any rows are those of an earlier table of its name.
     boolean leftItsRoot =

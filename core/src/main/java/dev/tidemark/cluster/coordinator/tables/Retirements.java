@@ -13,6 +13,7 @@ import dev.tidemark.source.Session.Listing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     boolean exists = lanes.stream().anyMatch(lane -> existing.containsKey(lane.relation()));
     boolean gone = !leftOut || (!exists && lanes.stream().anyMatch(lane -> lane.relation() != 0));
     boolean isRenamed =
-        lanes.stream().anyMatch(lane -> !hasGone(record, existing.get(lane.relation())));
+        relations(record, lanes).anyMatch(one -> !hasGone(record, existing.get(one)));
     return Optional.of(
         new Mark.Retire(
             placement,
@@ -43,6 +44,14 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
             gone,
             gone ? listedAfter : null,
             isRenamed));
+  }
+
+  /** Those of its rows. A lane that has only a debt reports none. */
+  private static Stream<Long> relations(TableRecord record, List<LaneProgress> lanes) {
+    TableRecord.Admission started = record.admission();
+    return lanes.stream()
+        .map(
+            lane -> lane.relation() == 0 && started != null ? started.relation() : lane.relation());
   }
 
   /**
@@ -58,9 +67,13 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
   /** For the lanes of a placement that the table has left. */
   Mark.Retire ofMove(TableRecord record, Placement old, List<LaneProgress> lanes) {
     boolean written = PendingTable.written(lanes);
+    // No copy follows a move whose table has been dropped since.
+    boolean dropped =
+        lanes.stream()
+            .anyMatch(lane -> lane.relation() != 0 && !existing.containsKey(lane.relation()));
     return record.leaving() == Leaving.ABANDON
         ? Mark.Retire.ofAbandoned(old, written)
-        : Mark.Retire.ofMove(old, written, record.leaving() != Leaving.DROP);
+        : Mark.Retire.ofMove(old, written, record.leaving() != Leaving.DROP && !dropped);
   }
 
   private static @Nullable Attachment lastListed(TableRecord record) {

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
@@ -104,6 +105,22 @@ class LeftRowsTest {
         .isEqualTo(rows == 0 ? List.of() : List.of(new Tombstone.Kept(0, 1, 2000, ended.digest())));
   }
 
+  /** In a family, a namesake that comes before the name is forgotten moves to new lanes. */
+  @ParameterizedTest
+  @CsvSource({"ignore, PENDING, DROP, 1", "delete, PENDING, DROP, 0", "delete, RETIRED, ABANDON, 1"})
+  void aNamesakeThatComesAtOnceCountsTheRowsThatStay(String onDrop, TableState state, TableRecord.Leaving leaving, int closedLanes) {
+    reconciler = coordinator("tables.'public.root'.on_drop = '%s'".formatted(onDrop));
+    looks();
+    world.lanes.put(OLD, List.of(FakeWorld.with(retired(3), state, 3, 0)));
+    world.frozenTables.add(OLD);
+    list(OLD, 8);
+    looks();
+
+    TableRecord moved = world.tables().get(OLD);
+    assertThat(moved.leaving()).isEqualTo(leaving);
+    assertThat(moved.tombstone().kept()).hasSize(closedLanes);
+  }
+
   private void assertStops() {
     assertThat(looks())
         .singleElement()
@@ -123,13 +140,17 @@ class LeftRowsTest {
   }
 
   private void list(TableName name) {
+list(name, 7);
+}
+
+private void list(TableName name, long relation) {
     Attachment attached = new Attachment(100, "a", false, true);
     List<TableName> parents = List.of(new TableName("public", "root"));
     var columns = List.of(Samples.column("id", "integer").withId(1));
     world.tables.clear();
-    world.tables.put(name, new Listing(name, 7, 1, 1, 0, false, parents, attached));
+    world.tables.put(name, new Listing(name, relation, 1, 1, 0, false, parents, attached));
     world.shapes.put(
-        name, new Shape(name, 7, 1, columns, List.of(0), List.of()).withAttachment(attached));
+        name, new Shape(name, relation, 1, columns, List.of(0), List.of()).withAttachment(attached));
   }
 
   private List<Mark.ForTable> looks() {

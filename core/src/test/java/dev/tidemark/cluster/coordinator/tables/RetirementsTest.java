@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of the rows of a partition that is no longer captured. */
 class RetirementsTest {
@@ -36,7 +38,42 @@ class RetirementsTest {
 
   @Test
   void aDropTakesTheRowsBack() {
-    assertThat(retire("", null).empties()).isTrue();
+    assertThat(retire("", null))
+        .returns(true, Mark.Retire::empties)
+        .returns(false, Mark.Retire::recopy);
+  }
+
+  @Test
+  void aRenameIsANewCopyUnlessTheTableHasAlsoLeftItsRoot() {
+    assertThat(retire("", ATTACHED))
+        .returns(true, Mark.Retire::empties)
+        .returns(true, Mark.Retire::recopy);
+    assertThat(retire("", Attachment.NONE))
+        .returns(true, Mark.Retire::empties)
+        .returns(false, Mark.Retire::recopy);
+  }
+
+  @Test
+  void theCatalogShowsTheRenameOfATableWhoseLaneHasOnlyADebt() {
+    List<LaneProgress> blank = List.of(LaneProgress.ofDoubt(DAY.placement(), 0));
+
+    assertThat(retirements("", ATTACHED).choose(RECORD, blank).orElseThrow().recopy()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE, true, true, true",
+    "DELETE, false, true, false",
+    "DROP, true, true, false",
+    "ABANDON, true, false, false"
+  })
+  void aMoveIsANewCopyOnlyWhileItsTableExistsAndHasNotLeftItsRoot(
+      TableRecord.Leaving rows, boolean exists, boolean empties, boolean recopy) {
+    TableRecord moved = RECORD.movedTo(DAY.placement().withTopic("p.other"), rows, 1000);
+
+    assertThat(retirements("", exists ? ATTACHED : null).ofMove(moved, DAY.placement(), LANES))
+        .returns(empties, Mark.Retire::empties)
+        .returns(recopy, Mark.Retire::recopy);
   }
 
   @Test

@@ -59,6 +59,17 @@ class TopicKeysTest {
   }
 
   @Test
+  void aTableWhoseDropIsIgnoredNeedsAKey() {
+    reconciler = coordinator("tables.'public.t'.on_drop = 'ignore'");
+    define(plain(7), false);
+    assertThat(looks(5))
+        .singleElement()
+        .isInstanceOfSatisfying(Mark.Refuse.class, mark -> assertThat(mark.reason()).contains("on_drop", "primary key"));
+    define(plain(7), true);
+    assertStarts();
+  }
+
+  @Test
   void aJsonTableNeedsNoKey() {
     reconciler = coordinator("tables.'public.t'.format = 'json'");
     define(plain(7), true);
