@@ -24,7 +24,8 @@ class OnDropTest {
     assertThatThrownBy(() -> settings(IGNORE)).hasMessageContainingAll("on_drop", "debezium");
     assertThatThrownBy(() -> settings(DEBEZIUM, IGNORE, "tables.'public.scans'.format = 'arrow'"))
         .hasMessageContainingAll("on_drop", "debezium");
-    assertThat(settings(IGNORE, "tables.'public.scans_*'.format = 'debezium'").ignoresDrops()).isTrue();
+    assertThat(settings(IGNORE, "tables.'public.scans_*'.format = 'debezium'").ignoresDrops())
+        .isTrue();
   }
 
   @Test
@@ -32,13 +33,19 @@ class OnDropTest {
     assertThat(settings(DEBEZIUM).stopOnSchemaChange()).isFalse();
     assertThat(settings(DEBEZIUM, IGNORE).stopOnSchemaChange()).isTrue();
     for (String section : List.of("source", "tables.'public.scans_*'")) {
-      assertThat(settings(DEBEZIUM, IGNORE, section + ".on_schema_change = 'copy'").stopOnSchemaChange()).isFalse();
+      assertThat(
+              settings(DEBEZIUM, IGNORE, section + ".on_schema_change = 'copy'")
+                  .stopOnSchemaChange())
+          .isFalse();
     }
   }
 
   private static Settings settings(String... lines) {
     String head = "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\n";
     return Config.parse(head + String.join("\n", lines))
-        .settings(new TableName("public", "scans_1"), List.of(new TableName("public", "scans")), List.of());
+        .settings(
+            new TableName("public", "scans_1"),
+            List.of(new TableName("public", "scans")),
+            List.of());
   }
 }

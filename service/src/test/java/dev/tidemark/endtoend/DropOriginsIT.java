@@ -94,6 +94,7 @@ class DropOriginsIT {
   @Test
   void anIgnoredDropEmitsNothingButATruncateAndARenameDo() {
     rig.set("tables.\"public.keyed_*\".on_drop", "ignore");
+    rig.set("source.on_schema_change", "copy");
     List.of("keyed_live", "keyed_failed", "keyed_truncated", "keyed_renamed").forEach(this::create);
     copyAndStop();
 

@@ -2,6 +2,8 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Recovery;
 import dev.tidemark.testing.Rig;
@@ -9,6 +11,7 @@ import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +50,7 @@ class LeftRowsIT {
     rig.set("tables.\"public.root\".on_drop", "ignore");
     start();
     server.execute("DROP TABLE root_a");
-    awaitForgotten("root_a");
+    awaitForgotten();
     sinks.assertHas("root", "1a", "2a", "3b");
     makeANamesake();
 
@@ -73,10 +76,10 @@ class LeftRowsIT {
   @Test
   void aLeftOutPartitionThatIsDroppedStopsANamesakeUntilAFreshCopy() {
     start();
-    exclude("public.root_a");
+    leaveOut();
     server.execute("DROP TABLE root_a");
-    awaitForgotten("root_a");
-    exclude();
+    awaitForgotten();
+    include();
     makeANamesake();
 
     copyAfreshOnceClosed();
@@ -86,14 +89,14 @@ class LeftRowsIT {
   @Test
   void aLeftOutPartitionThatIsRenamedAndIncludedStopsUntilItHasItsNameAgain() {
     start();
-    exclude("public.root_a");
+    leaveOut();
     renameAndTakeTheRemedy();
   }
 
   @Test
   void aLeftOutPartitionThatIsRenamedAfterANewEpochStopsUntilItHasItsNameAgain() {
     start();
-    exclude("public.root_a");
+    leaveOut();
     rig.killNodes();
     new TopicAccess(rig).empty("rig._checkpoints");
     rig.startNodes();
@@ -111,7 +114,7 @@ class LeftRowsIT {
 
     server.execute("ALTER TABLE renamed RENAME TO root_a");
     sinks.awaitInStatus(RENAMED, 0);
-    exclude();
+    include();
     sinks.assertHas("root", "2a", "3b");
     server.execute("ALTER TABLE root_a RENAME TO renamed");
     sinks.assertHas("root", "2a", "3b");
@@ -129,20 +132,28 @@ class LeftRowsIT {
         "INSERT INTO root VALUES (2, 'new')");
   }
 
-  private void exclude(String... tables) {
-    rig.set("source.exclude", List.of(tables));
+  private void leaveOut() {
+    rig.set("source.exclude", List.of("public.root_a"));
+    rig.restartNodesInTurn();
+    rig.watch()
+        .await(
+            "it has retired", () -> lanes().allMatch(lane -> lane.state() == TableState.RETIRED));
+  }
+
+  private void include() {
+    rig.set("source.exclude", List.of());
     rig.restartNodesInTurn();
     sinks.awaitLive();
   }
 
-  private void awaitForgotten(String table) {
-    rig.watch()
-        .await(
-            table + " is forgotten",
-            () ->
-                rig.watch().shards().stream()
-                    .flatMap(shard -> shard.lanes().stream())
-                    .noneMatch(lane -> lane.placement().table().table().equals(table)));
+  private void awaitForgotten() {
+    rig.watch().await("it is forgotten", () -> lanes().findAny().isEmpty());
+  }
+
+  private Stream<LaneProgress> lanes() {
+    return rig.watch().shards().stream()
+        .flatMap(shard -> shard.lanes().stream())
+        .filter(lane -> lane.placement().table().table().equals("root_a"));
   }
 
   private void start() {

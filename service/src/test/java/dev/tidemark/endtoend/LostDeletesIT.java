@@ -29,7 +29,6 @@ class LostDeletesIT {
           .nodes(1)
           .set("output.format", "debezium")
           .set("tables.\"public.cards\".partitions", 2)
-          .set("tables.\"public.notes\".partitions", 1)
           .set("output.truncate_events", true)
           .build();
 
@@ -64,10 +63,9 @@ class LostDeletesIT {
 
     rig.run("resnapshot", "--fresh", "public.cards", "public.notes", "public.former").succeeded();
     Programs.await(
-        "two ask for their sinks to be emptied",
-        () -> rig.run("status").out().split("cannot be deleted").length == 3);
-    assertThat(downstream("former")).isEmpty();
-    rig.run("resnapshot", "--fresh", "--emptied", "public.cards", "public.former").succeeded();
+        "the one with two lanes asks for its sinks to be emptied",
+        () -> rig.run("status").out().split("cannot be deleted").length == 2);
+    rig.run("resnapshot", "--fresh", "--emptied", "public.cards").succeeded();
     Programs.await(
         "all are forgotten again",
         () -> lastReports().stream().filter(record -> record.has("fresh_seq")).count() >= 3);

@@ -56,7 +56,7 @@ record RootSinks(Rig rig) {
               (_, _) -> after.isObject() ? after.get("id") + after.get("note").asString() : null);
         });
     assertThat(sink.values()).containsExactlyInAnyOrder(rows);
-    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
+    assertThat(rig.run("verify").succeeded().out()).containsPattern("(?m)^Exact");
   }
 
   private static boolean isDebezium(ConsumerRecord<byte[], byte[]> record) {

@@ -285,7 +285,10 @@ final class SourceChanges {
     LaneOutput output = lane.output;
     long relation = lane.table().capture().shape().relation();
     boolean own = output.isOf(relation);
-    if (own && output.capture().settings().stopOnSchemaChange() && !lane.work().approved()) {
+    // DDL after a detach takes no rows, as the detach has settled those.
+    boolean stops =
+        own && !output.rows().dropped() && output.capture().settings().stopOnSchemaChange();
+    if (stops && !lane.work().approved()) {
       lane.stop(output.obstacle().orElse(LaneStarter.SHAPE_CHANGED));
       return;
     }

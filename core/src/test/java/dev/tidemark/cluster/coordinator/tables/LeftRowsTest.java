@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
@@ -19,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A debezium partition has retired from its root's topic, and comes back there. */
@@ -65,6 +65,15 @@ class LeftRowsTest {
   }
 
   @Test
+  void aLeftOutPartitionThatIsRenamedWithADebtStops() {
+    leaveOut(3);
+    world.lanes.put(OLD, List.of(LaneProgress.ofDoubt(retired(3).placement(), 0)));
+    world.frozenTables.add(OLD);
+    list(RENAMED);
+    assertThat(looks()).filteredOn(Mark.Refuse.class::isInstance).hasSize(1);
+  }
+
+  @Test
   void aLeftOutPartitionWithNoRowsMayBeRenamed() {
     leaveOut(0);
     list(RENAMED);
@@ -107,8 +116,13 @@ class LeftRowsTest {
 
   /** In a family, a namesake that comes before the name is forgotten moves to new lanes. */
   @ParameterizedTest
-  @CsvSource({"ignore, PENDING, DROP, 1", "delete, PENDING, DROP, 0", "delete, RETIRED, ABANDON, 1"})
-  void aNamesakeThatComesAtOnceCountsTheRowsThatStay(String onDrop, TableState state, TableRecord.Leaving leaving, int closedLanes) {
+  @CsvSource({
+    "ignore, PENDING, DROP, 1",
+    "delete, PENDING, DROP, 0",
+    "delete, RETIRED, ABANDON, 1"
+  })
+  void aNamesakeThatComesAtOnceCountsTheRowsThatStay(
+      String onDrop, TableState state, TableRecord.Leaving leaving, int closedLanes) {
     reconciler = coordinator("tables.'public.root'.on_drop = '%s'".formatted(onDrop));
     looks();
     world.lanes.put(OLD, List.of(FakeWorld.with(retired(3), state, 3, 0)));
@@ -140,17 +154,18 @@ class LeftRowsTest {
   }
 
   private void list(TableName name) {
-list(name, 7);
-}
+    list(name, 7);
+  }
 
-private void list(TableName name, long relation) {
+  private void list(TableName name, long relation) {
     Attachment attached = new Attachment(100, "a", false, true);
     List<TableName> parents = List.of(new TableName("public", "root"));
     var columns = List.of(Samples.column("id", "integer").withId(1));
     world.tables.clear();
     world.tables.put(name, new Listing(name, relation, 1, 1, 0, false, parents, attached));
     world.shapes.put(
-        name, new Shape(name, relation, 1, columns, List.of(0), List.of()).withAttachment(attached));
+        name,
+        new Shape(name, relation, 1, columns, List.of(0), List.of()).withAttachment(attached));
   }
 
   private List<Mark.ForTable> looks() {

@@ -64,7 +64,9 @@ class TopicKeysTest {
     define(plain(7), false);
     assertThat(looks(5))
         .singleElement()
-        .isInstanceOfSatisfying(Mark.Refuse.class, mark -> assertThat(mark.reason()).contains("on_drop", "primary key"));
+        .isInstanceOfSatisfying(
+            Mark.Refuse.class,
+            mark -> assertThat(mark.reason()).contains("on_drop", "primary key"));
     define(plain(7), true);
     assertStarts();
   }
