@@ -86,7 +86,9 @@ final class History {
   private void noteWhole(LaneId id, Change change, List<Change> changes) {
     Schema schema = change.schema();
     String identity = schema.identity();
-    if (!identity.equals(whole.put(id, identity))
+    boolean isNews = !identity.equals(whole.put(id, identity));
+    // A renamed table can be whole under its new name before the former one gives up its rows.
+    if ((isNews || !released.contains(identity))
         && IntStream.range(0, schema.lanes())
             .mapToObj(lane -> whole.get(new LaneId(id.table(), id.placement(), lane)))
             .allMatch(identity::equals)) {

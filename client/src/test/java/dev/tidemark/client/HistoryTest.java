@@ -92,6 +92,21 @@ class HistoryTest {
   }
 
   @Test
+  void heldRowsGoThoughTheNewNameWasWholeBeforeTheyWereTakenBack() {
+    Table renamed = script.table("s.u");
+    renamed.identify(7);
+    renamed.padding = "\"exact\":true,";
+    renamed.insert(1);
+    script.report();
+    table.truncate(0);
+    table.forget();
+    script.report();
+    renamed.truncate(0, "dropped");
+    renamed.forget();
+    assertEveryConsumerHas("DROPPED 1");
+  }
+
+  @Test
   void rowsThatAnEarlierReleaseDescribedAreHeldByName() {
     Table old = script.table("s.old");
     old.insert(5);
