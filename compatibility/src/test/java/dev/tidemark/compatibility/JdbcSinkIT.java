@@ -159,7 +159,9 @@ class JdbcSinkIT {
           """);
       awaitLive();
       assertUnmarkedRowsAreTheSources(sink, "scans");
-      assertRows(sink, "scans" + MARKED + "= 'dropped' AND id >= 100", "{1101}");
+      assertRows(sink, "scans" + MARKED + "= 'dropped' AND id = 101", "{1101}");
+      // Row 102 keeps that mark too if it was deleted before its new partition was copied.
+      assertRows(sink, "scans WHERE __deleted = 'true' AND id >= 100", "{1101,1102}");
 
       try (Connection billing = server.connect(JdbcSink.DATABASE);
           Statement statement = billing.createStatement()) {
