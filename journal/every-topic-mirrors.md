@@ -26,7 +26,7 @@ The code that lost is that of 0.7.0, at 9e0c30da. [kept-rows.md](kept-rows.md) h
 ## Invariants
 
 1. **A topic's records add up to the source's present rows.** A drop, a detach, a rename or a move takes the rows back.
-   Rows stay in only three cases: the table is excluded, it is under `"ignore"`, or an earlier release kept them.
+   Rows stay in only four cases: the table is excluded, it is under `"ignore"`, the config gives its topic up, or an earlier release kept them.
 2. **A record that empties a lane says why,** in `origin`, unless it is the source's own `TRUNCATE`.
    The label follows from the mark and the lane's saved state, so a resend after a takeover has the same bytes. No label decides what is emitted, other than under `"ignore"`.
 
@@ -47,3 +47,19 @@ The code that lost is that of 0.7.0, at 9e0c30da. [kept-rows.md](kept-rows.md) h
 8. **An upgrade emits nothing.** Rows that an earlier release kept stay, also when its retire mark is still in the unread log.
    Every release's stored data opens. A pipeline in the middle of a swap or a question is refused, with the step to finish first.
 9. **Nothing remembers departed rows.** A fix that needs such memory is the old design returning. The answer is a stop.
+
+## How the lane does it
+
+The lane has two new saved facts, in place of notes, verdicts, debuts and cut-offs.
+
+- `left` says that its rows stayed when their table ceased to be captured. It travels in the last report and the tombstone, also across a new epoch, where the rows can no longer be counted.
+- `removal` is the label of a retraction under way. A gap can interrupt those deletes, and the next mark must go on with the same label.
+
+| question | answer | why |
+|---|---|---|
+| Who knows a drop from a rename? | The retire mark. The lane adds only whether it was live at the drop. | A gap can hide either from the lane. A detach that an attach follows is a move, which only the coordinator's list shows. |
+| A table is truncated, and dropped before a `debezium` lane has deleted its rows. | `incomplete` | With `recopy`, `"ignore"` would delete the rows that were written after the truncate. |
+| A namesake starts before the retire mark. | The old rows are emptied with their label, and not repaired. | A repair's deletes would look like corrections, and a marking sink would not archive them. A swap by renames is still repaired. |
+| A namesake after a gap, which hides whether it was a swap | `incomplete`, and a new copy | The mirror is right either way, and history loses nothing. It costs a swap its cheap repair. |
+| The same table is included again. | It is repaired if the lane still counts its rows, and otherwise the name is closed. | 0.7.0 remembered uncounted rows for this. |
+| Rows that 0.7.0 kept below a namesake's | `ownSeq` stays as stored, and is never raised again. No fresh copy reaches below it. | An upgrade must take no kept row. |

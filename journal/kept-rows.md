@@ -1,5 +1,7 @@
 # Kept rows go only for a stored copy, and stay in doubt only by an operator's word
 
+**Replaced** in 0.8.0 by [every-topic-mirrors.md](every-topic-mirrors.md).
+
 ## The problem, and how we knew
 
 Under `on_drop = "keep"` a topic can be the only copy. Four known issues lost such rows, or left wrong ones, and so did seeds 15491, 27451 and 50336, which we reproduced at 163ee8ba.

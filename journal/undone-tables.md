@@ -1,5 +1,7 @@
 # A failover can undo a kept table
 
+**Replaced** in 0.8.0 by [every-topic-mirrors.md](every-topic-mirrors.md).
+
 ## The problem, and how we knew
 
 A standby was stopped. Tables with `on_drop = "keep"` were made and filled, some were dropped, and the standby was promoted.
