@@ -4,7 +4,7 @@ Since [every topic mirrors the source](every-topic-mirrors.md), a dropped partit
 
 One transaction dropped a live partition of a million rows, made a sibling, and inserted a row into it. Each row had an `int` key, a timestamp and 32 characters.
 The topic was `{root}`, with one lane for each partition and no schemas in the records. One node with a heap of 2 GB, the embedded broker and PostgreSQL 17 shared 8 cores of a machine whose load was about 15 of 32.
-Times are the records' Kafka timestamps, in seconds after the transaction began. Consumers see a record a little later, at its commit. Runs with and without a drop alternated.
+The build was from before the deletes had their new origins. Times are the records' Kafka timestamps, in seconds after the transaction began. Consumers see a record a little later, at its commit. Runs with and without a drop alternated.
 
 | run | first delete | last delete | the sibling's row | the sibling's row with no drop |
 |---|---|---|---|---|

@@ -12,6 +12,8 @@ Our first version looked only at retired lanes and their counts. On real process
 
 A name that moves back into a topic where it has left `debezium` rows, as after an ignored detach, gets their count in its new lanes' tombstone. It then stops as a namesake does.
 
+That first covered only a return from another topic. But a namesake in a family also moves, within its topic, and so began beside the rows of an ignored drop. Those are now counted from the reports, as their lanes stand still by then.
+
 **Turned down.** Emptying the retired name unasked. A retired lane gets no debt, so a shard that is lost with the mark would keep its rows.
 
 **Still open.** If the rename lies in a lost history after which the source has other ids, nothing links the two names.

@@ -92,7 +92,7 @@ class DropOriginsIT {
   }
 
   @Test
-  void anIgnoredDropEmitsNothingButATruncateAndARenameDo() {
+  void anIgnoredDropEmitsNothingEvenJustAfterATruncateButARenameDoes() {
     rig.set("tables.\"public.keyed_*\".on_drop", "ignore");
     rig.set("source.on_schema_change", "copy");
     List.of("keyed_live", "keyed_failed", "keyed_truncated", "keyed_renamed").forEach(this::create);
@@ -108,7 +108,7 @@ class DropOriginsIT {
     assertThat(records("keyed_live")).containsExactly("r");
     assertThat(records("keyed_failed")).containsExactly("r");
     assertThat(records("keyed_renamed")).containsExactly("r", "d recopy");
-    assertThat(records("keyed_truncated")).hasSize(2).last().asString().startsWith("d");
+    assertThat(records("keyed_truncated")).containsExactly("r");
   }
 
   private void create(String table) {

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A debezium partition leaves its rows in its root's topic, and it or a namesake comes there. */
 class LeftRowsIT {
@@ -58,16 +60,18 @@ class LeftRowsIT {
     sinks.assertHas("root", "2new", "3b");
   }
 
-  @Test
-  void anIgnoredDropStopsANamesakeThatComesInTheSameTransaction() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "TRUNCATE root_a;"})
+  void anIgnoredDropStopsANamesakeThatComesInTheSameTransaction(String before) {
     rig.set("tables.\"public.root\".on_drop", "ignore");
     start();
     server.execute(
-        """
-        DROP TABLE root_a;
-        CREATE TABLE root_a PARTITION OF root FOR VALUES IN (1, 2);
-        INSERT INTO root VALUES (2, 'new')
-        """);
+        before
+            + """
+            DROP TABLE root_a;
+            CREATE TABLE root_a PARTITION OF root FOR VALUES IN (1, 2);
+            INSERT INTO root VALUES (2, 'new')
+            """);
 
     copyAfreshOnceClosed();
     sinks.assertHas("root", "2new", "3b");

@@ -63,7 +63,7 @@ final class LeftRows {
     return (lane.closed() && lane.state() != TableState.RETIRED)
         || (lane.leavesRows()
             && (moved.leaving() == Leaving.ABANDON
-                || (moved.leaving() == Leaving.DROP && lane.ignoresDrops() && !lane.disowned())));
+                || (moved.leaving() == Leaving.DROP && lane.ignoresDrops())));
   }
 
   static boolean hasEndedWithRows(LaneProgress lane) {
