@@ -20,13 +20,18 @@ record GoneTables(PresentSource source) implements Step {
     Map<Long, Placement> keeping = new HashMap<>();
     for (ObjectNode lane : old.lanes()) {
       long relation = lane.at("/output/capture/shape/relation").asLong(0);
-      if (relation != 0 && OldLanes.keeps(lane) && !OldLanes.isRetired(lane)) {
+      boolean ignores = lane.at("/output/capture/settings/ignoresDrops").asBoolean(false);
+      if (relation != 0 && OldLanes.keeps(lane) && !ignores && !OldLanes.isRetired(lane)) {
         keeping.put(relation, Trees.as(lane.get("placement"), Placement.class));
       }
     }
     if (keeping.isEmpty()) {
       return;
     }
+    old.note(
+        "From now on a drop or a detach takes back the rows of the tables that had on_drop = \"keep\", such as %s."
+            .formatted(
+                keeping.values().stream().map(Placement::table).sorted().toList().getFirst()));
     try {
       for (TableColumns table : source.about(old, List.copyOf(keeping.keySet())).tables()) {
         keeping.computeIfPresent(

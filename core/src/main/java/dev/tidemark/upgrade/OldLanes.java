@@ -23,6 +23,12 @@ final class OldLanes {
     return settings(lane).stream().anyMatch(one -> one.path("keepOnDrop").asBoolean(false));
   }
 
+  static boolean isDebezium(JsonNode lane) {
+    List<ObjectNode> settings = settings(lane);
+    return !settings.isEmpty()
+        && settings.stream().allMatch(one -> one.path("format").asString().equals("DEBEZIUM"));
+  }
+
   static boolean isRetired(JsonNode lane) {
     return lane.at("/work/is").asString("").equals("Retired");
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.upgrade;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.table.Placement;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,7 +64,7 @@ final class OldReports {
     if (last == null || changed.isEmpty()) {
       return Optional.empty();
     }
-    ObjectNode report = last.deepCopy().put("full", false);
+    ObjectNode report = last.deepCopy().put("version", ProgressJson.VERSION).put("full", false);
     report.putArray("lanes").addAll(changed.values());
     return Optional.of(report);
   }

@@ -4,7 +4,9 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.StateVersion;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.table.Placement;
 import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -39,6 +41,13 @@ record OldShard(int index, ObjectNode state, ObjectNode place, OldReports report
   /** Which of its table's lanes this one of the shard's is. */
   int indexOf(ObjectNode lane) {
     return lane.at("/placement/shards").valueStream().map(JsonNode::asInt).toList().indexOf(index);
+  }
+
+  /** Changes the latest report of this lane of the shard's, if it has had one. */
+  void changeReport(ObjectNode lane, Consumer<ObjectNode> change) {
+    Placement placed = Trees.as(lane.get("placement"), Placement.class);
+    int own = placed.lanesIn(index).get(lane.path("rank").asInt(0));
+    reports.change(OldReports.Slot.of(placed, own), change);
   }
 
   /** As nodes read it. */

@@ -26,7 +26,9 @@ final class Steps {
                       .forEach(shard -> shard.merger().put("numberedAbove", journaledPos))));
     }
     steps.add(new UnfinishedLanes());
+    steps.add(new DropSettings());
     steps.add(new GoneTables(PresentSource::ask));
+    steps.add(new LeftRows());
     steps.add(new ClosedNames());
     return steps;
   }

@@ -33,6 +33,8 @@ final class UnfinishedLanes implements Step {
           "goes by a primary key that it has lost, so give it one again, or set another topic");
     } else if (failure.contains("--keep-rows") || failure.contains("--delete-rows")) {
       return Optional.of(RefusedException.ASKS);
+    } else if (lane.at("/output/count").findValue("earlier") != null) {
+      return Optional.of("has come back to its kept rows, so wait until it is live");
     } else if (!OldLanes.keeps(lane)) {
       return Optional.empty();
     } else if (isSwapping(lane)) {
@@ -48,11 +50,12 @@ final class UnfinishedLanes implements Step {
         : Optional.empty();
   }
 
-  /** Once the old rows are gone, the stored scan may be the table's only copy. */
+  /** Whether its old rows are about to give way to new ones, or are doing so. */
   private static boolean isSwapping(ObjectNode lane) {
     JsonNode copy = lane.path("copy");
     return copy.at("/terms/mode").asString("").equals("REPLACE")
         || copy.hasNonNull("cutOff")
+        || lane.at("/output/keptSeq").asLong(0) != 0
         || (copy.isObject() && lane.hasNonNull("retraction"));
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.Config;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.gate.TableColumns;
 import java.util.List;
@@ -40,6 +42,8 @@ class KeptRowsTest {
       value = {
         "/copy/terms | {'mode':'REPLACE'} | being replaced",
         "/copy | {'cutOff':{}} | being replaced",
+        "/output | {'keptSeq':9} | being replaced",
+        "/output/count/records | {'earlier':[{}]} | has come back",
         "/work | {'is':'Failed','reason':'run tidemark resnapshot --keep-rows'} | awaits an answer",
         "/output/capture/settings | {'formerKey':{}} | has lost",
         "/output | {'rows':'DROPPED'} | until it is retired",
@@ -75,6 +79,65 @@ class KeptRowsTest {
   }
 
   @Test
+  void ignoreIsPutInForceInTheCheckpointAndInOneMoreReport() {
+    OldData old = data("output.format = 'debezium'\ntables.'public.root'.on_drop = 'ignore'");
+
+    new DropSettings().apply(old);
+    new GoneTables((_, _) -> new PresentSource.Answer(List.of(), true)).apply(old);
+
+    assertThat(Trees.as(lane.at("/output/capture/settings"), Settings.class))
+        .matches(settings -> settings.ignoresDrops() && settings.stopOnSchemaChange());
+    assertThat(correction(old))
+        .hasValue(
+            tree(
+                "{'version':2,'pos':5,'full':false,'lanes':[{'table':'public.leaf','lane':0,"
+                    + "'ignores_drops':true,'stop_on_schema_change':true}]}"));
+    assertThat(old.risks()).as("of a drop in the stop, which is ignored too").isEmpty();
+  }
+
+  @Test
+  void theDefaultNeedsNoChangeOfSettings() {
+    OldData old = data("output.format = 'debezium'");
+
+    new DropSettings().apply(old);
+
+    assertThat(correction(old)).isEmpty();
+    assertThat(Trees.as(lane.at("/output/capture/settings"), Settings.class))
+        .isEqualTo(Settings.of(Format.DEBEZIUM));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 40, 40", "true, 0, 30", "false, 40, 1"})
+  void onlyALaneThatKeptRowsHasSeqsThatNoDeleteMayReach(boolean keeps, long stored, long ownSeq) {
+    lane.withObject("/output/capture/settings").put("keepOnDrop", keeps);
+    lane.withObject("/output").setAll(tree("{'freshSeq':30,'emitter':{'firstSeq':50}}"));
+    lane.withObject("/output").put("ownSeq", stored);
+
+    new LeftRows().apply(data(""));
+
+    assertThat(lane.at("/output/ownSeq").asLong()).isEqualTo(ownSeq);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "0, false"})
+  void aRetiredLaneClosesItsNameIfItHasRows(int rows, boolean closes) {
+    lane.withObject("/work").put("is", "Retired");
+    lane.withObject("/output/count").put("is", "Exact");
+    lane.withObject("/output/emitter/digest").put("rows", rows);
+    OldData old = data("");
+
+    new LeftRows().apply(old);
+
+    assertThat(lane.at("/output/left").asBoolean(false)).isEqualTo(closes);
+    assertThat(lane.at("/work/excluded").asBoolean()).isFalse();
+    assertThat(correction(old).isPresent()).isEqualTo(closes);
+  }
+
+  private static Optional<ObjectNode> correction(OldData old) {
+    return old.shards().getFirst().reports().correction();
+  }
+
+  @Test
   void aMoveThatKeepsItsRowsStillLeavesThem() {
     assertThat(fold("KEEP").at("/tables/0/leaving").asString()).isEqualTo("ABANDON");
   }
@@ -97,7 +160,12 @@ class KeptRowsTest {
   }
 
   private OldData data(String settings) {
-    OldShard shard = new OldShard(0, Trees.object(), Trees.object());
+    String report =
+        tree("{'version':1,'pos':5,'full':true,'lanes':[{'table':'public.leaf','lane':0}]}")
+            .toString();
+    OldShard shard =
+        new OldShard(
+            0, Trees.object(), Trees.object(), new OldReports(List.of(Slice.utf8(report))));
     shard.merger().putArray("lanes").add(lane);
     Config config =
         Config.parse(

@@ -25,6 +25,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.KeyedTopic;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.testbed.Brokers;
@@ -36,6 +37,7 @@ import java.io.StringWriter;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -165,6 +167,22 @@ class UpgradeIT {
     assertGoesOnLike(release);
     assertThat(List.of(lane("json_stopped"), lane("debezium_stopped")))
         .allMatch(lane -> lane.state() == TableState.RETIRED && lane.digest().rows() == 3);
+  }
+
+  @Test
+  void ignoreIsReportedBeforeAnyNodeRunsSoNoTableIsReadAgain() throws Exception {
+    new SavedRelease("0.7.0").restore(pipeline, admin);
+    Files.writeString(
+        configFile,
+        "tables.'public.debezium_live' = { format = 'debezium', on_drop = 'ignore' }",
+        StandardOpenOption.APPEND);
+    Settings wanted = Config.load(configFile).settings(new TableName("public", "debezium_live"));
+
+    upgrade(0, "--yes");
+
+    assertThat(lane("debezium_live").settings()).isEqualTo(wanted);
+    assertGoesOnLike("0.7.0");
+    assertThat(lane("debezium_live").settings()).as("as its merger reports").isEqualTo(wanted);
   }
 
   @ParameterizedTest

@@ -23,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
  * records are the public form, so a rename in the model cannot change it.
  */
 public final class ProgressJson {
-  private static final int VERSION = 2;
+  public static final int VERSION = 2;
   private static final int HALF_DIGITS = 16;
   private static final JsonMapper JSON =
       JsonMapper.builder()
