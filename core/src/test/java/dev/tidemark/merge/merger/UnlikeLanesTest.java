@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The lanes of one table do not all obey the same marks. */
 class UnlikeLanesTest {
-  private static final Placement TABLE = Samples.placement("p", "t", 0);
 
   @Test
   void aLaneThatIgnoresAStartStillDealsRowsOutAsThoseThatObeyIt(@TempDir Path spills) {
