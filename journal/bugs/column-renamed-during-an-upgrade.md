@@ -20,3 +20,6 @@ At the first look, a captured column with such a row is a suspect if a listed on
 Only failing tables with a list on no evidence would be safe.
 
 **Test.** `UpgradedExclusionsTest` and `ColumnLookupIT`. `oneThatTakesTheNameOfACapturedColumnStaysOut` is marked, and shows what is open.
+
+**Since 0.8.0** the command refuses a table with a list if the source has no slot, or is another database (`GatesFromExclusionsTest.aSourceThatHasLostItsLogIsRefusedAsItCouldHideARename`).
+A slot that is lost between the command and the first new node is not seen. There only the question that `--yes` answers stands in the way.

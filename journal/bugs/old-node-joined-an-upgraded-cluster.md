@@ -11,4 +11,4 @@ A new node that was started too early would so end a working cluster. It therefo
 
 **Cost.** The first start after an upgrade takes a second longer. The old release's `status` fails beside new nodes.
 
-**Test.** `BesideNodesIT.upgradeRefusesThoughItHasNothingToConvert`, `SignalFormatTest.anEarlierReleaseRefusesWhatThisOneSays`, `ClusterWatchIT.aNodeDoesNotJoinTheClusterOfAnEarlierRelease`.
+**Test.** `BesideNodesIT.upgradeRefusesThoughItHasNothingToConvert`, `SignalFormatTest.anEarlierReleaseRefusesWhatThisOneSays`, `ClusterWatchIT.aNodeDoesNotJoinTheClusterOfAnEarlierRelease`. The refused node [still ended old ones](refused-node-stopped-an-old-one.md).

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Upgrades debezium partitions in their roots' topics, and compares a sink that goes by key with each root. It needs kcat.
-# "keys" is for 0.5.0: keys that have passed between partitions, and keys that only the partitions have.
+# "keys" is for 0.5.0 and later: keys that have passed between partitions, and keys that only the partitions have.
 # "apart" is for 0.4.0: keys in several Kafka partitions, which stop their tables until they get another topic.
 #
 #   upgrade-partitions.sh OLD_LAUNCHER NEW_LAUNCHER POSTGRES_BIN FIRST_OF_THREE_FREE_PORTS keys|apart
@@ -9,6 +9,7 @@ old=$(realpath "$1") new=$(realpath "$2") port=$4 case=$5
 [[ $case =~ ^(keys|apart)$ ]] || { echo 'the last argument must be keys or apart'; exit 2; }
 kafka=127.0.0.1:$((port + 1))
 launcher=$new
+version=$("$old" --version | grep -oE '[0-9]+\.[0-9]+' | head -n 1)
 source "$(dirname "$0")/postgres.sh" "$3" "$port"
 
 cat >config.toml <<END
@@ -102,18 +103,18 @@ CREATE TABLE busy_3 PARTITION OF busy FOR VALUES FROM (200) TO (300);
 COMMIT;
 END
   sql -Atc "SELECT pg_current_wal_lsn() - '0/0'" -o dropped
-  [[ $("$new" upgrade --config config.toml --dir run 2>&1) == *spared_3*'add --yes'* ]]
+  sed -i /on_drop/d config.toml
+  refusal=$("$new" upgrade --config config.toml --dir run 2>&1 || true)
+  [[ $refusal == *kept_1*'add --yes'* && ($version > 0.5 || $refusal == *spared_3*) ]]
   upgrade --yes
-  # The old triggers logged its truncate, but not the detach before it.
-  until [[ $("$new" status --config config.toml) == *--keep-rows* ]]; do sleep 1; done
-  "$new" resnapshot --config config.toml --keep-rows public.kept_1
   live "$new"
   echo "INSERT INTO leafy VALUES (1, 'd', 2); DELETE FROM leafy WHERE v = 'd'; INSERT INTO calm VALUES (1, 'e')" | sql
   live "$new"
-  for table in detached detached_1 renamed former merged calm busy leafy robbed spared; do compare public.$table $table; done
-  compare public.kept "(SELECT 'kept' || generate_series(90, 109) v) before_the_detach"
+  for table in detached detached_1 renamed former merged calm busy leafy robbed spared kept; do compare public.$table $table; done
   [[ $(kcat -C -q -e -b "$kafka" -t public.calm | wc -l) == 21 ]]
   kcat -C -q -e -b "$kafka" -t public.calm | grep '"v":"e".*"op":"c"' >/dev/null
+  # Later triggers announce every table, so none can have come and gone unseen.
+  if [[ $version > 0.5 ]]; then return; fi
   gap=$(kcat -C -q -b "$kafka" -t upgraded.progress -o end -c 1 | sed -E 's/"lanes":\[.*\]//; s/.*"gap":\{"from":0,"to":([0-9]+).*/\1/')
   ((gap > $(<dropped)))
 }
