@@ -10,7 +10,7 @@
 
 **Cost.** Such a table cannot be purged even if it never had a namesake. After a new epoch the catalog could not tell.
 
-**Still open.** In a topic of the table's own, `purge` takes those rows as it did before that fix. By reading, so it does in a shared one if the namesake is not kept.
+**Left open then,** and [closed since](purge-could-not-cut-a-shared-topic.md). In a topic of the table's own, `purge` takes those rows as it did before that fix. By reading, so it does in a shared one if the namesake is not kept.
 A refusal alone would leave no way to purge there, so it needs the operator's word. We had no time to build that, or a test.
 
 **Test.** `PurgeOfSharedTopicsIT.aKeptPartitionsCleanRowsOutlastThePurgeOfItsNamesake`.

@@ -12,5 +12,5 @@
 
 **Test.** `OpenBugsOfOutputIT.aPartitionCanBePurgedInItsRootsTopic`, `PurgeOfSharedTopicsIT.partitionsThatExcludeAColumnTogetherArePurgedTogether`.
 
-**Open.** Another table's rows can lie before the cut, and one `debezium` partition's new copy can precede another's deletes. `PurgeOfSharedTopicsIT.soIsATableBesideOneThatExcludesNothing` is marked.
+**Left open then,** and [closed since](purge-could-not-cut-a-shared-topic.md). Another table's rows can lie before the cut, and one `debezium` partition's new copy can precede another's deletes. `PurgeOfSharedTopicsIT.soIsATableBesideOneThatExcludesNothing` is marked.
 All those tables would have to be copied afresh at one place, with every delete before the first copy. A kept table that has been dropped cannot be copied at all. We had no time to build that, and a wrong cut cannot be undone.

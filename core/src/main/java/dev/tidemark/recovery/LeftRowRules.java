@@ -27,11 +27,13 @@ record LeftRowRules(
 
   /** {@code last} is the lane's latest report, if any is left. */
   boolean stay(TableName table, List<TableName> parents, @Nullable LaneProgress last) {
-    if (last != null && last.closed() && !hasItsName(last)) {
-      return true;
-    }
-    if (last != null && last.state() == TableState.RETIRED && !last.inherited()) {
-      return last.digest().rows() != 0 && (last.ignoresDrops() || !hasItsName(last));
+    if (last != null
+        && (last.closed() || last.state() == TableState.RETIRED)
+        && !last.inherited()) {
+      boolean isOnlyLeftOut =
+          last.state() == TableState.RETIRED && !last.ignoresDrops() && hasItsName(last);
+      // Only a debt carries a doubt on, and that ends in a stop of its own.
+      return last.leavesRows() && !isOnlyLeftOut && !(last.doubted() && last.relation() == 0);
     }
     if (last == null || last.relation() == 0) {
       boolean isDeleting = last != null && last.disowned() && !last.inherited();

@@ -14,6 +14,7 @@ import dev.tidemark.merge.shard.BlankShard;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -187,16 +188,18 @@ public final class NewEpoch {
    */
   private void exhumeUnended(Turn turn, Set<TableName> present) {
     Set<TableName> unended = remains.unendedTables();
-    Set<TableName> kept = new HashSet<>();
+    Set<TableName> staying = new HashSet<>();
     catalog.endings().stream()
         .flatMap(last -> last.lanes().stream())
-        .filter(LaneProgress::ignoresDrops)
-        .forEach(lane -> kept.add(lane.placement().table()));
-    kept.removeAll(present);
+        .filter(lane ->
+            lane.ignoresDrops()
+                || (lane.state() == TableState.RETIRED && lane.hasRowsInKeyedSinks()))
+        .forEach(lane -> staying.add(lane.placement().table()));
+    staying.removeAll(present);
     turn.add(
         catalog.allTombstones().values().stream()
             .map(Tombstone::placement)
-            .filter(table -> unended.contains(table.table()) && !kept.contains(table.table()))
+            .filter(table -> unended.contains(table.table()) && !staying.contains(table.table()))
             .map(table -> new Catalog.Route(0, table))
             .toList());
   }

@@ -59,13 +59,21 @@ public record Survey(Config config, Remains remains, Session session) {
               ? leftRows.stay(name, parents, null)
               : own.stream().anyMatch(lane -> leftRows.stay(name, parents, lane));
       if (included.containsKey(name)) {
-        (stay && own.stream().anyMatch(LaneProgress::hasRowsInKeyedSinks) ? closed : restarted)
-            .add(name);
+        boolean hasLeftRows = stay && own.stream().anyMatch(LaneProgress::leavesRows);
+        (hasLeftRows && isDebezium(name) ? closed : restarted).add(name);
       } else if (own.isEmpty()
           || own.stream().anyMatch(lane -> lane.state() != TableState.RETIRED)) {
         (stay || !config.includes(name) ? absent : dropped).add(name);
       }
     });
+    included.keySet().stream()
+        .filter(name -> shards.isEmpty() && !lanes.containsKey(name) && isDebezium(name))
+        .filter(name ->
+            Optional.ofNullable(records.get(name))
+                .map(TableRecord::tombstone)
+                .filter(dead -> !dead.kept().isEmpty())
+                .isPresent())
+        .forEach(closed::add);
     List<TableName> copied =
         shards.isEmpty()
             ? included.keySet().stream().filter(name -> !closed.contains(name)).toList()
@@ -90,6 +98,10 @@ public record Survey(Config config, Remains remains, Session session) {
         absent,
         closed,
         reshaped(copied.stream().map(included::get).toList()));
+  }
+
+  private boolean isDebezium(TableName table) {
+    return !config.table(table).format().hasTruncate();
   }
 
   private Sinks sinks(Optional<Halt> halt, KafkaFate fate) {

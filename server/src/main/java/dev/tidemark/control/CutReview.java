@@ -131,6 +131,10 @@ final class CutReview {
     boolean endsAtItsOwnCut =
         own.stream().anyMatch(cut -> cut.table.table().equals(name) && records.lastSeq() < cut.seq);
     boolean losesRows = records.lastSeq() >= lane.firstSeq();
+    if (lane.closed()) {
+      // Its rows are left ones, so no copy would bring them again.
+      return;
+    }
     if (lane.retracting() || lane.disowned()) {
       deleting.add(name.toString());
     } else if (records.hasNoKey()
@@ -167,6 +171,9 @@ final class CutReview {
     List<LaneProgress> present = in(lanes, place, table);
     if (ended.isEmpty() && present.isEmpty()) {
       // With its reports lost, nothing says that its rows were taken back.
+      return true;
+    }
+    if (present.stream().anyMatch(LaneProgress::closed)) {
       return true;
     }
     // In the other formats, a later table's first record voids the rows of all earlier ones.

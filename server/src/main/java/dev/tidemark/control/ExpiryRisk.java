@@ -66,9 +66,9 @@ final class ExpiryRisk {
 
   private static boolean takesNoTruncate(Config config, Placement table) {
     Settings settings = config.settings(table.table());
-    return !settings.format().hasTruncate()
-        && (table.shared()
-            || settings.compact()
-            || Math.max(table.lanes(), config.table(table.table()).partitions()) > 1);
+    return !settings.truncateEvents()
+        || table.shared()
+        || settings.compact()
+        || Math.max(table.lanes(), config.table(table.table()).partitions()) > 1;
   }
 }

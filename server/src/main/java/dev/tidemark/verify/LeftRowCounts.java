@@ -47,7 +47,7 @@ public final class LeftRowCounts {
         .forEach(lane -> latest.put(Track.of(lane), lane));
     Map<Track, Long> left = new HashMap<>(standing);
     latest.forEach((track, lane) -> {
-      if (lane.state() == TableState.RETIRED && wanted.test(lane.placement())) {
+      if ((lane.state() == TableState.RETIRED || lane.closed()) && wanted.test(lane.placement())) {
         left.merge(track, lane.digest().rows(), Math::max);
       }
     });

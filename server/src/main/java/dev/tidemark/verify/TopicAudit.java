@@ -148,7 +148,7 @@ final class TopicAudit {
   private long leftUpTo(Track track, List<LaneProgress> lanes) {
     return Stream.concat(access.history().lastReports(track).stream(), lanes.stream())
         .mapToLong(lane ->
-            lane.state() == TableState.RETIRED && lane.leavesRows()
+            lane.closed() || (lane.state() == TableState.RETIRED && lane.leavesRows())
                 ? lane.seq()
                 : lane.ownSeq() - 1)
         .max()

@@ -18,6 +18,8 @@ class RetentionIT extends OnGuardedKafka {
   private static final String RETENTION = "\"topic.retention.ms\" = '86400000'";
   private static final String DEBEZIUM =
       """
+      [output]
+      truncate_events = true
       [tables.'public.dbz']
       format = 'debezium'
       [tables.'public.dbz_unwanted']
@@ -39,7 +41,8 @@ class RetentionIT extends OnGuardedKafka {
     configure(NODE, RETENTION, DEBEZIUM);
     up();
     operator.ok("status", "--wait-live=60");
-    assertThat(operator.ok("check")).contains("note: ", "records expire by age");
+    assertThat(operator.ok("check"))
+        .contains("note: ", "records expire by age", "on_drop = \"ignore\"");
 
     kafka.expire(topic("dbz"));
     kafka.expire(topic("dbz_unwanted"));

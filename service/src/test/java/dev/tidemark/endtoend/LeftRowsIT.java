@@ -1,5 +1,6 @@
 package dev.tidemark.endtoend;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.progress.LaneProgress;
@@ -12,6 +13,7 @@ import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,11 +112,57 @@ class LeftRowsIT {
     renameAndTakeTheRemedy();
   }
 
-  private void renameAndTakeTheRemedy() {
-    long records = sinks.records("root").count();
-    server.execute("DELETE FROM root WHERE id = 1", "ALTER TABLE root_a RENAME TO renamed");
+  @Test
+  void aLeftOutPartitionThatIsRenamedBeforeTwoNewEpochsStopsUntilItIsCopiedAfresh() {
+    start();
+    leaveOut();
+    rig.killNodes();
+    rename();
+    beginNewEpoch("rig._checkpoints");
     sinks.awaitInStatus(RENAMED, 1);
-    assertThat(sinks.records("root").count()).isEqualTo(records);
+    beginNewEpoch("rig._catalog");
+    sinks.awaitInStatus(RENAMED, 1);
+
+    server.execute("ALTER TABLE renamed RENAME TO root_a");
+    rig.set("source.exclude", List.of());
+    rig.restartNodesInTurn();
+    sinks.awaitInStatus(CLOSED, 1);
+    assertThat(recordsOfTheFirstPartition()).hasSize(2);
+    rig.run("resnapshot", "--fresh", "root_a").succeeded();
+    sinks.assertHas("root", "2a", "3b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rig._checkpoints", "rig._catalog"})
+  void aNameStaysClosedThroughNewEpochsBeforeAndAfterItsNamesakeComes(String lost) {
+    rig.set("tables.\"public.root\".on_drop", "ignore");
+    start();
+    server.execute("DROP TABLE root_a");
+    awaitForgotten();
+    beginNewEpoch(lost);
+    sinks.awaitLive();
+    makeANamesake();
+    sinks.awaitInStatus(CLOSED, 1);
+
+    assertThat(beginNewEpoch(lost)).containsSubsequence(CLOSED, "public.root_a");
+
+    sinks.awaitInStatus(CLOSED, 1);
+    assertThat(recordsOfTheFirstPartition()).hasSize(2);
+    rig.run("resnapshot", "--fresh", "root_a").succeeded();
+    sinks.assertHas("root", "2new", "3b");
+  }
+
+  private String beginNewEpoch(String lostTopic) {
+    rig.killNodes();
+    new TopicAccess(rig).delete(lostTopic);
+    rig.startNodes();
+    return Recovery.beginNewEpoch(rig, "Kafka");
+  }
+
+  private void renameAndTakeTheRemedy() {
+    rename();
+    sinks.awaitInStatus(RENAMED, 1);
+    assertThat(recordsOfTheFirstPartition()).hasSize(2);
 
     server.execute("ALTER TABLE renamed RENAME TO root_a");
     sinks.awaitInStatus(RENAMED, 0);
@@ -122,6 +170,17 @@ class LeftRowsIT {
     sinks.assertHas("root", "2a", "3b");
     server.execute("ALTER TABLE root_a RENAME TO renamed");
     sinks.assertHas("root", "2a", "3b");
+  }
+
+  /** Under any name. The other one is copied again in each new epoch. */
+  private Stream<ConsumerRecord<byte[], byte[]>> recordsOfTheFirstPartition() {
+    return sinks
+        .records("root")
+        .filter(record -> !new String(record.key(), UTF_8).contains("\"id\":3"));
+  }
+
+  private void rename() {
+    server.execute("DELETE FROM root WHERE id = 1", "ALTER TABLE root_a RENAME TO renamed");
   }
 
   private void copyAfreshOnceClosed() {

@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What a new epoch does to each kind of table, whatever has happened to it in the loss. */
 class NewEpochIT {
-  private static final List<String> ABSENT = List.of("kept", "kept_keyed", "left_out");
+  private static final List<String> ABSENT = List.of("ignored", "left_out");
 
   @AutoClose
   private final Rig rig =
@@ -38,10 +38,9 @@ class NewEpochIT {
           .set(
               "tables",
               Map.of(
-                  "public.kept", Map.of("on_drop", "keep"),
-                  "public.kept_keyed", Map.of("on_drop", "keep", "format", "debezium"),
+                  "public.ignored*", Map.of("on_drop", "ignore", "format", "debezium"),
                   "public.keyed", Map.of("format", "debezium", "compact", true),
-                  "public.old*", Map.of("on_drop", "keep", "format", "debezium"),
+                  "public.old*", Map.of("format", "debezium"),
                   "public.root", Map.of("format", "debezium", "topic", topic("root")),
                   "public.day*", Map.of("format", "debezium"),
                   "public.st*", Map.of("on_schema_change", "stop")))
@@ -52,8 +51,8 @@ class NewEpochIT {
   private final BrokerBackup kafka = new BrokerBackup(rig);
 
   @Test
-  void afterTheSourceIsReplacedAbsentTablesKeepTheirRecordsAndTheOthersAreCopied() {
-    create("kept", "kept_keyed", "left_out", "keyed", "steady", "strict");
+  void afterTheSourceIsReplacedOnlyIgnoredAndExcludedTablesKeepTheirRows() {
+    create("gone", "ignored", "left_out", "keyed", "steady", "strict");
     start();
     List<List<JsonNode>> before = ABSENT.stream().map(this::records).toList();
     rig.killNodes();
@@ -75,61 +74,62 @@ class NewEpochIT {
         .containsSubsequence(
             "copied again:",
             "public.keyed",
-            "--delete-rows:",
-            "public.kept",
+            "Gone from the source",
+            "public.gone",
             "left as they are:",
+            "public.ignored",
             "public.left_out")
         .containsPattern("other columns:\\s+public.strict\\s+Done");
-    answer("--keep-rows", "kept", "kept_keyed");
     awaitLive();
 
     assertThat(ABSENT.stream().map(this::records)).isEqualTo(before);
     ABSENT.forEach(
         table -> assertThat(lastReport(table).path("error").asString()).contains("lost"));
+    assertThat(ops(records("gone"))).containsExactly("read", "read", "truncate");
     assertThat(keysDownstream("keyed")).containsExactly(2L);
     assertThat(ops(records("strict"))).containsExactly("read", "read", "truncate", "read", "read");
 
     source.execute(
         "CREATE TABLE days (day int) PARTITION BY LIST (day)",
         "BEGIN; CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1); INSERT INTO days VALUES (1); COMMIT",
-        "BEGIN; CREATE TABLE kept (id int); INSERT INTO kept VALUES (9); COMMIT");
+        "BEGIN; CREATE TABLE gone (id int); INSERT INTO gone VALUES (9); COMMIT");
     awaitLive();
     long base = seqs("strict").get(2) - 1;
     assertThat(base).isGreaterThan(1_000_000);
     assertThat(earlySeqs("day1")).containsExactly(base + 1);
     assertThat(records("day1").getLast().at("/source/exact").asBoolean(false)).isTrue();
-    assertThat(earlySeqs("kept")).containsExactly(base + 1);
-    assertThat(ops(records("kept"))).containsExactly("read", "read", "truncate", "read");
+    assertThat(earlySeqs("gone")).singleElement().matches(seq -> seq > base);
+    assertThat(ops(records("gone"))).containsExactly("read", "read", "truncate", "read");
     rig.run("verify").succeeded();
   }
 
   @Test
-  void aKeptTableThatWasFilledAndDroppedInWhatKafkaLostGetsNoRecord() {
-    create("kept", "keyed");
-    source.execute("DELETE FROM kept");
+  void aTableThatWasFilledAndDroppedInWhatKafkaLostIsEmptiedThoughASecondLossFollows() {
+    create("gone", "keyed");
+    source.execute("DELETE FROM gone");
     start();
     kafka.take();
     start();
     source.execute(
-        "INSERT INTO kept VALUES (3)", "DROP TABLE kept", "INSERT INTO keyed VALUES (3)");
+        "INSERT INTO gone VALUES (3)", "DROP TABLE gone", "INSERT INTO keyed VALUES (3)");
     awaitConfirmation();
     rig.killNodes();
     source.execute("DELETE FROM keyed WHERE id = 3");
 
     kafka.putBack();
-    Recovery.beginNewEpoch(rig, "Kafka");
-    // A second loss, which by itself casts no doubt, must not lift that of the first.
+    assertThat(Recovery.awaitHalt(rig)).contains("Kafka");
     rig.killNodes();
+    confirmThatTheSinksAreEmptied();
     topics.delete("rig._catalog");
     rig.startNodes();
-    assertThat(Recovery.beginNewEpoch(rig, "catalog")).doesNotContain("Sinks may hold");
-    confirmThatTheSinkIsEmptied();
+    Recovery.awaitHalt(rig);
+    rig.run("new-epoch", "--yes", "--kafka-intact").succeeded();
     awaitLive();
 
-    assertThat(records("kept")).isEmpty();
-    assertThat(lastReport("kept").path("error").asString()).contains("lost");
+    assertThat(ops(records("gone"))).containsExactly("truncate");
     assertThat(keysDownstream("keyed")).containsExactly(1L, 2L);
     assertThat(headers(topic("keyed"), "keyed", "fresh_seq")).isNotEmpty();
+    rig.run("verify").succeeded();
   }
 
   @Test
@@ -157,8 +157,8 @@ class NewEpochIT {
 
   @Test
   void whenBothAreRestoredNoSeqAndNoEpochIsUsedAgain() {
-    List<String> tables = List.of("kept", "keyed", "strict");
-    create("kept", "keyed", "strict");
+    List<String> tables = List.of("plain", "keyed", "strict");
+    create("plain", "keyed", "strict");
     start();
     Path backup = rig.directory().resolve("source-backup");
     source.crash();
@@ -184,10 +184,9 @@ class NewEpochIT {
       topics.send(new ProducerRecord<>(Rig.NAME + "._journal", shard, null, "a batch"));
     }
     assertThat(rig.run("new-epoch", "--yes").err()).contains("--kafka-restored");
-    assertThat(rig.run("new-epoch", "--kafka-intact").out()).doesNotContain("answer", "Sinks may");
+    assertThat(rig.run("new-epoch", "--kafka-intact").out()).doesNotContain("answer");
     assertThat(Recovery.awaitHalt(rig)).contains("source was restored");
-    rig.run("new-epoch", "--yes", "--kafka-restored").succeeded();
-    confirmThatTheSinkIsEmptied();
+    confirmThatTheSinksAreEmptied();
     awaitLive();
     writeEarlyAndLive(tables, 20);
 
@@ -225,7 +224,7 @@ class NewEpochIT {
   }
 
   @Test
-  void keptTablesThatARestoreMayHaveUndoneAskWhetherTheirRowsStay() {
+  void everyTopicMirrorsTheSourceWhateverDdlARestoreHasUndone() {
     create(
         "old_name", "old_back", "old_swapped", "old_leaf", "old_plain", "old_dropped", "old_late");
     source.execute("CREATE TABLE root (id int PRIMARY KEY) PARTITION BY RANGE (id)");
@@ -242,7 +241,7 @@ class NewEpochIT {
         "ALTER TABLE old_name RENAME TO old_renamed",
         "ALTER TABLE root ATTACH PARTITION old_leaf FOR VALUES FROM (0) TO (10)");
     awaitLive();
-    create("kept", "old_swapped");
+    create("undone", "old_swapped");
     source.execute("INSERT INTO old_leaf VALUES (3)");
     awaitLive();
     rig.killNodes();
@@ -258,96 +257,102 @@ class NewEpochIT {
     rig.run("new-epoch", "--yes").succeeded();
     source.execute("ALTER TABLE old_late RENAME TO old_later");
     rig.startNodes();
-
-    answer("--keep-rows", "old_dropped", "old_name");
-    answer(
-        "--delete-rows",
-        "kept",
-        "old_renamed",
-        "old_back",
-        "old_swapped",
-        "old_leaf",
-        "old_plain",
-        "old_late");
     awaitLive();
 
-    assertThat(ops(records("kept"))).endsWith("truncate");
-    for (String table : List.of("old_renamed", "old_plain", "old_late")) {
+    assertThat(ops(records("undone"))).endsWith("truncate");
+    for (String table : List.of("old_renamed", "old_plain", "old_late", "old_dropped")) {
       assertThat(keysDownstream(table)).as(table).isEmpty();
     }
     for (String table :
-        List.of(
-            "old_name",
-            "old_back",
-            "old_swapped",
-            "old_leaf",
-            "old_dropped",
-            "old_later",
-            "root")) {
+        List.of("old_name", "old_back", "old_swapped", "old_leaf", "old_later", "root")) {
       assertThat(keysDownstream(table)).as(table).containsExactly(1L, 2L);
     }
     rig.run("verify").succeeded();
   }
 
   @Test
-  void soDoThoseThatCameAndWentInWhatItUndidEvenAfterASecondLoss() {
-    create("old_before", "old_back", "old_leaf");
+  void anIgnoredTableKeepsItsRowsIfItIsDroppedOrRemadeInTheHaltButNotIfItIsRenamed() {
+    create("ignored_dropped", "ignored_remade", "ignored_renamed", "ignored_steady");
+    start();
+    rig.killNodes();
+    topics.delete("rig._checkpoints");
+    rig.startNodes();
+    Recovery.awaitHalt(rig);
+    source.execute(
+        "DROP TABLE ignored_dropped, ignored_remade",
+        "ALTER TABLE ignored_renamed RENAME TO ignored_later");
+    create("ignored_remade");
+    source.execute(
+        "DELETE FROM ignored_remade WHERE id = 1", "DELETE FROM ignored_steady WHERE id = 1");
+
+    assertThat(Recovery.beginNewEpoch(rig, "checkpoints"))
+        .containsSubsequence(
+            "Gone from the source",
+            "public.ignored_renamed",
+            "left as they are:",
+            "public.ignored_dropped",
+            "resnapshot --fresh",
+            "public.ignored_remade");
+
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("ignored_remade", "--fresh");
+    assertThat(keysDownstream("ignored_remade")).containsExactly(1L, 2L);
+    rig.run("resnapshot", "--fresh", "ignored_remade").succeeded();
+    awaitLive();
+    assertThat(keysDownstream("ignored_remade")).containsExactly(2L);
+    assertThat(keysDownstream("ignored_steady")).containsExactly(2L);
+    assertThat(keysDownstream("ignored_renamed")).isEmpty();
+    assertThat(keysDownstream("ignored_dropped")).containsExactly(1L, 2L);
+    assertThat(rig.run("verify").succeeded().out())
+        .containsOnlyOnce("Not compared")
+        .contains("2 rows that public.ignored_dropped left");
+  }
+
+  @Test
+  void tablesThatCameAndWentInWhatARestoreUndidEndRightEvenAfterASecondLoss() {
+    create("old_back", "old_leaf", "ignored_back");
     source.execute(
         "CREATE TABLE root (id int PRIMARY KEY) PARTITION BY RANGE (id)",
         "CREATE TABLE day_rest PARTITION OF root FOR VALUES FROM (10) TO (20)",
         "ALTER TABLE day_rest REPLICA IDENTITY FULL",
         "INSERT INTO root VALUES (10)");
     start();
-    source.execute("DROP TABLE old_before");
-    awaitForgotten("old_before");
-    awaitLive();
-    awaitConfirmation();
-    source.execute(
-        "SELECT %s.note_slot(false)"
-            .formatted(
-                source.query(
-                    "SELECT pronamespace::regnamespace FROM pg_proc WHERE proname = 'note_slot'")));
     Path backup = rig.directory().resolve("source-backup");
-    source.execute("CHECKPOINT");
     source.crash();
     Programs.copy(source.dataDirectory(), backup);
     source.resume();
     awaitLive();
-    create("kept", "old_made", "old_wanted");
+    create("undone", "old_made");
     source.execute(
         "INSERT INTO old_back VALUES (3)",
+        "INSERT INTO ignored_back VALUES (3)",
         "ALTER TABLE root ATTACH PARTITION old_leaf FOR VALUES FROM (0) TO (10)");
     awaitLive();
     source.execute(
         "ALTER TABLE root DETACH PARTITION old_leaf",
-        "DROP TABLE kept, old_made, old_wanted, old_back");
+        "DROP TABLE undone, old_made, old_back, ignored_back");
     awaitLive();
-    awaitForgotten("kept", "old_made", "old_wanted", "old_back");
-    assertThat(keysDownstream("root")).containsExactly(1L, 2L, 10L);
+    awaitForgotten("undone", "old_made", "old_back", "ignored_back");
     rig.killNodes();
     source.crash();
     Programs.copy(backup, source.dataDirectory());
     source.resume();
     rig.startNodes();
-    Recovery.awaitHalt(rig);
-    assertThat(rig.run("new-epoch", "--yes").succeeded().out())
-        .contains("old_made")
-        .doesNotContain("old_before");
-    awaitQuestion("public.old_back", "--keep-rows");
+    Recovery.beginNewEpoch(rig, "restored");
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("ignored_back", "--fresh");
     rig.killNodes();
     topics.delete(Rig.NAME + "._checkpoints");
     rig.startNodes();
-    Recovery.awaitHalt(rig);
-    rig.run("new-epoch", "--yes").succeeded();
+    Recovery.beginNewEpoch(rig, "checkpoints");
 
-    answer("--keep-rows", "old_wanted");
-    answer("--delete-rows", "kept", "old_made", "old_back", "old_leaf");
+    assertThat(rig.run("status", "--wait-live=120").err()).contains("ignored_back", "--fresh");
+    assertThat(keysDownstream("ignored_back")).containsExactly(1L, 2L, 3L);
+    rig.run("resnapshot", "--fresh", "ignored_back").succeeded();
     awaitLive();
 
-    assertThat(ops(records("kept"))).endsWith("truncate");
+    assertThat(ops(records("undone"))).endsWith("truncate");
     assertThat(keysDownstream("old_made")).isEmpty();
     assertThat(keysDownstream("root")).containsExactly(10L);
-    for (String table : List.of("old_before", "old_wanted", "old_back", "old_leaf")) {
+    for (String table : List.of("ignored_back", "old_back", "old_leaf")) {
       assertThat(keysDownstream(table)).as(table).containsExactly(1L, 2L);
     }
     rig.run("verify").succeeded();
@@ -366,29 +371,10 @@ class NewEpochIT {
                     .noneMatch(lane -> List.of(tables).contains(lane.placement().table().table())));
   }
 
-  private void awaitQuestion(String name, String option) {
-    rig.watch()
-        .await(
-            name + " asks",
-            () ->
-                lanes()
-                    .filter(lane -> lane.placement().table().toString().equals(name))
-                    .anyMatch(lane -> String.valueOf(lane.error()).contains(option)));
-  }
-
-  private void answer(String option, String... tables) {
-    List<String> names = Stream.of(tables).map(table -> "public." + table).toList();
-    names.forEach(name -> awaitQuestion(name, option));
-    rig.run("resnapshot", Stream.concat(Stream.of(option), names.stream()).toArray(String[]::new))
-        .succeeded();
-  }
-
-  /** It may hold a key that the restored topic does not show. */
-  private void confirmThatTheSinkIsEmptied() {
-    assertThat(rig.run("status", "--wait-live=120").err()).contains("public.keyed", "--emptied");
-    assertThat(rig.run("verify").code()).isOne();
-    assertThat(keysDownstream("keyed")).isEmpty();
-    rig.run("resnapshot", "--fresh", "--emptied", "public.keyed").succeeded();
+  /** They may hold keys that no restored topic shows. */
+  private void confirmThatTheSinksAreEmptied() {
+    assertThat(rig.run("new-epoch", "--yes", "--kafka-restored").err()).contains("--emptied");
+    rig.run("new-epoch", "--yes", "--kafka-restored", "--emptied").succeeded();
   }
 
   private void writeEarlyAndLive(List<String> tables, int id) {
