@@ -19,7 +19,7 @@ None of these fixes was built, for lack of time.
 | Kafka is restored to before a `debezium` table was in a topic, and it moves there after `new-epoch` | A table that was never there leaves the same evidence. The source could keep each table's topics, which a restore of Kafka leaves alone. | `ForgottenTopicsIT.andOneThatMovesThereAgainOnlyAfterTheNewEpoch` |
 | A stock sink skips a truncate event | Always stop for `--emptied`, which takes healing from the sinks that obey it. | `ConsumersLimitsTest` |
 | A client of 0.3.0 misses a dropped table's end | Its check of a report is that of 0.6.0's client, so a higher version stops both. | `ConsumersLimitsTest` |
-| Kept rows that a sibling overwrote under an earlier release | Emit them again from the topic. `upgrade` names them and asks. | `OverwrittenKeysTest.orAreMendedFromTheirTopic` |
+| Kept rows that a sibling overwrote under an earlier release | Emit them again from the topic. `upgrade` names them and asks. | None; see [the upgrade](upgrade-to-0.8.0.md) |
 | `purge` of a shared topic | Copy all its tables afresh, and cut before the first copy. Kept rows would forbid it. | `OpenBugsOfOutputIT.aPartitionCanBePurgedInItsRootsTopic` |
 | No command takes a table that has left the reports | A mark that brings its lane back. | `OpenBugsOfOutputIT.theRowsOfSuchATableCanBeDeletedAgain` |
 | A waiting request goes with a crash and the slot, or a reader of the secret repeats it | Keep requests in the catalog, and not in an unlogged table. | `KeptRequestsIT.oneOutlastsACrashAndTheSlot`, `ForgeryIT.aReaderCannotRepeatAnOperatorsRequest` |
