@@ -223,11 +223,17 @@ public final class Topics {
     int partitions = topic.equals(names.of(Topic.CATALOG)) ? 1 : shards();
     Optional<Uuid> found =
         clients.brokerClients().use(client -> TopicMetadata.id(client, topic, partitions));
-    if (found.isPresent()) {
-      return found.get();
+    Uuid id =
+        found.orElseGet(() -> {
+          createFixed();
+          return requireNonNull(maker().awaitAll(List.of(topic), _ -> true).get(topic)).topicId();
+        });
+    if (id.equals(Uuid.ZERO_UUID)) {
+      throw new PipelineException(
+          "Kafka tells no id for the topic %s, so lost records would go unnoticed; use Apache Kafka 3.0 or later, with inter.broker.protocol.version unset"
+              .formatted(topic));
     }
-    createFixed();
-    return requireNonNull(maker().awaitAll(List.of(topic), _ -> true).get(topic)).topicId();
+    return id;
   }
 
   /** Whether a broker knows no such topic, or another one. False if none answers. */

@@ -53,8 +53,8 @@ public final class RequiredRequests {
           new Need(FETCH, Fetches.FETCH_VERSION, Fetches.FETCH_VERSION),
           // The first that tells the end of what is committed.
           new Need(LIST_OFFSETS, 2),
-          // The first that can ask about a topic without making it.
-          new Need(METADATA, 4),
+          // The first with topics' ids, without which lost records would go unnoticed.
+          new Need(METADATA, 10),
           new Need(FIND_COORDINATOR, 1),
           new Need(INIT_PRODUCER_ID, 0),
           // Later versions are for brokers alone.

@@ -34,6 +34,14 @@ class RequiredRequestsTest {
   }
 
   @Test
+  void aServerThatTellsNoTopicIdsIsRefused() {
+    offered.apiKeys().find(ApiKeys.METADATA.id).setMaxVersion((short) 9);
+
+    assertThat(RequiredRequests.shortfall(offered).orElseThrow())
+        .contains("(Metadata in version 10)");
+  }
+
+  @Test
   void thoseThatOnlySpeedUpARecoveryMayBeMissing() {
     remove(ApiKeys.WRITE_TXN_MARKERS);
     remove(ApiKeys.ALTER_PARTITION_REASSIGNMENTS);
