@@ -11,6 +11,7 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.RunAddress;
@@ -119,11 +120,24 @@ public final class KafkaRuns implements RunStore {
     return indexes.get(address, this::get);
   }
 
-  /** Empty if it is gone or damaged. */
+  /**
+   * Empty if it is gone or damaged. A deposed leader lacks the latest blocks and still answers, so
+   * the leader is confirmed before a block counts as gone.
+   */
   static Optional<Slice> block(
       Clients clients, TopicPartition partition, long offset, Runnable createTopic) {
     try {
-      return clients.brokerClients().fetch(fetches -> fetches.at(partition, offset), createTopic);
+      return clients
+          .brokerClients()
+          .use(client -> {
+            Fetches fetches = new Fetches(client, createTopic);
+            return fetches
+                .at(partition, offset)
+                .or(() -> {
+                  client.confirmLeaders(List.of(partition));
+                  return fetches.at(partition, offset);
+                });
+          });
     } catch (DamagedDataException e) {
       return Optional.empty();
     }

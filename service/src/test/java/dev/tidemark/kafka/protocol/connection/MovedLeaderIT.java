@@ -142,6 +142,43 @@ class MovedLeaderIT {
   }
 
   @Test
+  void aDeposedLeaderThatWakesDoesNotMakeABlockSeemLost(@TempDir Path directory) throws Exception {
+    List<Broker> brokers = Brokers.startCluster(directory, 3);
+    String bootstrap = brokers.getFirst().bootstrap();
+    byte[] block = "block".getBytes(UTF_8);
+    try (Pipeline late = open(bootstrap, 60_000);
+        Pipeline busy = open(bootstrap, 2_000);
+        Admin admin = Admin.create(late.clientProperties())) {
+      late.create();
+      long pid = brokers.get(leaders(admin, "p._windows").getFirst()).process().pid();
+      try (ShardLog writer = busy.openShard(0, "b");
+          ShardLog reader = late.openShard(0, "a")) {
+        assertThat(reader.windowStore().get(writer.windowStore().append(block).orElseThrow()))
+            .contains(block);
+        Programs.signal(pid, "STOP");
+        CompletableFuture<Optional<byte[]>> fetched;
+        try {
+          Observe.await(() -> writer.windowStore().append(block).isPresent());
+          // The former leader may yet store a request that it has been sent.
+          for (int more = 0; more < RECORDS; more++) {
+            writer.windowStore().append(block).orElseThrow();
+          }
+          long offset = writer.windowStore().append(block).orElseThrow();
+          fetched =
+              CompletableFuture.supplyAsync(
+                  () -> reader.windowStore().get(offset), Thread::startVirtualThread);
+          Thread.sleep(200);
+        } finally {
+          Programs.signal(pid, "CONT");
+        }
+        assertThat(fetched.get()).contains(block);
+      }
+    } finally {
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  @Test
   void aDeposedLeaderThatWakesDoesNotPassOffAnOldCheckpoint(@TempDir Path directory)
       throws Exception {
     List<Broker> brokers = Brokers.startCluster(directory, 3);
