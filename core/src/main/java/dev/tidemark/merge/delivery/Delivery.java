@@ -133,12 +133,6 @@ public final class Delivery<R> {
     parkedLanes = parkedLanes.with(saved.backlogs());
   }
 
-  /** Call before the first turn, for backlogs that no checkpoint has. */
-  public void adopt(Offsets found) {
-    parking.adopt(found);
-    parkedLanes = parkedLanes.with(parking.backlogs());
-  }
-
   Outlet<R> outlet() {
     return outlet;
   }

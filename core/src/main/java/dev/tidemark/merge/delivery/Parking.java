@@ -62,14 +62,10 @@ final class Parking<R> {
   }
 
   void goOnFrom(Offsets saved, long parkedEnd) {
-    adopt(saved);
-    end = parkedEnd;
-  }
-
-  void adopt(Offsets found) {
-    backlogs.putAll(found.backlogs());
-    strays.putAll(found.strays());
+    backlogs.putAll(saved.backlogs());
+    strays.putAll(saved.strays());
     forgetStrays();
+    end = parkedEnd;
   }
 
   /** With the backlogs as they stand. */

@@ -4,7 +4,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.merge.delivery.Findings;
-import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
@@ -37,12 +36,6 @@ public interface ShardLog extends AutoCloseable {
   default Findings takeOver(List<Placement> started) {
     return Findings.NONE;
   }
-
-  /**
-   * For an owner that starts blank. Whatever is parked of these tracks above these seqs, and is not
-   * in its topic, will be delivered.
-   */
-  default void keepParked(Map<Track, Long> reportedSeqs) {}
 
   /** What the shard's reports add up to. Empty only if there is no sign of an earlier commit. */
   Optional<ShardProgress> lastReport();

@@ -38,6 +38,7 @@ final class CheckpointScan implements Scan {
   private final List<Attempt> attempts = new ArrayList<>();
   private final Map<Long, Open> open = new HashMap<>();
   private final Set<Slice> claims = new HashSet<>();
+  private final Set<Manifest.Producer> writers = new HashSet<>();
   private Optional<Manifest.Producer> owner = Optional.empty();
   private int leaderEpoch;
   private OptionalInt committedUnder = OptionalInt.empty();
@@ -55,6 +56,11 @@ final class CheckpointScan implements Scan {
 
   List<Attempt> attempts() {
     return attempts;
+  }
+
+  /** All that have a record here, whether committed or not. */
+  Set<Manifest.Producer> writers() {
+    return writers;
   }
 
   /** The first producer whose committed records all lie below the saved offsets. */
@@ -90,6 +96,7 @@ final class CheckpointScan implements Scan {
   void take(StoredBatch batch) {
     leaderEpoch = batch.leaderEpoch();
     storedMillis = batch.storedMillis();
+    writers.add(batch.producer());
     endsWithCommit = false;
     batch.forEach(record -> {
       Slice key = record.key();

@@ -35,7 +35,6 @@ import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Takeover;
-import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
@@ -168,6 +167,7 @@ public final class KafkaShardLog implements ShardLog {
     claiming.add(claim.length(), false, batch -> Checkpoints.writeClaim(batch, claim));
     CheckpointScan claimed = torn.readBelow(transaction.commitAlone(claiming).end());
     claimed.require(claim);
+    transactions.requireFenced(claimed.writers());
     recovered = torn.finish(claimed);
     Optional<Checkpoints.Found> found = recovered.found();
     found.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
@@ -179,17 +179,13 @@ public final class KafkaShardLog implements ShardLog {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     try {
       if (topics.exists(checkpoints.topic())) {
-        var _ = torn.finish(torn.readBelow(topics.extent(checkpoints).end()));
+        CheckpointScan scan = torn.readBelow(topics.extent(checkpoints).end());
+        transactions.requireFenced(scan.writers());
+        var _ = torn.finish(scan);
       }
     } catch (DamagedDataException e) {
       // A blank start is the remedy for that, so it must not be held up.
     }
-  }
-
-  @Override
-  public void keepParked(Map<Track, Long> reportedSeqs) {
-    delivery.adopt(
-        new ParkedSalvage(topics, reads, reportedSeqs).backlogsIn(partition(Topic.PARKED)));
   }
 
   @Override

@@ -40,6 +40,7 @@ final class KafkaOldShard implements OldStore.Shard {
   private static final int FIRST_WITH_PARKING = 5;
 
   private final int shard;
+  private final String transactionalId;
   private final int version;
   private final OldCheckpoint found;
   private final Clients clients;
@@ -53,12 +54,14 @@ final class KafkaOldShard implements OldStore.Shard {
 
   KafkaOldShard(
       int shard,
+      String transactionalId,
       int version,
       OldCheckpoint found,
       Clients clients,
       Topics topics,
       CommittedReads reads) {
     this.shard = shard;
+    this.transactionalId = transactionalId;
     this.version = version;
     this.found = found;
     this.clients = clients;
@@ -153,7 +156,7 @@ final class KafkaOldShard implements OldStore.Shard {
 
   /** Whoever commits after this look has fenced the writer first. */
   private UpgradeWriter writer() {
-    var writer = new UpgradeWriter(clients, topics.names().transactionalId(shard));
+    var writer = new UpgradeWriter(clients, transactionalId);
     try {
       RefusedException.requireAlone(
           new OldCheckpoint.Reader(reads, checkpoints, version).found().equals(Optional.of(found)));

@@ -104,7 +104,7 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
 
   @Override
   public Optional<Shard> open(int shard, int version) {
-    UpgradeWriter.fence(clients, topics.names().transactionalId(shard));
+    String id = UpgradeWriter.fence(clients, topics.names().transactionalId(shard));
     TopicPartition checkpoints = topics.names().partition(Topic.CHECKPOINTS, shard);
     Optional<OldCheckpoint> found = Optional.empty();
     if (topics.exists(checkpoints.topic())) {
@@ -120,7 +120,7 @@ public final class KafkaOldStore implements OldStore, AutoCloseable {
               .formatted(shard, RefusedException.RUN_OLD_NODES));
     }
     return found.map(
-        checkpoint -> new KafkaOldShard(shard, version, checkpoint, clients, topics, reads));
+        checkpoint -> new KafkaOldShard(shard, id, version, checkpoint, clients, topics, reads));
   }
 
   /** The last batch may be a late repeat, so all are read. */

@@ -2,9 +2,11 @@ package dev.tidemark.kafka.upgrade;
 
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.send.ProducerFencer;
+import dev.tidemark.kafka.protocol.send.TransactionalIds;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -35,11 +37,13 @@ final class UpgradeWriter implements AutoCloseable {
     }
   }
 
-  /** Aborts what is open under either of the ids that a shard's owners use. */
-  static void fence(Clients clients, String transactionalId) {
-    for (String id : List.of(transactionalId, transactionalId + "-spare")) {
-      new UpgradeWriter(clients, id).close();
-    }
+  /** Ends what is open under any id of a shard's owners, and returns the one to write under. */
+  static String fence(Clients clients, String firstId) {
+    int timeoutMillis = clients.settings().transactionTimeoutMillis();
+    var past = new ProducerFencer.Past(Set::of, () -> {});
+    return clients
+        .brokerClients()
+        .use(client -> new TransactionalIds(client, firstId, timeoutMillis, past).mainId());
   }
 
   /** A failure shows at the commit. */

@@ -164,13 +164,16 @@ public final class OpenTransaction implements AutoCloseable {
     commit(List.of());
   }
 
-  /** Returns once the next may begin. The actions run as soon as the commit is certain. */
+  /**
+   * Returns once the next may begin. The actions wait for that, as a coordinator can accept a
+   * commit that its forerunner has aborted.
+   */
   void commit(List<Runnable> actions) {
     transactions.commit(ends);
-    actions.forEach(Runnable::run);
     transactions.settle();
     // Before the next turn is taken, so that it carries what arrives meanwhile.
     intents.committed(ends.keySet(), transactions::awaitCompletion);
+    actions.forEach(Runnable::run);
     ends.clear();
     parts.clear();
   }

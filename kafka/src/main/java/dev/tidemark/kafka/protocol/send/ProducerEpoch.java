@@ -2,6 +2,7 @@ package dev.tidemark.kafka.protocol.send;
 
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 
 /**
  * What a {@link ProducerFencer} grants: the sole right to write under a transactional id.
@@ -14,4 +15,9 @@ record ProducerEpoch(
     TransactionCoordinator coordinator,
     long producerId,
     short producerEpoch,
-    Map<TopicPartition, Integer> sequences) {}
+    Map<TopicPartition, Integer> sequences) {
+  /** Whether it is still the coordinator's latest. */
+  boolean isIn(TransactionState state) {
+    return state.producerId() == producerId && state.producerEpoch() == producerEpoch;
+  }
+}

@@ -6,6 +6,7 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import dev.tidemark.merge.delivery.Manifest;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,6 +72,7 @@ public final class ProducerFencer {
   /**
    * What was seen before a request to fence.
    *
+   * @param state is that of a transaction which is completing only if the id is stuck
    * @param committed has no markers yet, and can get none before its producer epoch has ended
    * @param witness the broker that said so
    */
@@ -92,7 +94,8 @@ public final class ProducerFencer {
   /** The partitions that were denied at the last search for open transactions. */
   private final Set<TopicPartition> unseen = new HashSet<>();
 
-  private @Nullable ProducerEpoch raised;
+  /** The producer epoch that was granted, or in which the id is stuck. */
+  private Manifest.Producer latest = Manifest.Producer.NONE;
 
   ProducerFencer(BrokerClient brokerClient, String id, Past past) {
     this.brokerClient = brokerClient;
@@ -102,16 +105,87 @@ public final class ProducerFencer {
     markers = new TransactionMarkers(brokerClient);
   }
 
-  /** Returns the new producer epoch, once no earlier one has anything open. */
-  ProducerEpoch raise(int timeoutMillis) {
+  String id() {
+    return id;
+  }
+
+  /** Whether anybody has used the id, and Kafka has not forgotten it since. */
+  boolean isKnown() {
+    return coordinator.presentState().errorCode() == Errors.NONE.code();
+  }
+
+  /**
+   * Returns once no earlier producer epoch has anything open, with the new one. Empty if the id is
+   * stuck.
+   */
+  Optional<ProducerEpoch> raise(int timeoutMillis) {
     Retries retries = brokerClient.retries("fence " + id);
     while (true) {
-      Optional<ProducerEpoch> granted = request(look(), timeoutMillis, retries);
+      Look look = look();
+      if (TransactionCoordinator.isCompleting(look.state())) {
+        passOver(look.state());
+        return Optional.empty();
+      }
+      Optional<ProducerEpoch> granted = request(look, timeoutMillis, retries);
       if (granted.isPresent()) {
-        raised = granted.get();
-        return raised;
+        latest = new Manifest.Producer(granted.get().producerId(), granted.get().producerEpoch());
+        return granted;
       }
     }
+  }
+
+  boolean isOvertakenBy(Manifest.Producer writer) {
+    return writer.id() == latest.id() && writer.epoch() > latest.epoch();
+  }
+
+  /** For an id that was passed over. It looks for the coordinator anew. */
+  void requireStillStuck() {
+    TransactionState state = new TransactionCoordinator(brokerClient, id).presentState();
+    if (!TransactionCoordinator.isCompleting(state)
+        || !producer(state).equals(latest)
+        || !isStuck(state)) {
+      throw new PipelineException(id + " is no longer stuck, so it is fenced again");
+    }
+  }
+
+  /**
+   * A coordinator gives up for good at a marker that is refused, as one of an earlier producer
+   * epoch is. The partition forgets the later epoch after a day, but the age shows it by then.
+   */
+  private boolean isStuck(TransactionState state) {
+    return System.currentTimeMillis() - state.transactionStartTimeMs() > Transactions.RUN.toMillis()
+        || markers.haveFenced(awaited(state), producer(state));
+  }
+
+  /** Writes the markers that the coordinator never will. A tear that results is finished later. */
+  private void passOver(TransactionState stuck) {
+    LOG.warn("Kafka cannot complete the last transaction of {}; passing over that id", id);
+    latest = producer(stuck);
+    boolean committed = is(stuck, "PrepareCommit");
+    outcomes.put(committed ? latest.epoch() : latest.epoch() - 1, committed);
+    Set<TopicPartition> partitions = awaited(stuck);
+    partitions.addAll(past.partitions().get());
+    markers.missing(partitions, latest.id(), unseen::add).stream()
+        .filter(open -> open.producerEpoch() <= latest.epoch())
+        .forEach(open -> end(open, committed));
+    if (!unwritten.isEmpty()) {
+      throw new PipelineException(
+          "Kafka has left a transaction of %s open in %s, and will never end it; grant ALTER on the cluster, so that Tidemark can"
+              .formatted(id, unwritten.keySet().iterator().next().partition()));
+    }
+  }
+
+  private static Manifest.Producer producer(TransactionState state) {
+    return new Manifest.Producer(state.producerId(), state.producerEpoch());
+  }
+
+  /** The partitions that have not acknowledged their marker. */
+  private static Set<TopicPartition> awaited(TransactionState state) {
+    Set<TopicPartition> partitions = new HashSet<>();
+    for (var topic : state.topics()) {
+      topic.partitions().forEach(index -> partitions.add(new TopicPartition(topic.topic(), index)));
+    }
+    return partitions;
   }
 
   /**
@@ -121,11 +195,10 @@ public final class ProducerFencer {
    */
   void settleUnseen(Collection<TopicPartition> partitions) {
     List<TopicPartition> due = partitions.stream().filter(unseen::contains).toList();
-    ProducerEpoch own = requireNonNull(raised);
     Map<TopicPartition, Errors> denied = new HashMap<>();
     for (TransactionMarkers.Open open :
         markers.missing(
-            due, own.producerId(), one -> denied.put(one, Errors.TOPIC_AUTHORIZATION_FAILED))) {
+            due, latest.id(), one -> denied.put(one, Errors.TOPIC_AUTHORIZATION_FAILED))) {
       Boolean committed = outcomes.get(open.producerEpoch());
       if (committed == null) {
         throw new PipelineException(
@@ -144,8 +217,8 @@ public final class ProducerFencer {
    * s.
    */
   Look look() {
-    TransactionState state = coordinator.state();
-    while (state.errorCode() == Errors.NONE.code()) {
+    TransactionState state = coordinator.state(this::isStuck);
+    while (state.errorCode() == Errors.NONE.code() && !TransactionCoordinator.isCompleting(state)) {
       Set<TransactionMarkers.Open> left = leftOpen(state.producerId());
       int epoch = state.producerEpoch();
       if (is(state, "Empty") || is(state, "CompleteAbort")) {
@@ -160,13 +233,13 @@ public final class ProducerFencer {
         past.disown().run();
       }
       // That can have waited long for a partition's leader, and so can another successor.
-      TransactionState latest = coordinator.state();
-      if (latest.producerEpoch() == state.producerEpoch()) {
-        left.removeIf(open ->
-            !is(latest, "CompleteCommit") || open.producerEpoch() != latest.producerEpoch());
-        return new Look(latest, left, coordinator.broker());
+      TransactionState now = coordinator.state(this::isStuck);
+      if (now.producerEpoch() == state.producerEpoch()) {
+        left.removeIf(
+            open -> !is(now, "CompleteCommit") || open.producerEpoch() != now.producerEpoch());
+        return new Look(now, left, coordinator.broker());
       }
-      state = latest;
+      state = now;
     }
     return new Look(state, Set.of(), null);
   }

@@ -5,9 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
-import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -69,19 +70,38 @@ final class TransactionCoordinator {
     return brokerClient.call(broker, request);
   }
 
+  /** Whether the coordinator has decided the transaction, and not all its markers are written. */
+  static boolean isCompleting(TransactionState state) {
+    return state.transactionState().startsWith("Prepare");
+  }
+
   /** Waits while the coordinator is sending markers. */
-  DescribeTransactionsResponseData.TransactionState state() {
+  TransactionState state() {
+    return state(_ -> false);
+  }
+
+  /** Also returns once a transaction's markers are overdue, if {@code isStuck} then says so. */
+  TransactionState state(Predicate<TransactionState> isStuck) {
     Retries retries = brokerClient.retries("look up " + id);
+    long awaitedStartMillis = Long.MIN_VALUE;
+    long sinceNanos = 0;
     while (true) {
       var state = presentState();
-      if (!state.transactionState().startsWith("Prepare")) {
+      if (!isCompleting(state)) {
+        return state;
+      }
+      if (state.transactionStartTimeMs() != awaitedStartMillis) {
+        awaitedStartMillis = state.transactionStartTimeMs();
+        sinceNanos = System.nanoTime();
+      } else if (System.nanoTime() - sinceNanos > Transactions.OVERDUE_NANOS
+          && isStuck.test(state)) {
         return state;
       }
       retries.failed(Errors.CONCURRENT_TRANSACTIONS);
     }
   }
 
-  DescribeTransactionsResponseData.TransactionState presentState() {
+  TransactionState presentState() {
     var request = new DescribeTransactionsRequestData().setTransactionalIds(List.of(id));
     var response =
         (DescribeTransactionsResponse)

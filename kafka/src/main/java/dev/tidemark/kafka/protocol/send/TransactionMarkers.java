@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.OffsetLookup;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import dev.tidemark.merge.delivery.Manifest;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -90,11 +91,11 @@ final class TransactionMarkers {
   }
 
   /** Whether a leader that answers has had a marker or a record of a later producer epoch. */
-  boolean haveFenced(Set<TopicPartition> partitions, ProducerEpoch own) {
+  boolean haveFenced(Set<TopicPartition> partitions, Manifest.Producer producer) {
     return describe(partitions).values().stream()
         .flatMap(result -> result.activeProducers().stream())
         .anyMatch(state ->
-            state.producerId() == own.producerId() && state.producerEpoch() > own.producerEpoch());
+            state.producerId() == producer.id() && state.producerEpoch() > producer.epoch());
   }
 
   private Map<TopicPartition, PartitionResponse> describe(Set<TopicPartition> partitions) {

@@ -44,30 +44,29 @@ import org.slf4j.LoggerFactory;
  * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. So
  * there is a spare id, and the owner writes the markers itself and goes on under that. Every owner
  * fences first the main id and then the spare, and changes over only after a commit. Whoever fences
- * the main id after that commit therefore also fences the spare later than this owner did.
+ * the main id after that commit therefore also fences the spare later than this owner did. See
+ * {@link TransactionalIds}.
  */
 public final class Transactions {
   /** A commit that takes longer than this to complete may never, or only much later. */
-  private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
    * A partition forgets a producer epoch that has been idle there for a day, and the coordinator
    * forgets the spare id after a week. A new run renews both.
    */
-  private static final Duration RUN = Duration.ofHours(12);
+  static final Duration RUN = Duration.ofHours(12);
 
   private static final Duration SHORT_RUN = Duration.ofMinutes(1);
   private static final long MAX_MARKER_MILLIS = 20;
   private static final long MAX_LOOK_MILLIS = 50;
-  private static final String SPARE = "-spare";
   private static final int STUCK_LOOKS = 3;
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
 
   private final BrokerClient brokerClient;
   private final TransactionMarkers markers;
   private final Set<TopicPartition> joined = new HashSet<>();
-  private final ProducerFencer mainFencer;
-  private final ProducerFencer spareFencer;
+  private final TransactionalIds ids;
   private volatile ProducerEpoch own;
   private @Nullable ProducerEpoch spare;
   private long renewNanos;
@@ -76,6 +75,7 @@ public final class Transactions {
   private final Map<TopicPartition, Long> unsettled = new HashMap<>();
 
   private Set<TopicPartition> committedIn = Set.of();
+  private long askedNanos;
   private long committedNanos;
 
   /** Whether there has been a commit, and no transaction has begun since. */
@@ -97,11 +97,10 @@ public final class Transactions {
       BrokerClient brokerClient, String id, int timeoutMillis, ProducerFencer.Past past) {
     this.brokerClient = brokerClient;
     markers = new TransactionMarkers(brokerClient);
-    mainFencer = new ProducerFencer(brokerClient, id, past);
-    spareFencer = new ProducerFencer(brokerClient, id + SPARE, past);
-    own = mainFencer.raise(timeoutMillis);
     renewNanos = System.nanoTime() + RUN.toNanos();
-    spare = spareFencer.raise(timeoutMillis);
+    ids = new TransactionalIds(brokerClient, id, timeoutMillis, past);
+    own = ids.main();
+    spare = ids.spare();
   }
 
   /** It changes only between transactions. May be called from any thread. */
@@ -119,7 +118,17 @@ public final class Transactions {
   public boolean isCurrent(BrokerClient other) {
     ProducerEpoch mine = own;
     var state = new TransactionCoordinator(other, mine.id()).presentState();
-    return state.producerId() == mine.producerId() && state.producerEpoch() == mine.producerEpoch();
+    // A successor passes over an id that is stuck, and fences only the others.
+    return mine.isIn(state)
+        && (!TransactionCoordinator.isCompleting(state) || ids.areAllHeld(other));
+  }
+
+  /**
+   * Throws if one of those that have written the shard's checkpoints has not been fenced. That can
+   * be only if a deposed coordinator has made an id seem stuck, to this owner or to that one.
+   */
+  public void requireFenced(Collection<Manifest.Producer> writers) {
+    ids.requireFenced(writers);
   }
 
   /** Brings partitions into the open transaction, or opens one. */
@@ -129,8 +138,7 @@ public final class Transactions {
       throw new PipelineException("it is time to renew " + id() + ", which is no fault");
     }
     List<TopicPartition> fresh = partitions.stream().filter(one -> !joined.contains(one)).toList();
-    mainFencer.settleUnseen(fresh);
-    spareFencer.settleUnseen(fresh);
+    ids.settleUnseen(fresh);
     Retries retries = brokerClient.retries("write for " + id()).ifTopicIsMissing(recreateTopics);
     while (!fresh.isEmpty()) {
       var request =
@@ -184,7 +192,7 @@ public final class Transactions {
             .setProducerEpoch(own.producerEpoch())
             .setCommitted(true);
     Retries retries = brokerClient.retries("commit for " + id());
-    long startNanos = System.nanoTime();
+    askedNanos = System.nanoTime();
     boolean mayArriveLate = false;
     while (!joined.isEmpty()) {
       AbstractResponse response =
@@ -195,7 +203,7 @@ public final class Transactions {
         unsettled.putAll(ends);
         committedIn = Set.copyOf(ends.keySet());
         committedNanos = System.nanoTime();
-        lookMillis = Math.min(MAX_LOOK_MILLIS, (committedNanos - startNanos) / 6_000_000);
+        lookMillis = Math.min(MAX_LOOK_MILLIS, (committedNanos - askedNanos) / 6_000_000);
         lastWasCommit = true;
         overdueLooks = 0;
         joined.clear();
@@ -208,7 +216,7 @@ public final class Transactions {
     }
   }
 
-  /** Returns once the coordinator would let the next transaction begin. */
+  /** Returns once the commit is certain, and the next transaction may begin. */
   void awaitCompletion() {
     settle();
     Retries retries = brokerClient.retries("complete a commit for " + id());
@@ -218,6 +226,10 @@ public final class Transactions {
       if (isStuck()) {
         changeOver(Set.of());
       }
+    }
+    // It may have been stuck meanwhile, and passed over by a successor.
+    if (System.nanoTime() - askedNanos > OVERDUE_NANOS && !ids.areAllHeld(brokerClient)) {
+      throw new PipelineException("another node has taken over from " + id());
     }
   }
 
@@ -266,7 +278,18 @@ public final class Transactions {
   }
 
   private boolean isCompleting() {
-    return own.coordinator().presentState().transactionState().startsWith("Prepare");
+    boolean isCompleting = TransactionCoordinator.isCompleting(own.coordinator().presentState());
+    if (isCompleting && System.nanoTime() - committedNanos > OVERDUE_NANOS) {
+      requireNoAbort();
+    }
+    return isCompleting;
+  }
+
+  /** A commit never completes where a former coordinator has aborted it. */
+  private void requireNoAbort() {
+    if (markers.haveFenced(committedIn, producer())) {
+      throw new PipelineException("Kafka aborted part of a commit for " + id());
+    }
   }
 
   /** A commit that only waited for the dead broker's replicas completes within a few looks. */
@@ -279,11 +302,7 @@ public final class Transactions {
   }
 
   private void changeOver(Set<TransactionMarkers.Open> open) {
-    // A commit also sticks where a former coordinator has aborted it, and nothing may follow that.
-    if (markers.haveFenced(committedIn, own)) {
-      throw new PipelineException("Kafka aborted part of a commit for " + id());
-    }
-
+    requireNoAbort();
     LOG.warn("A commit for {} waits for a dead broker; going on under its spare id", id());
     open.forEach(one -> markers.write(one, true));
     own = requireNonNull(spare);

@@ -23,10 +23,8 @@ import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.LastCommit;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.local.Broker;
-import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
-import dev.tidemark.merge.delivery.Track;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
@@ -334,16 +332,6 @@ class TornCommitIT {
   void parkedRecordsThatALateMarkerHasCommittedStopNoShard() {
     parkAroundLateMarkers();
     try (ShardLog log = open("successor")) {
-      commitWhole(log, 3);
-    }
-    assertOutput(3);
-  }
-
-  @Test
-  void norDoTheyComeTwiceInANewEpoch() {
-    parkAroundLateMarkers();
-    try (ShardLog log = pipeline.openShard(0, "operator")) {
-      log.keepParked(Map.of(new Track(new Destination(table.topic(), 0), "public.t"), 0L));
       commitWhole(log, 3);
     }
     assertOutput(3);
