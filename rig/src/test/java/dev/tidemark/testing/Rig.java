@@ -72,7 +72,7 @@ public final class Rig implements AutoCloseable {
       RigKafka kafka = own(new RigKafka(plan.brokers, plan.nodes));
       CompletableFuture<List<Broker>> starting =
           CompletableFuture.supplyAsync(
-              () -> kafka.start(directory).stream().map(this::own).toList(),
+              () -> kafka.start(directory, plan.brokerSettings).stream().map(this::own).toList(),
               task -> Thread.ofPlatform().start(task));
       try {
         source =

@@ -13,6 +13,7 @@ public final class RigBuilder {
   final List<Table> tables = new ArrayList<>();
   final List<String> sourceOptions = new ArrayList<>();
   final Map<String, String> settings = new LinkedHashMap<>();
+  Map<String, String> brokerSettings = Map.of();
   int nodes = 3;
   int brokers = 1;
   int heapMegabytes = 256;
@@ -63,6 +64,12 @@ public final class RigBuilder {
   /** With more than one, nodes cannot be cut off from Kafka. */
   public RigBuilder brokers(int count) {
     brokers = count;
+    return this;
+  }
+
+  /** Properties for every broker, over the usual ones. */
+  public RigBuilder brokerSettings(Map<String, String> overrides) {
+    brokerSettings = overrides;
     return this;
   }
 

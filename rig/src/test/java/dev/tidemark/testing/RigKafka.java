@@ -5,6 +5,7 @@ import dev.tidemark.local.Ports;
 import dev.tidemark.testbed.Brokers;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -31,9 +32,9 @@ final class RigKafka implements AutoCloseable {
   }
 
   /** The caller closes the brokers. */
-  List<Broker> start(Path directory) {
+  List<Broker> start(Path directory, Map<String, String> settings) {
     if (brokers > 1) {
-      return Brokers.startCluster(directory, brokers);
+      return Brokers.startCluster(directory, brokers, settings);
     }
     String bootstrap = Ports.freeAddress();
     String controller = Ports.freeAddress();
@@ -47,12 +48,13 @@ final class RigKafka implements AutoCloseable {
       advertised.append(listener).append(proxies.get(index).port());
       protocols.append(",NODE").append(index).append(":PLAINTEXT");
     }
-    Map<String, String> overrides =
+    Map<String, String> overrides = new HashMap<>(settings);
+    overrides.putAll(
         Map.of(
             "controller.quorum.voters", "0@" + controller,
             "listeners", bound.toString(),
             "advertised.listeners", advertised.toString(),
-            "listener.security.protocol.map", protocols.toString());
+            "listener.security.protocol.map", protocols.toString()));
     return List.of(Brokers.start(directory.resolve("broker"), bootstrap, overrides));
   }
 

@@ -68,7 +68,7 @@ final class FailoverBenchmark {
         new RigKafka(
             mentions("broker") ? 3 : 1, mentions("isolate") || mentions("deafen") ? NODES : 0);
     testbed.undo(kafka::close);
-    brokers = kafka.start(testbed.directory());
+    brokers = kafka.start(testbed.directory(), Map.of());
     brokers.forEach(broker -> testbed.undo(broker::close));
   }
 
