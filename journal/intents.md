@@ -28,6 +28,8 @@ The needless stop of `RefilledHoleTest.orOneThatNoneHas` is a little wider: a wr
 
 ## What is left
 
+Since 0.8.0 [both of these histories fail the table](expired-evidence.md), if the outage was longer than its retention. This section describes 0.7.0.
+
 Kafka can lose the intent too, though it had acknowledged it, and keep the commit before it. Take these histories:
 
 1. A commit. Its records are lost from the table's partition. An intent, which is lost. A write that fills the hole exactly, and its owner's death. All expires, and so does the transactional id.

@@ -99,8 +99,7 @@ An owner that dies just after its next transaction has opened would leave the sa
 
 - A late marker in a write that has no intent, its owner's death before the manifest, and then an election for the checkpoints. The shard stops.
 - The only committed part is denied at the takeover, and holds its partition's first records. They are sent again, with the same `seq` and bytes. Waiting for every aborted transaction's topics would hold a shard up after a plain death.
-- The only committed part has expired, in a partition with no saved offset or no election. Its records are sent again, with the same `seq` and bytes.
-- A report and its manifest go to their brokers at the same time. If the owner dies with only one stored, and a late marker commits that transaction, the report is lost or comes early. Ordering the two would cost each commit a round trip.
+- A report and its manifest go to their brokers at the same time. If the owner dies with only one stored, and a late marker commits that transaction, the report is lost or comes early. The successor's first report is full, which makes up for a lost one. Ordering the two would cost each commit a round trip.
 - Releases up to 0.6.0 and `upgrade` write no manifest. A tear in their last commit stops the table or the shard, and one in `schemas` alone is not seen: nothing tells its aborted records from those of the next transaction.
 - The checker stops reading reports before it reads the output, so a tear in the very last commit that it judges would be a false finding.
 
@@ -111,6 +110,8 @@ In the other a new leader has first lost two offsets, and all seven arrive. With
 Nothing that the owner records beforehand can differ, as a write cannot be made to depend on the leader's epoch. So `RefilledHoleTest.orOneThatNoneHas` stays marked. This is an argument, and no fix was tried.
 
 ## Why an expired part is sent again
+
+Since 0.8.0 [its table fails instead](expired-evidence.md). This section describes 0.7.0.
 
 Take a transaction with a manifest, and seven records in one table's partition. In one history that partition gets a commit marker, and the fence then sends an abort marker to all.
 In the other its owner dies before it asks to commit, and Kafka sends that partition the abort marker twice. Both end at offset 9, and everywhere else the bytes are the same.

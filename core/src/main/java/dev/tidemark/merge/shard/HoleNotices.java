@@ -36,7 +36,8 @@ final class HoleNotices {
         announceLostEarly(ended, last, log.output());
       }
     }
-    merger.damage(damaged, "Kafka has lost records of its topic", 0);
+    merger.damage(
+        damaged, "Kafka has lost records of its topic, or expiry has hidden whether it has", 0);
     if (holes.inEarly()) {
       merger.lostEarly();
     }
