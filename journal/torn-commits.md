@@ -137,3 +137,14 @@ A pipeline of 0.6.0 went on exactly under writes, both after a clean stop and af
 Three brokers, two nodes and eight shards took steady inserts into 60 tables. One broker at a time was killed and started at once, 217 times in 70 minutes, with no aim, on a machine that was often overloaded.
 All 1,273,140 records came once and in order, no table had failed at any look, and no shard stopped. Brokers resumed 347 prepared transactions. Owners asked again for 58 commits, and a successor finished one tear.
 This was one run, before the last two corrections, which concern lost markers and parked records.
+
+### Aimed restarts under load
+
+One recorded run of an earlier release broke several promises, and was listed as unexplained. A tester later got the same symptoms from 0.6.0 with seven aimed restarts of brokers and no other fault.
+The first run was not kept, so the match is by symptoms only.
+
+`QuickBrokerRestartsIT` makes those restarts a long test, with three brokers, three nodes, six tables and the checker. The tester cut links with a firewall. Here an authorizer in each broker holds commits and refuses followers, which needs no root.
+The session is 16 s, so that a broker can start within it on a busy machine. Each test also demands a sign in the nodes' logs that its fault has struck.
+
+That demand failed twice, both times with exact output and no tear. The first guess was that the mergers were still taking over, but waiting for steady output changed nothing.
+The restarted broker was being woken before any successor had fenced, and probably sent the missing markers itself. Once it stayed frozen until the shards had gone on, seven restarts tore 18 commits, and the output was exact.

@@ -14,10 +14,10 @@ import dev.tidemark.load.Table;
 import dev.tidemark.local.Broker;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestSource.Kind;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class QuickBrokerRestartsIT {
   private static final int RESTARTS = 7;
+  private static final int WRITES_PER_SECOND = 150;
 
   /** Kafka's own 9 s are too few for a broker to start on a busy machine. */
   private static final Duration SESSION = Duration.ofSeconds(16);
@@ -69,20 +70,22 @@ class QuickBrokerRestartsIT {
 
   @Test
   void successorsFinishTheCommitsOfKilledMergersAndTheOutputStaysExact() {
-    restartBrokers(rig::killNodes);
+    restartBrokers(() -> {
+      rig.killNodes();
+      rig.nodes().forEach(TestNode::start);
+    });
 
     assertThat(rig.nodes()).anyMatch(node -> node.log().contains("only part of a transaction"));
   }
 
   private void restartBrokers(Runnable atEachKill) {
-    rig.startLoad(150);
+    rig.startLoad(WRITES_PER_SECOND);
     rig.startNodes();
     int resumed = 0;
     for (int round = 0; round < RESTARTS; round++) {
+      awaitSteadyOutput();
       resumed += restartWithLoneCommits(round % 3, atEachKill) ? 1 : 0;
       restoreLeaders();
-      rig.startNodes();
-      rig.watch().awaitCaughtUp();
     }
 
     Verdict verdict = rig.assertExact();
@@ -90,6 +93,13 @@ class QuickBrokerRestartsIT {
     assertThat(verdict.recopies()).isZero();
     System.out.println(resumed + " of " + RESTARTS + " restarted brokers sent markers");
     assertThat(resumed).as("restarts at which a broker sent markers on its own").isPositive();
+  }
+
+  /** A merger that is still taking over commits to one partition only, which cannot be torn. */
+  private void awaitSteadyOutput() {
+    rig.watch().awaitCaughtUp();
+    rig.awaitWrites(5 * WRITES_PER_SECOND);
+    rig.watch().awaitCaughtUp();
   }
 
   /** Returns whether the broker has sent markers for commits that only it had. */
@@ -104,7 +114,6 @@ class QuickBrokerRestartsIT {
     Programs.sleep(STEP);
 
     broker.close();
-    Instant sessionEnd = Instant.now().plus(SESSION);
     HAS_SENT_MARKERS.set(folder, index, false);
     long pid = broker.launch().pid();
     atTheKill.run();
@@ -112,9 +121,9 @@ class QuickBrokerRestartsIT {
         Polling.until(SESSION, Duration.ofMillis(50), () -> HAS_SENT_MARKERS.isOn(folder, index));
     Programs.sleep(STEP);
 
-    // Held up until the others have taken its place, it cannot hand its commits on.
+    // If it ran before the shards have gone on, it could still send the markers that are missing.
     Programs.signal(pid, "STOP");
-    Programs.await("its session is over", () -> Instant.now().isAfter(sessionEnd.plusSeconds(3)));
+    rig.watch().awaitCaughtUp();
     Programs.signal(pid, "CONT");
     HAS_NO_FOLLOWERS.set(folder, index, false);
     broker.awaitReady();
