@@ -83,7 +83,7 @@ class GrowthIT {
     }
 
     assertThat(rig.assertExact().gaps()).isZero();
-    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
+    assertThat(rig.run("verify").succeeded().out()).contains("\nExact: 3 tables");
     assertThat(
             rig.watch().shards().stream()
                 .flatMap(shard -> shard.lanes().stream())

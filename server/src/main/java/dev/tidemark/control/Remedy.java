@@ -44,8 +44,11 @@ public enum Remedy {
               + " has records that its topic refuses; mend that as status says, or add --fresh to give them up");
     }
     if (Ask.FRESH.isMadeBy(lanes)) {
-      throw new IllegalStateException(
-          table.table() + " cannot be repaired from its topic; add --fresh");
+      String why =
+          lanes.stream().anyMatch(LaneProgress::closed)
+              ? " has rows of an earlier table in its topic; save any that you need, as they are deleted if you add --fresh"
+              : " cannot be repaired from its topic; add --fresh";
+      throw new IllegalStateException(table.table() + why);
     }
     return new Mark.Resnapshot(table);
   }
