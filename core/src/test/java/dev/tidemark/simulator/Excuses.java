@@ -102,6 +102,7 @@ final class Excuses {
   /** By name, the relation whose gate a new epoch has taken over with no drop on record. */
   private final Map<TableName, Long> formerOwners = new HashMap<>();
 
+  private final Set<TableName> expiredTables = new HashSet<>();
   private boolean hasRefusedWrites;
 
   /** Whether a table waits because the first that its gate knows of it is a rename. */
@@ -130,6 +131,18 @@ final class Excuses {
     stops.lose(shard, what);
     long savedPos = saves.getOrDefault(shard, Save.NONE).before;
     losses.add(new Loss(shard, what, database.micros(), savedPos));
+  }
+
+  void expire(TableName table) {
+    expiredTables.add(table);
+  }
+
+  /** Whether its sinks may have read records that its topic lacks, as far as Tidemark can tell. */
+  boolean mayLackRecords(TableName table, int shard) {
+    return expiredTables.contains(table)
+        || losses.stream()
+            .filter(loss -> loss.shard == shard)
+            .anyMatch(loss -> loss.what == Lost.OUTPUT || loss.what == Lost.JOURNAL);
   }
 
   /** That excuses parked records, and no gap and no repair. */

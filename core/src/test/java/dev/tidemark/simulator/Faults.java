@@ -51,16 +51,6 @@ final class Faults {
   /** The kinds that every seed has, for a sweep that is to dwell on them. */
   private static final List<String> ALWAYS = List.of(System.getProperty("faults", "").split(","));
 
-  private static final Set<Kind> NEED_TRUNCATE =
-      Set.of(
-          Kind.RESTORE,
-          Kind.LOSE_JOURNAL,
-          Kind.LOSE_STAGING,
-          Kind.LOSE_OUTPUT,
-          Kind.DELETE_TAIL,
-          Kind.OUTPUT_GOES_BACK,
-          Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
-
   /** Only the slot shows that Kafka has gone back, so these never meet that. */
   private static final Set<Kind> LOSE_SLOT =
       Set.of(Kind.RESTORE, Kind.LOG_EXPIRY, Kind.RENAME_OR_REFUSE);
@@ -93,8 +83,7 @@ final class Faults {
     excuses = broker.oracle.excuses;
     meanGapMillis = world.pick(List.of(150, 500, 1500));
     for (Kind kind : Kind.values()) {
-      if ((world.chance(SHARE_OF_KINDS) || ALWAYS.contains(kind.name()))
-          && (simulation.setup.canTruncate() || !NEED_TRUNCATE.contains(kind))) {
+      if (world.chance(SHARE_OF_KINDS) || ALWAYS.contains(kind.name())) {
         kinds.add(kind);
       }
     }
@@ -214,6 +203,7 @@ final class Faults {
       case LOSE_OUTPUT ->
           withPlacement(placement -> {
             Oracle.LaneId lane = new Oracle.LaneId(placement.table(), 0);
+            excuses.expire(placement.table());
             broker.expiredRecords.put(lane, broker.oracle.mirror(lane).records.size() / 2);
           });
     }

@@ -35,8 +35,7 @@ final class Operator {
     broker = simulation.broker;
     database = simulation.database;
     host = new Host(NAME + number);
-    // The oracle knows no debezium topic with a hole.
-    isImpatient = world.chance(0.3) && simulation.setup.canTruncate();
+    isImpatient = world.chance(0.3);
     clockErrorMillis = world.pick(List.of(0, 0, -7_200_000, 7_200_000));
   }
 

@@ -173,7 +173,6 @@ final class Oracle implements Judge {
   private final Set<Integer> neverReported = new HashSet<>();
 
   final Excuses excuses;
-  private boolean hasRestoredKafka;
 
   final EmptiedSinks emptiedSinks = new EmptiedSinks();
 
@@ -451,11 +450,7 @@ final class Oracle implements Judge {
                   && lane.error().equals(earlier.error())
                   && lane.generation() == earlier.generation())
               || excuses.allowsDamage(lane, report.shard())
-              || (FreshCopyCommand.needsEmptySinks(lane)
-                  && (keyless.contains(id.table())
-                      || neverReported.contains(report.shard())
-                      || hasRestoredKafka)
-                  && excuses.hasBeenBlank(report.shard())),
+              || (FreshCopyCommand.needsEmptySinks(lane) && mayNeedEmptySinks(id, report.shard())),
           "a table failed: %s",
           lane.error());
     }
@@ -494,6 +489,14 @@ final class Oracle implements Judge {
             lane);
       }
     });
+  }
+
+  /** After a blank start, only keys can be deleted, and only a report vouches for a topic. */
+  private boolean mayNeedEmptySinks(LaneId id, int shard) {
+    return !canTruncate
+        && (excuses.mayLackRecords(id.table(), shard)
+            || (excuses.hasBeenBlank(shard)
+                && (keyless.contains(id.table()) || neverReported.contains(shard))));
   }
 
   /** A lane that ends has its gaps in its last report, and a new epoch has one from 0. */
@@ -549,7 +552,6 @@ final class Oracle implements Judge {
             excuses.backUp());
     return () -> {
       earlySeqs.forEach((id, seq) -> undoneEarlySeqs.merge(id, seq, Math::max));
-      hasRestoredKafka = true;
       Map<LaneId, Mirror> ahead = new HashMap<>(mirrors);
       steps.forEach(Runnable::run);
       ahead.forEach((id, was) -> {

@@ -4,15 +4,18 @@ import dev.tidemark.merge.delivery.BatchScan;
 import dev.tidemark.merge.delivery.Manifest;
 import dev.tidemark.output.Op;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A simulated partition of output. A transaction's records reach it together with their marker. */
 final class OutputPartition {
   /** What one offset holds. A marker has no record. */
   record Stored(Oracle.Sent record, boolean aborted, int producer, int sequence) {}
+
+  /** More than any lane emits in a run, and less than a base lies above its seq. */
+  private static final long LEAST_JUMP = 100_000;
 
   final Partition<Stored> log = new Partition<>();
 
@@ -36,7 +39,8 @@ final class OutputPartition {
   /** Null for parked records, which no consumer reads. */
   private final Consumer<Oracle.Sent> consumer;
 
-  private final Set<Oracle.LaneId> holes = new HashSet<>();
+  /** By lane, the highest seq that is lost. */
+  private final Map<Oracle.LaneId, Long> holes = new HashMap<>();
 
   OutputPartition(World world, Consumer<Oracle.Sent> consumer) {
     this.world = world;
@@ -54,7 +58,7 @@ final class OutputPartition {
   void lose(List<Oracle.Sent> records) {
     if (consumer != null) {
       records.forEach(consumer);
-      records.stream().filter(one -> !one.early()).forEach(one -> holes.add(one.id()));
+      records.stream().filter(one -> !one.early()).forEach(this::noteHole);
     }
   }
 
@@ -87,7 +91,7 @@ final class OutputPartition {
   Runnable backUp() {
     Runnable records = log.backUp();
     int savedId = topicId;
-    Set<Oracle.LaneId> savedHoles = Set.copyOf(holes);
+    Map<Oracle.LaneId, Long> savedHoles = Map.copyOf(holes);
     List<Oracle.Sent> open = List.copyOf(uncommitted);
     int savedProducer = producer;
     int savedSequence = sequence;
@@ -96,7 +100,7 @@ final class OutputPartition {
       topicId = savedId;
       elections++;
       holes.clear();
-      holes.addAll(savedHoles);
+      holes.putAll(savedHoles);
       uncommitted.clear();
       uncommitted.addAll(open);
       producer = savedProducer;
@@ -104,13 +108,15 @@ final class OutputPartition {
     };
   }
 
-  /** Loses its last offsets. A consumer that comes later must then meet a truncate first. */
+  /**
+   * Loses its last offsets. A consumer that comes later must then meet a truncate or a jump first.
+   */
   void goBack(int offsets) {
     for (Stored lost : log.goBackTo(log.end() - offsets)) {
       elections++;
       if (lost.record() != null && !lost.aborted() && !lost.record().early()) {
         world.count("committed record lost");
-        holes.add(lost.record().id());
+        noteHole(lost.record());
       }
     }
   }
@@ -122,9 +128,17 @@ final class OutputPartition {
     topicId++;
   }
 
+  private void noteHole(Oracle.Sent lost) {
+    holes.merge(lost.id(), lost.row().seq(), Math::max);
+  }
+
   private void append(List<Oracle.Sent> records) {
     for (Oracle.Sent record : records) {
-      if (consumer != null && holes.remove(record.id()) && record.row().op() != Op.TRUNCATE) {
+      Long lostSeq = consumer == null ? null : holes.remove(record.id());
+      // Only a debezium lane may jump with no truncate, which the oracle checks.
+      if (lostSeq != null
+          && record.row().op() != Op.TRUNCATE
+          && record.row().seq() - lostSeq < LEAST_JUMP) {
         throw new AssertionError("a record on top of a hole: " + record);
       }
       if (consumer != null) {
