@@ -100,18 +100,21 @@ record Debts(
         owed(last, earlier.keptIn(lane), settings.ignoresDrops() ? earlier.seqs().get(lane) + 1 : 1)
             .notBelow(last == null ? 0 : last.ownSeq());
     boolean doubted = last == null ? mayHaveUnreportedRows(record, epoch) : last.doubted();
+    if (isGone
+        && config.namesOnDrop(name)
+        && !config.ignoresDrops(name, record.parents(), List.of())) {
+      settings = settings.withIgnoresDrops(false);
+    }
+    boolean isDeleting = last != null && last.disowned() && !last.inherited();
     return Optional.of(
         new Debt(
-            new Capture(
-                shape,
-                table,
-                isGone && !hasMoved ? settings.withIgnoresDrops(false) : settings,
-                List.of()),
+            new Capture(shape, table, settings, List.of()),
             lane,
             last,
             sinks == Prospect.Sinks.EMPTIED && !settings.format().hasTruncate()
                 ? owed.needingNone()
-                : owed.orPartial(doubted || sinks != Prospect.Sinks.IN_STEP)));
+                : owed.orPartial(doubted || sinks != Prospect.Sinks.IN_STEP),
+            settings.ignoresDrops() && ((isGone && !hasMoved) || isDeleting)));
   }
 
   /**

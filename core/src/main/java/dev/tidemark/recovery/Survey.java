@@ -158,10 +158,8 @@ public record Survey(Config config, Remains remains, Session session) {
     long boot = session.boot();
     return boot != 0
         && binding()
-            .map(bound ->
-                !bound.history().isNew()
-                    && bound.boot() == boot
-                    && bound.identity().equals(session.identity()))
+            .filter(bound -> !bound.history().isNew())
+            .map(bound -> bound.boot() == boot && bound.identity().equals(session.identity()))
             .orElseGet(() -> remains.hasJournaled(boot));
   }
 

@@ -61,9 +61,7 @@ class DebtsTest {
   void aRenameInTheHaltIsNotIgnored() {
     listed.put(ID, new TableName("public", "other"));
 
-    assertThat(debts(IGNORE, IGNORING))
-        .singleElement()
-        .matches(debt -> !debt.capture().settings().ignoresDrops());
+    assertThat(debts(IGNORE, IGNORING)).singleElement().matches(Debt::recopy);
   }
 
   @Test

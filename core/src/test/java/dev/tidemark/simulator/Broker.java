@@ -109,6 +109,7 @@ final class Broker {
     this.world = world;
     this.oracle = oracle;
     emptiedSinks = oracle.emptiedSinks;
+    emptiedSinks.isKeyed = sent -> SimulatedTopics.hasKafkaKey(captures.get(sent), sent.row());
     keyOracle = new KeyOracle(world);
     refusals = new Refusals(world);
     journaled = world.new Bell();

@@ -273,6 +273,22 @@ final class Database {
         .anyMatch(truth -> !truth.key().isEmpty());
   }
 
+  /**
+   * Whether a table that has had this name was dropped or detached, or a restore has undone one.
+   */
+  boolean hasLostATable(TableName name) {
+    return restoredMicros >= 0
+        || departures.from(name).findAny().isPresent()
+        || wipes.stream()
+            .filter(wipe -> wipe.table().equals(name))
+            .anyMatch(wipe -> departures.of(wipe.relation()).findAny().isPresent());
+  }
+
+  /** Whether a table has left this name, or was truncated under it. */
+  boolean hasRenamed(TableName name) {
+    return wipes.stream().anyMatch(wipe -> wipe.table().equals(name));
+  }
+
   boolean isLate(TableName name) {
     return !firstNames.contains(name);
   }

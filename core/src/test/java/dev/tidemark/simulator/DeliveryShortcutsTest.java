@@ -22,7 +22,8 @@ class DeliveryShortcutsTest {
     FINISH_WITHOUT_COPIES("TEAR_COMMITS", "merge/delivery/Finisher", "aborted != null", "false"),
     OVERTAKE_PARKED_RECORDS(
         "REFUSE_WRITES", "merge/delivery/Parking", "backlogs.containsKey(item.track())", "false"),
-    FORGET_PARKED_RECORDS("REFUSE_WRITES KILL", "merge/delivery/Parking", "adopt(saved);", ""),
+    FORGET_PARKED_RECORDS(
+        "REFUSE_WRITES KILL", "merge/delivery/Parking", "backlogs.putAll(saved.backlogs());", ""),
     REPORT_PARKED_RECORDS(
         "REFUSE_WRITES", "merge/delivery/Delivery", "parkedLanes.correct(report)", "report"),
     TAKE_OVER_A_HOLE(

@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The {@code debezium} sinks that an operator has emptied. The command that confirms it chooses a
@@ -11,6 +12,9 @@ import java.util.List;
 final class EmptiedSinks {
   /** The table and the topic are null if it was every sink. */
   private record Emptying(TableName table, String topic, long base) {}
+
+  /** Whether a record has a Kafka key. */
+  Predicate<Oracle.Sent> isKeyed;
 
   private final List<Emptying> all = new ArrayList<>();
 

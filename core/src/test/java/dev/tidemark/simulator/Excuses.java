@@ -102,7 +102,7 @@ final class Excuses {
   /** By name, the relation whose gate a new epoch has taken over with no drop on record. */
   private final Map<TableName, Long> formerOwners = new HashMap<>();
 
-  private final Set<TableName> expiredTables = new HashSet<>();
+  private final Set<TableName> holedTables = new HashSet<>();
   private boolean hasRefusedWrites;
 
   /** Whether a table waits because the first that its gate knows of it is a rename. */
@@ -134,12 +134,13 @@ final class Excuses {
   }
 
   void expire(TableName table) {
-    expiredTables.add(table);
+    holedTables.add(table);
   }
 
   /** Whether its sinks may have read records that its topic lacks, as far as Tidemark can tell. */
   boolean mayLackRecords(TableName table, int shard) {
-    return expiredTables.contains(table)
+    return holedTables.contains(table)
+        || givenUp.covers(table, 0)
         || losses.stream()
             .filter(loss -> loss.shard == shard)
             .anyMatch(loss -> loss.what == Lost.OUTPUT || loss.what == Lost.JOURNAL);
@@ -189,6 +190,10 @@ final class Excuses {
 
   /** Only its own lost output or a lost chunk may fail a table for good, and it must say which. */
   boolean allowsDamage(LaneProgress lane, int shard) {
+    if (lane.error().startsWith("Kafka has lost a part of its copy")) {
+      // Its sinks may have read aborted records of that part.
+      holedTables.add(lane.placement().table());
+    }
     return lane.error().startsWith("Kafka has lost a part of its copy")
         ? suffers(lane.placement(), loss -> loss.shard == shard && loss.what == Lost.STAGING)
         : lane.error().startsWith("Kafka has lost records of its topic")
@@ -282,11 +287,11 @@ final class Excuses {
     return !losses.isEmpty();
   }
 
-  /** Whether any log, record or state has been lost or given up in this run. */
-  boolean hasLostAnything() {
+  /** Whether any log, record or state has ever been lost, or the table copied afresh. */
+  boolean hasBeenDisturbed(TableName table) {
     return anyLoss()
         || !blankMicros.isEmpty()
-        || !freshMicros.isEmpty()
+        || freshMicros.containsKey(table)
         || database.expiredMicros >= 0
         || database.restoredMicros >= 0;
   }

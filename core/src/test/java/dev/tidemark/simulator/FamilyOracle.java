@@ -3,9 +3,12 @@ package dev.tidemark.simulator;
 import static dev.tidemark.simulator.Oracle.require;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -50,11 +54,16 @@ final class FamilyOracle implements Judge {
   private final Database database;
   private final Setup setup;
   private final EmptiedSinks emptiedSinks;
+  private final LabelOracle labels;
 
   private final Map<Oracle.LaneId, List<Oracle.Sent>> records = new HashMap<>();
   private final Map<List<Object>, Oracle.Sent> everSent = new HashMap<>();
   private final List<ShardProgress> endings = new ArrayList<>();
-  private final Map<Run, Long> seqs = new HashMap<>();
+  private final Map<Run, Oracle.Sent> lastRecords = new HashMap<>();
+
+  /** The rows that each lane has brought and not taken away, though a sibling may have. */
+  private final Map<Run, Set<Slice>> brought = new HashMap<>();
+
   private final Map<Slot, Held> sink = new HashMap<>();
   private final Map<Slot, Integer> partitions = new HashMap<>();
   private final Map<Event, List<Database.Half>> events = new HashMap<>();
@@ -65,6 +74,12 @@ final class FamilyOracle implements Judge {
 
   /** The names and topics with keyless debezium records, which no delete by key can take back. */
   private final Set<List<Object>> keyless = new HashSet<>();
+
+  /** The placements whose table was to be copied again into the same topic, so their rows go. */
+  private final Set<Placement.Id> rejoined = new HashSet<>();
+
+  /** By relation, the last record that has emptied one of its lanes. */
+  private final Map<Long, Oracle.Sent> emptyings = new TreeMap<>();
 
   /** Whether a delete may hit another leaf's row, if that is emitted again afterwards. */
   boolean mayBeLate;
@@ -81,8 +96,10 @@ final class FamilyOracle implements Judge {
 
   private final Followers followers = new Followers();
 
-  FamilyOracle(World world, Database database, Setup setup, EmptiedSinks emptiedSinks) {
-    this.emptiedSinks = emptiedSinks;
+  FamilyOracle(World world, Database database, Setup setup, Oracle faults) {
+    emptiedSinks = faults.emptiedSinks;
+    labels =
+        new LabelOracle(world, database, name -> hasLost || faults.excuses.hasBeenDisturbed(name));
     this.world = world;
     this.database = database;
     this.setup = setup;
@@ -116,9 +133,9 @@ final class FamilyOracle implements Judge {
     }
     Placement placement = sent.placement();
     Run run = new Run(sent.id(), sent.early() ? "early " + shard : placement.topic());
-    long last = seqs.getOrDefault(run, 0L);
+    Oracle.Sent previous = lastRecords.put(run, sent);
+    long last = previous == null ? 0 : previous.row().seq();
     require(row.seq() > last, "a consumer would take it for a resend: %s", sent);
-    seqs.put(run, row.seq());
     if (sent.early()) {
       return;
     }
@@ -130,6 +147,13 @@ final class FamilyOracle implements Judge {
         sent);
     if (row.seq() > last + 1) {
       dropEmptiedRows(placement, sent.id().lane(), row.seq() - 1);
+    }
+    checkLabel(run, sent, previous);
+    if (LabelOracle.isEmptying(row.origin())) {
+      emptyings.put(captures.apply(sent).shape().relation(), sent);
+    }
+    if (row.op() == Op.TRUNCATE) {
+      sink.values().removeIf(held -> runOf(held).equals(run));
     }
     if (setup.canTruncate()
         || row.op() == Op.TRUNCATE
@@ -151,6 +175,10 @@ final class FamilyOracle implements Judge {
         "a key is in two Kafka partitions: %s",
         sent);
     Held was = sink.remove(slot);
+    if (setup.ignoresDrops()) {
+      boolean mayGo = was == null || rejoined.contains(was.sent().placement().id());
+      labels.requireIgnored(sent, mayGo ? null : was.sent());
+    }
     if (row.after() != null) {
       sink.put(slot, add(sent));
     }
@@ -164,6 +192,38 @@ final class FamilyOracle implements Judge {
         "the delete takes away a row of %s: %s",
         was,
         sent);
+  }
+
+  private void checkLabel(Run run, Oracle.Sent sent, Oracle.Sent previous) {
+    Set<Slice> own = brought.computeIfAbsent(run, _ -> new HashSet<>());
+    Set<Slice> held = heldBy(run).map(Held::row).collect(toSet());
+    labels.committed(
+        sent, previous, rows -> own.containsAll(rows.keySet()) && rows.keySet().containsAll(held));
+    if (!held.isEmpty() && !setup.ignoresDrops()) {
+      labels.requireDroppedIfLive(sent, previous);
+    }
+    own.removeIf(row -> sent.row().op() == Op.TRUNCATE || row.equals(sent.row().before()));
+    Optional.ofNullable(sent.row().after()).ifPresent(own::add);
+  }
+
+  /** No row of an earlier table may stay beside a live one's. Records can run ahead of a report. */
+  private void checkLive(LaneProgress lane, long pos) {
+    TableName name = lane.placement().table();
+    Set<Slice> rows = database.truth(0, name, pos).counts().keySet();
+    heldBy(new Run(new Oracle.LaneId(name, lane.lane()), lane.placement().topic()))
+        .filter(held -> held.sent().row().pos() <= pos && !rows.contains(held.row()))
+        .filter(held -> !mayBeLate || held.relation() != lane.relation())
+        .forEach(held -> require(false, "it is live at %d, and its sink has also %s", pos, held));
+  }
+
+  private Stream<Held> heldBy(Run run) {
+    return Stream.concat(
+        sink.values().stream().filter(held -> runOf(held).equals(run)),
+        mirrors.getOrDefault(run, Map.of()).values().stream());
+  }
+
+  private static Run runOf(Held held) {
+    return new Run(held.sent().id(), held.sent().placement().topic());
   }
 
   private void dropEmptiedRows(Placement table, int lane, long seq) {
@@ -190,12 +250,18 @@ final class FamilyOracle implements Judge {
   @Override
   public void journaled(int shard, Batch batch) {
     followers.journaled(shard, batch);
+    for (Entry entry : batch.entries()) {
+      if (entry instanceof Entry.Marked(long _, Mark.Retire retire) && retire.withinTopic()) {
+        rejoined.add(retire.placement().id());
+      }
+    }
   }
 
   @Override
   public void reported(ShardProgress report, long boot) {
     world.trace(report);
     followers.reported(report);
+    labels.reported(report);
     if (report.gap() != null) {
       report
           .gap()
@@ -211,6 +277,9 @@ final class FamilyOracle implements Judge {
       if (lane.freshSeq() > 0 || lane.state() == TableState.RETIRED) {
         dropEmptiedRows(lane.placement(), lane.lane(), lane.firstSeq() - 1);
       }
+      if (lane.state() == TableState.LIVE) {
+        checkLive(lane, report.pos());
+      }
       if (lane.gap() != null) {
         lane.gap().stretches().forEach(gaps.computeIfAbsent(name, _ -> new HashSet<>())::add);
       }
@@ -221,7 +290,17 @@ final class FamilyOracle implements Judge {
   }
 
   private boolean mayStop(LaneProgress lane) {
-    return FreshCopyCommand.needsEmptySinks(lane)
+    if (ResnapshotCommand.isClosed(lane)) {
+      TableName name = lane.placement().table();
+      return setup.ignoresDrops() && (database.hasLostATable(name) || mayPassForDropped(name));
+    }
+    if (ResnapshotCommand.awaitsApproval(lane)) {
+      return setup.ignoresDrops()
+          && (world.counters.containsKey("root lost its key")
+              || database.hasRenamed(lane.placement().table())
+              || database.hasLostATable(lane.placement().table()));
+    }
+    return ResnapshotCommand.needsEmptySinks(lane)
         && hasLost
         && keyless.contains(List.of(lane.placement().table(), lane.placement().topic()));
   }
@@ -252,13 +331,32 @@ final class FamilyOracle implements Judge {
     });
     found.forEach((topic, rows) -> {
       for (Held held : rows) {
-        require(
-            expected.getOrDefault(topic, Set.of()).contains(held.row()),
-            "the sink of %s has also %s",
-            topic,
-            held);
+        if (!expected.getOrDefault(topic, Set.of()).contains(held.row())) {
+          require(isLeftByAnIgnoredDrop(held), "the sink of %s has also %s", topic, held);
+          world.count("row left by an ignored drop");
+        }
       }
     });
+  }
+
+  /** A topic that the config gives up keeps the rows of each table that no DDL has met. */
+  void checkGivenUp(Set<Long> altered) {
+    emptyings.forEach((relation, sent) ->
+        require(altered.contains(relation), "a topic that was given up is emptied: %s", sent));
+  }
+
+  private boolean isLeftByAnIgnoredDrop(Held held) {
+    return setup.ignoresDrops()
+        && (mayPassForDropped(held.sent().id().table())
+            || database
+                .departures
+                .of(held.relation())
+                .anyMatch(end -> end.pos() >= held.sent().row().pos() || mayBeLate));
+  }
+
+  /** Only names cross a lost history, so a table that is renamed then is gone under its old one. */
+  private boolean mayPassForDropped(TableName name) {
+    return hasLost && database.hasRenamed(name);
   }
 
   /** Each change above the position is one event, unless it lies in a gap that has a cause. */

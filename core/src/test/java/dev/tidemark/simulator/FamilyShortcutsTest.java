@@ -16,6 +16,73 @@ class FamilyShortcutsTest {
     assertCaught("merge/merger/LaneState", "gaps.announce(from, to);", "");
   }
 
+  @Test
+  void aTopicThatTheConfigGivesUpIsEmptied() throws Exception {
+    assertCaughtAs(
+        "given up is emptied",
+        "cluster/coordinator/tables/MovePlanner",
+        "return Leaving.ABANDON;",
+        "return Leaving.DELETE;");
+  }
+
+  @Test
+  void aDroppedPartitionLeavesItsRows() throws Exception {
+    assertCaughtAs(
+        "has also", "merge/merger/LaneRetirer", "boolean stays =", "boolean stays = gone ||");
+  }
+
+  @Test
+  void theRowsOfAnUnfinishedCopyAreLabelledDropped() throws Exception {
+    assertCaughtAs(
+        "those were not the table's rows",
+        "merge/merger/SourceChanges",
+        "lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE",
+        "true ? Rows.Fact.DROP_WHILE_LIVE");
+  }
+
+  @Test
+  void theRowsOfALiveTableAreLabelledIncomplete() throws Exception {
+    assertCaughtAs(
+        "does not say dropped",
+        "merge/merger/SourceChanges",
+        "lane.isLive() ? Rows.Fact.DROP_WHILE_LIVE",
+        "false ? Rows.Fact.DROP_WHILE_LIVE");
+  }
+
+  @Test
+  void aTakeoverForgetsTheLabel() throws Exception {
+    assertCaughtAs("dropped", "merge/merger/LaneOutput", "removal = saved.removal();", "");
+  }
+
+  @Test
+  void anIgnoredDropDeletesItsRows() throws Exception {
+    assertCaughtAs(
+        "is not ignored",
+        "merge/merger/LaneRetirer",
+        "boolean ignored =",
+        "boolean ignored = false &&");
+  }
+
+  @Test
+  void aNamesakeStartsAboveTheRowsThatWereLeft() throws Exception {
+    assertCaughtAs(
+        "its sink has also", "merge/merger/LaneStarter", "output.isClosedTo(next)", "false");
+  }
+
+  @Test
+  void aTableThatHasLostItsKeyStartsAgain() throws Exception {
+    assertCaughtAs(
+        "a keyless record follows",
+        "cluster/coordinator/tables/TopicKeys",
+        "!isNothingNew(table, next)",
+        "false");
+  }
+
+  private void assertCaughtAs(String words, String... edit) throws Exception {
+    assertThat(new Planted(folder).breaksAPromise(FamilySimulation.class, List.of(edit), words))
+        .isTrue();
+  }
+
   private void assertCaught(String... edits) throws Exception {
     assertThat(new Planted(folder).breaksAPromise(FamilySimulation.class, List.of(edits))).isTrue();
   }

@@ -6,12 +6,16 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One seed's run with {@link PartitionTrees}, whose DDL goes on while nodes fail. In the calm that
@@ -19,6 +23,9 @@ import java.util.Optional;
  */
 final class FamilySimulation {
   private static final long HEALING_MILLIS = 240_000;
+
+  private static final Pattern LEFT_UNDER_ANOTHER_NAME =
+      Pattern.compile("has left rows in \\S+ as public\\.(\\w+)");
 
   private final World world;
   private Setup setup;
@@ -39,10 +46,12 @@ final class FamilySimulation {
     setup = Setup.drawFamilies(world);
     setup = seed % 3 == 2 ? setup.edited(setup.toml()) : setup;
     database = new Database(world);
-    Oracle unused = new Oracle(world, database, setup.canTruncate());
-    oracle = new FamilyOracle(world, database, setup, unused.emptiedSinks);
-    broker = new Broker(world, unused, oracle, setup.config().shards());
+    // It judges nothing here, and only takes note of faults and commands.
+    Oracle faults = new Oracle(world, database, setup.canTruncate());
+    oracle = new FamilyOracle(world, database, setup, faults);
+    broker = new Broker(world, faults, oracle, setup.config().shards());
     oracle.captures = broker.captures::get;
+    broker.keyOracle.allowsTruncateEvents = setup.allowsTruncateEvents();
     network = new Network(broker);
     trees =
         new PartitionTrees(
@@ -102,6 +111,9 @@ final class FamilySimulation {
     resume();
     settle();
     oracle.settled(setup.toml().contains(Growing.WIDER) ? Growing.WIDER : "simulated.");
+    if (setup.toml().contains(Growing.WIDER) && !losses.hasLost && database.expiredMicros < 0) {
+      oracle.checkGivenUp(trees.altered);
+    }
     // A pending table's truncate is a gap, as is a mark that meets DDL. A move by itself is none.
     oracle.checkEvents(
         livePos,
@@ -174,7 +186,19 @@ final class FamilySimulation {
   /** It repeats, as a gap can swallow a mark. */
   private void resume() {
     mark(new Mark.PauseAll(false));
+    for (LaneProgress lane : lanes().toList()) {
+      Matcher refusal = LEFT_UNDER_ANOTHER_NAME.matcher(String.valueOf(lane.error()));
+      if (lane.state() == TableState.FAILED && refusal.find()) {
+        Oracle.require(setup.ignoresDrops(), "no rows were to be left: %s", lane);
+        trees.renameBack(lane.placement().table(), new TableName("public", refusal.group(1)));
+        break;
+      }
+    }
     world.after(5000, this::resume);
+  }
+
+  private Stream<LaneProgress> lanes() {
+    return broker.shards.stream().flatMap(shard -> shard.lanes.values().stream());
   }
 
   private void mark(Mark mark) {

@@ -18,6 +18,7 @@ final class KeyOracle {
   private record Feed(String topic, int partition, TableName table) {}
 
   private final World world;
+  boolean allowsTruncateEvents;
   private final Map<Feed, Boolean> keyed = new HashMap<>();
 
   KeyOracle(World world) {
@@ -30,6 +31,8 @@ final class KeyOracle {
     }
     if (sent.row().op() == Op.TRUNCATE) {
       world.count("truncate event");
+      require(allowsTruncateEvents, "a truncate event that the config does not allow: %s", sent);
+      require(sent.lanes() == 1 && !sent.placement().shared(), "it empties too much: %s", sent);
       return;
     }
     Placement placement = sent.placement();

@@ -21,6 +21,29 @@ class LossShortcutsTest {
         "return (binding.history().seqBase() == 0 || binding.boot() == tail.boot()) && unproved.stream()");
   }
 
+  @Test
+  void aTruncateEventIsSentUnasked() throws Exception {
+    assertCaught(
+        Simulation.class,
+        "the config does not allow",
+        "model/table/Capture",
+        "settings.truncateEvents()",
+        "true");
+  }
+
+  @Test
+  void aNewEpochAfterARestoreOfKafkaHasNoSinkEmptied() throws Exception {
+    assertCaught(
+        Simulation.class,
+        "nobody was asked to empty",
+        "recovery/Survey",
+        "        question,",
+        "Optional.empty(),",
+        "recovery/Debts",
+        "doubted || sinks != Prospect.Sinks.IN_STEP",
+        "doubted");
+  }
+
   private void assertCaught(Class<?> simulation, String words, String... edit) throws Exception {
     assertThat(new Planted(folder).breaksAPromise(simulation, List.of(edit), words)).isTrue();
   }

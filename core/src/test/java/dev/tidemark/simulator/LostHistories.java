@@ -5,6 +5,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.recovery.NewEpoch;
+import dev.tidemark.recovery.Prospect;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import java.util.List;
@@ -63,7 +64,7 @@ final class LostHistories {
             .toList();
     try {
       failed.forEach(
-          table -> new FreshCopyCommand(database, broker, host).run(table, world.wallMillis()));
+          table -> new ResnapshotCommand(database, broker, host).run(table, world.wallMillis()));
     } catch (SourceException | Broker.Unreachable e) {
       world.count("command failed");
     }
@@ -82,8 +83,11 @@ final class LostHistories {
                   session,
                   source.address(),
                   world::wallMillis);
-          epoch.begin(epoch.prospect());
-          world.count("new epoch with partitions");
+          Prospect prospect = epoch.prospect();
+          if (prospect.halt().isPresent()) {
+            epoch.begin(prospect);
+            world.count("new epoch with partitions");
+          }
         } catch (SourceException | Broker.Unreachable | JournalLostException e) {
           world.count("command failed");
         }

@@ -105,12 +105,13 @@ final class Operator {
             .distinct()
             .toList();
     for (Placement table : failed) {
-      new FreshCopyCommand(database, broker, host).run(table, wallMillis());
+      new ResnapshotCommand(database, broker, host).run(table, wallMillis());
     }
   }
 
   static boolean lacksItsKey(LaneProgress lane) {
-    return String.valueOf(lane.error()).contains("give it a primary key");
+    String error = String.valueOf(lane.error());
+    return error.contains("give it a primary key") || error.contains("and a primary key; give it");
   }
 
   private void giveKeysBack() {

@@ -45,7 +45,7 @@ final class Oracle implements Judge {
     final List<Sent> records = new ArrayList<>();
     final Map<Slice, Long> counts = new TreeMap<>();
 
-    /** The rows that an operator has taken out of the sink, whose deletes find nothing. */
+    /** The keyed rows that an operator has taken out of the sink, whose deletes find nothing. */
     final Map<Slice, Long> emptied = new TreeMap<>();
 
     long seq;
@@ -112,7 +112,7 @@ final class Oracle implements Judge {
       }
       boolean findsNothing =
           row.op() == Op.DELETE
-              && isRepair(row)
+              && LabelOracle.isEmptying(row.origin())
               && !counts.containsKey(held(counts, row.before()))
               && emptied.containsKey(held(emptied, row.before()));
       Map<Slice, Long> from = findsNothing ? emptied : counts;
@@ -123,7 +123,9 @@ final class Oracle implements Judge {
     /** The lane has passed this seq. */
     void reach(long passed, EmptiedSinks sinks) {
       if (!records.isEmpty() && sinks.hasTaken(records.getLast(), passed)) {
-        counts.forEach((image, count) -> add(emptied, image, count));
+        if (sinks.isKeyed.test(records.getLast())) {
+          counts.forEach((image, count) -> add(emptied, image, count));
+        }
         counts.clear();
       }
     }
@@ -162,6 +164,7 @@ final class Oracle implements Judge {
   private final EventOracle events;
   private final OrderOracle order;
   private final ArrivalOracle arrivals;
+  private final LabelOracle labels;
 
   /** For each shard, the history of its last report. */
   private final Map<Integer, Integer> histories = new HashMap<>();
@@ -173,6 +176,9 @@ final class Oracle implements Judge {
   private final Set<Integer> neverReported = new HashSet<>();
 
   final Excuses excuses;
+
+  /** Whether the config says {@code on_drop = "ignore"}. */
+  boolean ignoresDrops;
 
   final EmptiedSinks emptiedSinks = new EmptiedSinks();
 
@@ -187,6 +193,7 @@ final class Oracle implements Judge {
     order = new OrderOracle(world, database);
     excuses = new Excuses(database, canTruncate);
     arrivals = new ArrivalOracle(world, database, events, excuses);
+    labels = new LabelOracle(world, database, excuses::hasBeenDisturbed);
   }
 
   @Override
@@ -271,6 +278,13 @@ final class Oracle implements Judge {
             || excuses.allowsRepair(placement(sent, shard)),
         "a repair that no fault explains: %s",
         sent);
+    Sent previous = mirror.records.isEmpty() ? null : mirror.records.getLast();
+    labels.committed(sent, previous, mirror.counts::equals);
+    if (ignoresDrops) {
+      labels.requireIgnored(sent, mirror.counts.isEmpty() ? null : previous);
+    } else if (!mirror.counts.isEmpty()) {
+      labels.requireDroppedIfLive(sent, previous);
+    }
     if (jump) {
       world.count("seq jump");
     }
@@ -351,6 +365,7 @@ final class Oracle implements Judge {
     int history = database.historyOf(report.commitMicros(), boot);
     events.reported(report, history);
     arrivals.reported(report, history);
+    labels.reported(report);
     histories.put(report.shard(), history);
     for (LaneProgress lane : report.lanes()) {
       LaneId id = new LaneId(lane.placement().table(), lane.lane());
@@ -450,7 +465,8 @@ final class Oracle implements Judge {
                   && lane.error().equals(earlier.error())
                   && lane.generation() == earlier.generation())
               || excuses.allowsDamage(lane, report.shard())
-              || (FreshCopyCommand.needsEmptySinks(lane) && mayNeedEmptySinks(id, report.shard())),
+              || (ignoresDrops && mayStopUnderIgnore(lane))
+              || (ResnapshotCommand.needsEmptySinks(lane) && mayNeedEmptySinks(id, report.shard())),
           "a table failed: %s",
           lane.error());
     }
@@ -489,6 +505,16 @@ final class Oracle implements Judge {
             lane);
       }
     });
+  }
+
+  private boolean mayStopUnderIgnore(LaneProgress lane) {
+    TableName table = lane.placement().table();
+    return ResnapshotCommand.awaitsApproval(lane)
+        ? database.alteredMicros.containsKey(table) || excuses.hasBeenDisturbed(table)
+        : ResnapshotCommand.isClosed(lane)
+            && (database.hasLostATable(table)
+                || (excuses.hasBeenBlank(lane.placement().shards().get(lane.lane()))
+                    && database.hasRenamed(table)));
   }
 
   /** After a blank start, only keys can be deleted, and only a report vouches for a topic. */

@@ -49,6 +49,9 @@ final class PartitionTrees {
   /** The names under which a table was dropped unannounced. */
   final Set<TableName> disturbed = new HashSet<>();
 
+  /** The relations that DDL has met, and the catch-alls, which inherit the keys of those. */
+  final Set<Long> altered = new HashSet<>();
+
   private final World world;
   private final Database database;
   private final Predicate<TableName> isMoving;
@@ -189,6 +192,7 @@ final class PartitionTrees {
   }
 
   private void drop(Relation table) {
+    altered.add(table.id);
     boolean silent = world.chance(silentRate);
     depart(table, true, !silent);
     endReads(table);
@@ -206,12 +210,15 @@ final class PartitionTrees {
 
   private void rename(Relation table, TableName name) {
     halves.putIfAbsent(table.name, new ArrayList<>());
+    TableName former = table.name;
+    atCommit.add(_ -> database.recordWipe(former, table));
     table.name = name;
     announce(table);
     arrive(table, Arrival.Past.ELSEWHERE);
   }
 
   private void truncate(Relation table) {
+    altered.add(table.id);
     endReads(table);
     world.trace(List.of("DDL", database.pos, table.name, table.id, "truncated"));
     TableName name = table.name;
@@ -236,6 +243,21 @@ final class PartitionTrees {
     }
     hasDdl = true;
     commit();
+  }
+
+  /** Gives a table its former name, and any other that has this one a name of its own. */
+  void renameBack(TableName present, TableName former) {
+    database
+        .find(present)
+        .ifPresent(table -> {
+          database
+              .find(former)
+              .ifPresent(other -> rename(other, new TableName("public", "t_" + other.id)));
+          rename(table, former);
+          hasDdl = true;
+          commit();
+          world.count("renamed back");
+        });
   }
 
   private void alterRoots() {
@@ -270,12 +292,16 @@ final class PartitionTrees {
     for (Relation table : database.relations) {
       Seat seat = seats.get(table.id);
       table.parents = seat == null ? List.of() : List.of(seat.root().name);
+      altered.add(table.id);
     }
     world.count("roots swapped");
   }
 
   private void seat(Relation table, Seat seat) {
     seats.compute(table.id, (_, _) -> seat);
+    if (seat != null && seat.slot() == CATCH_ALL) {
+      altered.add(table.id);
+    }
     table.keyed |= seat != null && seat.root().keyed;
     table.parents = seat == null ? List.of() : List.of(seat.root().name);
     table.attachment =
@@ -296,6 +322,7 @@ final class PartitionTrees {
   }
 
   private void announce(Relation table) {
+    altered.add(table.id);
     endReads(table);
     world.trace(List.of("DDL", database.pos, table.name, table.id, table.attachment));
     if (isMoving.test(table.name)) {

@@ -17,7 +17,8 @@ record Setup(
     long chunkBytes,
     long mergerBudgetBytes,
     int splitBytes,
-    boolean canTruncate) {
+    boolean canTruncate,
+    boolean ignoresDrops) {
 
   static Setup draw(World world, boolean secrets) {
     int shards = 1 + world.random.nextInt(3);
@@ -35,6 +36,10 @@ record Setup(
             format = "%s"
             """
                 .formatted(shards, debezium ? "debezium" : "json"));
+    boolean ignoresDrops = debezium && world.chance(0.3);
+    if (debezium && world.chance(0.5)) {
+      toml.append("truncate_events = true\n");
+    }
     List<TableName> names = new ArrayList<>();
     // Only tables that are far smaller than a chunk, and wait together, are read in batches.
     boolean manyTiny = world.chance(0.15);
@@ -49,6 +54,10 @@ record Setup(
       }
     }
     toml.append("[tables.\"public.*\"]\n");
+    if (ignoresDrops) {
+      toml.append("on_drop = \"ignore\"\n");
+      toml.append(world.pick(List.of("", "on_schema_change = \"copy\"\n")));
+    }
     if (secrets) {
       toml.append("exclude_columns = [\"%s\"]\n".formatted(Secrets.LISTED));
     }
@@ -60,12 +69,13 @@ record Setup(
         false,
         names,
         1 + world.random.nextInt(3),
-        largeKeyed ? 1 : 0.3,
+        largeKeyed || ignoresDrops ? 1 : 0.3,
         largeKeyed ? 100 : world.pick(List.of(6, 20, 60)),
         manyTiny ? 3000 : largeKeyed ? 60 : world.pick(List.of(60L, 200L, 1000L)),
         world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
         world.pick(List.of(40, 1 << 20)),
-        !debezium);
+        !debezium,
+        ignoresDrops);
   }
 
   /** Beyond one for each shard. */
@@ -77,6 +87,7 @@ record Setup(
   static Setup drawFamilies(World world) {
     int shards = 1 + world.random.nextInt(3);
     boolean debezium = world.chance(0.7);
+    boolean ignoresDrops = debezium && world.chance(0.4);
     // The leaves share their topic, which has one partition for each shard.
     int lanes = 1 + world.random.nextInt(shards);
     String patterns =
@@ -93,13 +104,17 @@ record Setup(
         kafka.bootstrap = "127.0.0.1:2"
         output.format = "%s"
         output.topic = "simulated.{root}"
+        output.truncate_events = %b
         tables."public.*".partitions = %d
+        tables."public.*".on_drop = "%s"
         %s
         """
             .formatted(
                 shards,
                 debezium ? "debezium" : world.pick(List.of("json", "arrow")),
+                debezium && world.chance(0.5),
                 lanes,
+                ignoresDrops ? "ignore" : "delete",
                 debezium && world.chance(0.3) ? patterns : "");
     world.failureRate = world.pick(List.of(0.0, 0.0, 0.001, 0.005));
     world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));
@@ -114,7 +129,8 @@ record Setup(
         world.pick(List.of(60L, 1000L)),
         1 << 20,
         world.pick(List.of(40, 1 << 20)),
-        !debezium);
+        !debezium,
+        ignoresDrops);
   }
 
   /** Whether the leaves have their topic by their own names, and not by their root's. */
@@ -135,7 +151,12 @@ record Setup(
         chunkBytes,
         mergerBudgetBytes,
         splitBytes,
-        canTruncate);
+        canTruncate,
+        ignoresDrops);
+  }
+
+  boolean allowsTruncateEvents() {
+    return toml.contains("truncate_events = true");
   }
 
   boolean hasFamilies() {

@@ -1,5 +1,7 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ProgressView;
@@ -28,6 +30,16 @@ record SimulatedRemains(Broker broker, Host host) implements Remains {
   @Override
   public boolean hasCatalogGoneBack() {
     return false;
+  }
+
+  @Override
+  public boolean hasJournaled(long boot) {
+    return broker.call(
+        host,
+        () ->
+            broker.shards.stream()
+                .flatMap(shard -> shard.journal.get(shard.journal.end() - 1).stream())
+                .anyMatch(last -> BatchParser.parse(Slice.of(last)).lineage().boot() == boot));
   }
 
   @Override

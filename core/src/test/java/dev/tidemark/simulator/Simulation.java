@@ -50,6 +50,8 @@ public final class Simulation {
     broker =
         new Broker(
             world, new Oracle(world, database, setup.canTruncate()), setup.config().shards());
+    broker.keyOracle.allowsTruncateEvents = setup.allowsTruncateEvents();
+    broker.oracle.ignoresDrops = setup.ignoresDrops();
     network = new Network(broker);
     application = new Application(world, database, setup.rows(), setup.keyedRate());
     secrets = new Secrets(this);
@@ -181,8 +183,9 @@ public final class Simulation {
                   && lanes.size() == placement.get().lanes()
                   && lanes.stream().allMatch(lane -> lane.state() == TableState.LIVE)
               : lanes.stream()
-                  .allMatch(
-                      lane -> lane.state() == TableState.RETIRED && lane.digest().rows() == 0);
+                  .allMatch(lane ->
+                      lane.state() == TableState.RETIRED
+                          && (lane.digest().rows() == 0 || setup.ignoresDrops()));
       if (!settled) {
         return false;
       }

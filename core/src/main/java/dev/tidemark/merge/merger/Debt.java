@@ -4,6 +4,7 @@ import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.output.Change.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param capture what its deletes or its truncate are written with, unless a start brings another
  * @param index that of the lane
  * @param last null if no report of the lane is left
+ * @param recopy whether a rename or a truncate has left the rows, so that they go even under {@code
+ *     on_drop = "ignore"}
  */
-public record Debt(Capture capture, int index, @Nullable LaneProgress last, Abandoned records) {
+public record Debt(
+    Capture capture, int index, @Nullable LaneProgress last, Abandoned records, boolean recopy) {
+  public Debt(Capture capture, int index, @Nullable LaneProgress last, Abandoned records) {
+    this(capture, index, last, records, false);
+  }
+
   /** For a first lane. */
   public Debt(Capture capture, @Nullable LaneProgress last, Abandoned records) {
     this(capture, 0, last, records);
@@ -45,6 +53,6 @@ public record Debt(Capture capture, int index, @Nullable LaneProgress last, Aban
             null,
             last == null ? 1 : last.ownSeq(),
             false,
-            null));
+            recopy ? Origin.RECOPY : null));
   }
 }

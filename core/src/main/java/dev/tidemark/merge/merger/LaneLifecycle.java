@@ -157,7 +157,7 @@ final class LaneLifecycle {
       }
       return;
     }
-    takeName(lane, created.afterALoss(), created.namesake());
+    takeName(lane, relation, created.afterALoss(), created.namesake());
     if (lane.output.count() instanceof Count.Lost lost) {
       lane.note(new Events.Block(relation));
       lane.stop(lost.reason());
@@ -176,7 +176,7 @@ final class LaneLifecycle {
   }
 
   private static void blocked(LaneState lane, Mark.Blocked blocked) {
-    takeName(lane, blocked.afterALoss(), blocked.namesake());
+    takeName(lane, blocked.relation(), blocked.afterALoss(), blocked.namesake());
     lane.note(new Events.Block(blocked.relation()));
     if (!lane.work().awaitsOperator()) {
       lane.move(new Work.Failed(blocked.reason(), true, blocked.relation()));
@@ -185,7 +185,7 @@ final class LaneLifecycle {
 
   private static void named(LaneState lane, Mark.Named named) {
     if (lane.alteredBy() != lane.shard.transaction.txid()) {
-      takeName(lane, false, named.namesake());
+      takeName(lane, named.relation(), false, named.namesake());
       // A relay that reads the log again may name a placement that was chosen since.
       boolean awaited =
           named.moving()
@@ -198,7 +198,13 @@ final class LaneLifecycle {
     }
   }
 
-  private static void takeName(LaneState lane, boolean afterALoss, @Nullable Tombstone namesake) {
+  private static void takeName(
+      LaneState lane, long relation, boolean afterALoss, @Nullable Tombstone namesake) {
+    LaneState.Watch watch = lane.watch();
+    if (watch != null && watch.relation() != relation) {
+      // The watched table has lost its name, even if the log has not shown that.
+      lane.setWatch(null);
+    }
     // A lane with a debt has heard the rename that came just before.
     if (afterALoss && !lane.events().following() && lane.events().eventsTo(lane.shard.pos()) == 0) {
       lane.note(new Events.Break(0));

@@ -154,6 +154,11 @@ final class LaneOutput {
     return isStarted() ? rows.dropped() || (removal != null && removal != Origin.RECOPY) : isLeft;
   }
 
+  /** Whether its debt is of a rename or a truncate, which no ignored drop excuses. */
+  boolean owesARecopy() {
+    return isInherited() && ignoresDrops() && removal == Origin.RECOPY;
+  }
+
   /** What the records that empty it are to say, if its table has {@code gone} and if not. */
   Origin reason(boolean gone) {
     if (!gone) {

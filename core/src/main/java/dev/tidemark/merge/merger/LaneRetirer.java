@@ -21,9 +21,10 @@ final class LaneRetirer {
       lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
     }
     LaneLifecycle.agreeOnRows(lane, retire.written() && !output.isLeft());
-    boolean gone = retire.empties() ? !retire.recopy() : output.hasGone();
+    boolean gone = hasGone(output, retire);
     Origin why = output.reason(gone);
-    boolean ofAnEarlierTable = output.isLeft() && !retired;
+    boolean ofAnEarlierTable =
+        output.isLeft() && !(lane.work() instanceof Work.Retired was && was.excluded());
     boolean ignored = gone && output.ignoresDrops() && !ofAnEarlierTable;
     if (ignored) {
       output.ignoreDrop();
@@ -40,6 +41,19 @@ final class LaneRetirer {
       // The next placement has higher seqs, and may emit in this transaction too.
       output.emitter.release(LaneMerger.ending(lane));
     }
+  }
+
+  /**
+   * A move may have been decided before a drop that the lane has seen since. But no rows may stay
+   * beside a copy in the same topic.
+   */
+  private static boolean hasGone(LaneOutput output, Mark.Retire retire) {
+    if (!retire.empties()) {
+      return output.hasGone();
+    }
+    boolean hasSeenItGo =
+        output.reason(true) == Origin.DROPPED && !(retire.withinTopic() && output.ignoresDrops());
+    return hasSeenItGo || !(retire.recopy() || output.owesARecopy());
   }
 
   private static boolean heeds(LaneState lane, Mark.Retire retire) {

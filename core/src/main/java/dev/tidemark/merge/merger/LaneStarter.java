@@ -143,7 +143,9 @@ final class LaneStarter {
   private static boolean hasReplacedADroppedTable(LaneOutput output, Mark.Start start) {
     boolean goneInAGap =
         start.replacesDropped() && output.rows().mayHaveTable() && output.rows() != Rows.OWED;
-    return !output.isOf(start.relation()) && (output.hasGone() || goneInAGap);
+    return !output.isOf(start.relation())
+        && !output.owesARecopy()
+        && (output.hasGone() || goneInAGap);
   }
 
   private static boolean mustEmpty(LaneOutput output, Capture next, boolean hadRows, boolean gone) {

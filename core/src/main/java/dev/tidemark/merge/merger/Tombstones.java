@@ -38,7 +38,7 @@ final class Tombstones {
     }
     if (lane.output.isStarted()) {
       end(lane, tombstone, lane.output.lane());
-    } else if (lane.hasTable() || hasOwnGap(lane, tombstone)) {
+    } else if (lane.hasTable() || hasOwnNews(lane, tombstone)) {
       if (lane.output.rows() != Rows.NONE && !hasRows) {
         // A consumer may go by the latest last report alone, and must still find the rows that were
         // left.
@@ -57,11 +57,14 @@ final class Tombstones {
     lane.shard.forgotten.add(lane.slot);
   }
 
-  /** A lane that a late mark has made lacks the seqs, and must not replace the last report. */
-  private static boolean hasOwnGap(LaneState lane, Tombstone tombstone) {
+  /**
+   * Whether it has a gap or left rows to tell of. A lane that a late mark has made lacks the seqs,
+   * and must not replace the last report.
+   */
+  private static boolean hasOwnNews(LaneState lane, Tombstone tombstone) {
     LaneEmitter.Saved emitted = lane.output.emitter.save();
     return lane.state() == TableState.RETIRED
-        && lane.gaps.latest() != null
+        && (lane.gaps.latest() != null || lane.output.isLeft())
         && lane.index < tombstone.seqs().size()
         && emitted.seq() == tombstone.seqs().get(lane.index)
         && emitted.earlySeq() == tombstone.earlySeqs().get(lane.index);

@@ -216,6 +216,7 @@ public sealed interface Mark {
    * @param empties whether its rows go with it; if not, they stand
    * @param listedAfter a token from before the list that lacked the table; null if it was listed
    * @param recopy whether the table was renamed or has moved, and not dropped or detached
+   * @param withinTopic whether it moves to other lanes of the same topic
    */
   record Retire(
       Placement placement,
@@ -223,8 +224,19 @@ public sealed interface Mark {
       boolean written,
       @JsonProperty("dropped") boolean empties,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean recopy)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean recopy,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withinTopic)
       implements ForTable {
+    public Retire(
+        Placement placement,
+        long basis,
+        boolean written,
+        boolean empties,
+        @Nullable Token listedAfter,
+        boolean recopy) {
+      this(placement, basis, written, empties, listedAfter, recopy, false);
+    }
+
     public Retire(
         Placement placement,
         long basis,
@@ -241,6 +253,11 @@ public sealed interface Mark {
     /** For a placement that its table has left. That never comes back, so nothing overtakes it. */
     public static Retire ofMove(Placement old, boolean written, boolean recopy) {
       return new Retire(old, Long.MAX_VALUE, written, true, null, recopy);
+    }
+
+    /** As {@link #ofMove}, for a table that is copied again into the same topic. */
+    public static Retire ofRejoining(Placement old, boolean written) {
+      return new Retire(old, Long.MAX_VALUE, written, true, null, true, true);
     }
 
     /** As {@link #ofMove}, for a topic that the config has given up, whose rows stay. */

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
@@ -12,6 +13,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Change.Origin;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
@@ -34,10 +36,11 @@ class ClosedNamesTest {
   private static final Capture IGNORING = Samples.ignoringDrops(PLAIN);
   private static final long RELATION = PLAIN.shape().relation();
 
+  @TempDir private Path spills;
   private ScriptedMerger shard;
 
   @BeforeEach
-  void open(@TempDir Path spills) {
+  void open() {
     shard = new ScriptedMerger(spills, MergerState.EMPTY);
   }
 
@@ -156,6 +159,52 @@ class ClosedNamesTest {
 
     assertThat(shard.records.contains("truncate 2")).isEqualTo(asked);
     assertThat(shard.lane().failsWith("--fresh --emptied")).isEqualTo(!asked);
+  }
+
+  @Test
+  void aMoveWithinTheTopicLeavesNoRowsBesideItsCopy() {
+    shard.goLiveWithARow(IGNORING);
+    drop();
+    shard.mark(Mark.Retire.ofRejoining(TABLE, true));
+
+    assertThat(shard.lane().retracting()).isTrue();
+  }
+
+  @Test
+  void theRepeatedMarkOfAMoveLeavesAnIgnoredDebtClosed() {
+    inherit(false);
+    shard.mark(Mark.Retire.ofMove(TABLE, true, false));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, false));
+
+    assertThat(shard.lane().closed()).isTrue();
+  }
+
+  @Test
+  void anIgnoredDebtEndsWithALastReportEvenIfItHasNoGap() {
+    inherit(false);
+    shard.mark(new Mark.Revive(Tombstone.of(TABLE, List.of()), true));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, false));
+    assertThat(shard.lane().gap()).isNull();
+
+    shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(TABLE, List.of()))));
+
+    assertThat(shard.schemas).hasSize(1);
+  }
+
+  @Test
+  void theDebtOfARenameIsDeletedForARecopy() {
+    inherit(true);
+    retire(false);
+    shard.retract(Samples.image("1"));
+
+    assertThat(shard.origins).containsExactly(Origin.RECOPY);
+  }
+
+  /** Starts the shard blank, after its table has gone live with a row. */
+  private void inherit(boolean recopy) {
+    shard.goLiveWithARow(IGNORING);
+    Debt debt = new Debt(IGNORING, 0, shard.lane(), new Abandoned(1, 1L, false, 0), recopy);
+    shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
   }
 
   private void assertClosedUntilAFreshCopy(Capture table) {

@@ -94,6 +94,14 @@ class RemovalsTest {
   }
 
   @Test
+  void aDropJustBeforeTheMarkOfAnEarlierMoveIsLabelledDropped() {
+    drop();
+    shard.mark(Mark.Retire.ofMove(TABLE, true, true));
+
+    assertEmptiedAs(Origin.DROPPED);
+  }
+
+  @Test
   void aTableThatGetsOtherColumnsIsLabelledRecopy() {
     Shape other =
         new Shape(

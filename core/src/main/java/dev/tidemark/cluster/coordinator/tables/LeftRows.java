@@ -49,7 +49,12 @@ final class LeftRows {
     if (before.placement().topic().equals(next.topic())) {
       left = progress.lanes(before.placement()).stream().filter(lane -> staysIn(moved, lane));
     } else if (before.earlier().stream().anyMatch(old -> old.topic().equals(next.topic()))) {
-      left = lastReports(next).stream().filter(LeftRows::hasEndedWithRows);
+      Stream<LaneProgress> unforgotten =
+          before.earlier().stream()
+              .filter(old -> old.topic().equals(next.topic()))
+              .flatMap(old -> progress.lanes(old).stream());
+      left =
+          Stream.concat(lastReports(next).stream(), unforgotten).filter(LeftRows::hasEndedWithRows);
     }
     return moved.keeping(
         left.filter(lane -> lane.settings() == null || lane.settings().format().hasKeyedSinks())
@@ -60,7 +65,7 @@ final class LeftRows {
 
   /** Whether the lane has rows that the move's mark will not take. */
   private static boolean staysIn(TableRecord moved, LaneProgress lane) {
-    return (lane.closed() && lane.state() != TableState.RETIRED)
+    return lane.closed()
         || (lane.leavesRows()
             && (moved.leaving() == Leaving.ABANDON
                 || (moved.leaving() == Leaving.DROP && lane.ignoresDrops())));
@@ -126,7 +131,8 @@ final class LeftRows {
     Map<Integer, LaneProgress> latest = new TreeMap<>();
     endings.getOrDefault(table.table(), List.of()).stream()
         .filter(lane -> lane.placement().topic().equals(table.topic()))
-        .sorted(Comparator.comparingInt(lane -> lane.placement().version()))
+        // A lane that a retire mark has made after a lost history ends with no seq, and no rows.
+        .sorted(Comparator.comparingLong(LaneProgress::seq))
         .forEachOrdered(lane -> latest.put(lane.lane(), lane));
     return latest.values();
   }

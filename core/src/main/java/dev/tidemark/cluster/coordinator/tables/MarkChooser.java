@@ -148,7 +148,10 @@ final class MarkChooser {
             ? RowHashes.choose(shape, table.placement(), table.record().laneColumns())
             : dealing.hashes(shape);
     Capture capture = new Capture(shape, table.placement(), settings, chunkColumns, hashes);
-    if (settings.ignoresDrops() && capture.sinkKey().isEmpty()) {
+    // A table that moves first gets its new lanes, so that its events go on.
+    if (settings.ignoresDrops()
+        && capture.sinkKey().isEmpty()
+        && table.record().leaving() == null) {
       return refuse(
           table,
           "on_drop = \"ignore\" needs the debezium format and a primary key; give it those, or set on_drop = \"delete\" for it");

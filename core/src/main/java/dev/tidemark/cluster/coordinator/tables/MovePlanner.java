@@ -145,14 +145,15 @@ record MovePlanner(
       return Leaving.ABANDON;
     }
     Attachment was = admission == null ? null : admission.attachment();
-    // With no start on record, any rows are those of an earlier table of its name.
+    // With no start on record, any rows are those of an earlier table of its name. Other parents
+    // may then be the same ones under new names.
     boolean leftItsRoot =
         (admission == null || !record.parents().isEmpty())
             && (was == null
-                ? !table.parents().equals(record.parents())
+                ? table.parents().isEmpty() != record.parents().isEmpty()
                 : was.root() != table.attachment().root());
     boolean gone =
-        (admission != null && admission.relation() != table.relation())
+        (admission != null && admission.relation() != 0 && admission.relation() != table.relation())
             ? Retirements.hasGone(record, existing.get(admission.relation()))
             : leftItsRoot && !destination.topic().equals(record.placement().topic());
     return gone ? Leaving.DROP : Leaving.DELETE;

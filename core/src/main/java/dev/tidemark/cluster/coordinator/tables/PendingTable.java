@@ -29,6 +29,7 @@ record PendingTable(
    */
   static boolean written(List<LaneProgress> lanes) {
     return lanes.stream()
+        .filter(lane -> !lane.closed())
         .filter(lane -> lane.state() != TableState.RETIRED || lane.settings() != null)
         .anyMatch(lane -> lane.digest().rows() != 0);
   }

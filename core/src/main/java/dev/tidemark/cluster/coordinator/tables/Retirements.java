@@ -67,6 +67,9 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
   /** For the lanes of a placement that the table has left. */
   Mark.Retire ofMove(TableRecord record, Placement old, List<LaneProgress> lanes) {
     boolean written = PendingTable.written(lanes);
+    if (record.leaving() == Leaving.DELETE && old.topic().equals(record.placement().topic())) {
+      return Mark.Retire.ofRejoining(old, written);
+    }
     // No copy follows a move whose table has been dropped since.
     boolean dropped =
         lanes.stream()

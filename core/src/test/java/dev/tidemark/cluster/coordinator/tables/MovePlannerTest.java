@@ -177,6 +177,15 @@ class MovePlannerTest {
   }
 
   @Test
+  void aRootThatHasAnotherNameAfterANewEpochDoesNotCountAsLeft() {
+    TableRecord record = started(leaf("day", 1)).withoutRelations();
+    Listing now = listing(record, List.of(name("other")), ATTACHED);
+    Placement next = planner("").destination(record, now, false).orElseThrow();
+
+    assertThat(planner("").moved(record, now, next, 0).leaving()).isEqualTo(Leaving.DELETE);
+  }
+
+  @Test
   void aMoveCountsFromAboveAJumpThatNoLaneHasReportedYet() {
     long base = 250_000_000_000_000L;
     FakeWorld catalog = new FakeWorld();
