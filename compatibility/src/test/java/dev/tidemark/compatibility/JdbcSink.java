@@ -43,11 +43,13 @@ final class JdbcSink implements AutoCloseable {
 
   private JdbcSink(Rig rig, PostgresServer server, String connector) throws IOException {
     log = rig.directory().resolve("connect.log");
+    // A sink may subscribe before a topic exists, and by default looks again after five minutes.
     String workerConfig =
         """
         bootstrap.servers=%s
         listeners=http://%s
         offset.storage.file.filename=%s
+        consumer.metadata.max.age.ms=1000
         plugin.path=target/plugins
         plugin.discovery=service_load
         key.converter=org.apache.kafka.connect.json.JsonConverter

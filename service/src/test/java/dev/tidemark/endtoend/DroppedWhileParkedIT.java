@@ -44,6 +44,9 @@ class DroppedWhileParkedIT {
     topics.refuseWrites(TOPIC, false);
 
     Programs.await("the truncate has come", () -> ops().contains("truncate"));
+    Programs.await(
+        "the other table's truncate is parked",
+        () -> rig.run("status").out().contains("the topic rig.public.other refuses"));
     topics.refuseWrites("rig.public.other", false);
     awaitParked(0);
     rig.run("status", "--wait-live=120").succeeded();

@@ -191,7 +191,7 @@ final class LaneOutput {
     isLeft |= !(count instanceof Count.Exact) || !emitter.save().digest().equals(Digest.EMPTY);
   }
 
-  /** A tombstone says that an earlier table of its name has left rows. */
+  /** An earlier table of its name has left rows, which this lane does not count. */
   void findLeftRows() {
     isLeft = true;
   }
@@ -329,15 +329,15 @@ final class LaneOutput {
   Optional<String> obstacle() {
     return switch (count) {
       case Count.Lost lost -> Optional.of(lost.reason());
-      case Count.Unreadable _ when !capture().takesTruncate() || mayFollowKeptRows() ->
+      case Count.Unreadable _ when !capture().takesTruncate() || followsKeptRows() ->
           Optional.of(UNDELETABLE);
       default -> Optional.empty();
     };
   }
 
-  /** Debezium's truncate event would also take the rows that an earlier release has kept. */
-  private boolean mayFollowKeptRows() {
-    return !hasTruncate() && ownSeq > 1 && hasEarlierRows();
+  /** Whether an earlier release has kept rows below its own, which no truncate has voided. */
+  boolean followsKeptRows() {
+    return isStarted() && !hasTruncate() && ownSeq > 1 && hasEarlierRows();
   }
 
   /** Whether consumers may hold rows from before its fresh seq. */

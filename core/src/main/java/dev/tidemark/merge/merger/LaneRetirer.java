@@ -36,6 +36,10 @@ final class LaneRetirer {
       lane.move(new Work.Retired(ignored && output.isLeft() && why != Origin.DROPPED, excluded));
     } else {
       empty(lane, why);
+      if (lane.work() instanceof Work.Retired && !retire.moves() && output.followsKeptRows()) {
+        // Its tombstone cannot say where those rows end, so it closes the name.
+        output.findLeftRows();
+      }
     }
     if (retire.moves() && lane.work() instanceof Work.Retired) {
       // The next placement has higher seqs, and may emit in this transaction too.

@@ -3,6 +3,8 @@ package dev.tidemark.merge.merger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A debezium table's rows stay, as it ignores drops or was excluded, and its name is used again.
@@ -119,6 +123,25 @@ class ClosedNamesTest {
     startANamesake(PLAIN);
 
     assertClosedUntilAFreshCopy(PLAIN);
+  }
+
+  @Test
+  void rowsThatAnEarlierReleaseHasKeptCloseTheNameOnceItsLaterTableGoes(@TempDir Path spills) {
+    shard.mark(shard.startOf(PLAIN));
+    shard.cover();
+    ObjectNode state = JsonMapper.shared().valueToTree(shard.reopen());
+    ObjectNode output = ((ObjectNode) state.at("/lanes/0/output")).put("ownSeq", 6);
+    output.put("freshSeq", 6).withObject("emitter").put("seq", 5).put("firstSeq", 6);
+    Slice stored = Slice.of(Envelope.sealJson(1, state));
+    shard = new ScriptedMerger(spills, Envelope.openJson("a state", 1, stored, MergerState.class));
+    drop();
+    retire(false);
+    shard.cover();
+    retire(false);
+    forgetAndRevive(0);
+    startANamesake(PLAIN);
+
+    assertThat(shard.lane().error()).contains("has left rows");
   }
 
   @Test

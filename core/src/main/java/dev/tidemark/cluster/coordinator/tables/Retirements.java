@@ -34,8 +34,12 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
     }
     boolean exists = lanes.stream().anyMatch(lane -> existing.containsKey(lane.relation()));
     boolean gone = !leftOut || (!exists && lanes.stream().anyMatch(lane -> lane.relation() != 0));
-    boolean isRenamed =
-        relations(record, lanes).anyMatch(one -> !hasGone(record, existing.get(one)));
+    boolean isCopiedAgain =
+        relations(record, lanes)
+            .map(existing::get)
+            .filter(now -> !hasGone(record, now))
+            // A partition's rows must not stay in its root's topic, where it may yet start again.
+            .anyMatch(now -> !record.parents().isEmpty() || config.includes(now.name()));
     return Optional.of(
         new Mark.Retire(
             placement,
@@ -43,7 +47,7 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
             PendingTable.written(lanes),
             gone,
             gone ? listedAfter : null,
-            isRenamed));
+            isCopiedAgain));
   }
 
   /** Those of its rows. A lane that has only a debt reports none. */

@@ -53,6 +53,18 @@ class RetirementsTest {
         .returns(false, Mark.Retire::recopy);
   }
 
+  @ParameterizedTest
+  @CsvSource({"days.other, false", "days.third, true"})
+  void aPlainTablesRenameIsANewCopyOnlyIfItsNewNameIsIncluded(String excluded, boolean recopy) {
+    TableRecord plain =
+        TableRecord.of(new Placement(DAY.name(), "p.one", false, List.of(0)), false);
+    Retirements after = retirements("source.exclude = ['%s']".formatted(excluded), Attachment.NONE);
+
+    assertThat(after.choose(plain, LANES).orElseThrow())
+        .returns(true, Mark.Retire::empties)
+        .returns(recopy, Mark.Retire::recopy);
+  }
+
   @Test
   void theCatalogShowsTheRenameOfATableWhoseLaneHasOnlyADebt() {
     List<LaneProgress> blank = List.of(LaneProgress.ofDoubt(DAY.placement(), 0));
