@@ -14,6 +14,7 @@ import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.OtherHostsSlots;
 import dev.tidemark.source.postgres.setup.OtherTriggers;
+import dev.tidemark.source.postgres.setup.OwnersDump;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
@@ -63,6 +64,7 @@ record PostgresAdmin(
                 "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop"));
       }
       problems.addAll(OtherTriggers.problems(database, names()));
+      OwnersDump.note(database, names()).ifPresent(problems::add);
       problems.addAll(standbys.problems(database));
       problems.addAll(FailoverCheck.of(database, connector.primary(), names()).problems(database));
       if (IllegibleNames.search(database)) {
