@@ -105,18 +105,23 @@ class SourceLimitsIT {
   @Test
   void aTableThatIsMadeWhileEveryPublicationIsLockedHasAGap() throws SQLException {
     assumeTrue(server.majorVersion() >= 15);
-    server.execute("ALTER ROLE admin NOSUPERUSER; GRANT ALL ON SCHEMA public TO admin");
-    for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
-      begin("SET ROLE admin; CREATE TABLE u%d (); GRANT SELECT ON u%1$d TO capture".formatted(n));
-    }
-
-    server.execute(
-        "SET ROLE admin",
-        "CREATE TABLE u (n int); GRANT SELECT ON u TO capture",
-        "INSERT INTO u VALUES (1)");
-    closeSessions();
+    makeATableWhileEveryPublicationIsLocked();
 
     awaitGapAndExact("u");
+  }
+
+  @Test
+  void fromVersion18LockedPublicationsCostNoGapIfTheAdministratorMayMakeAnother()
+      throws SQLException {
+    assumeTrue(server.majorVersion() >= 18);
+    server.execute(
+        "GRANT CREATE ON DATABASE %s TO admin"
+            .formatted(server.query("SELECT current_database()")));
+    makeATableWhileEveryPublicationIsLocked();
+
+    awaitExact("u", lane -> lane.seq() > 0);
+    assertThat(lanes("u")).allMatch(lane -> lane.gap() == null);
+    assertThat(lanes("t")).allMatch(lane -> lane.gap() == null);
   }
 
   @Test
@@ -155,6 +160,18 @@ class SourceLimitsIT {
         "DELETE FROM t WHERE n = 1");
 
     awaitGapAndExact("t");
+  }
+
+  private void makeATableWhileEveryPublicationIsLocked() throws SQLException {
+    server.execute("ALTER ROLE admin NOSUPERUSER; GRANT ALL ON SCHEMA public TO admin");
+    for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
+      begin("SET ROLE admin; CREATE TABLE u%d (); GRANT SELECT ON u%1$d TO capture".formatted(n));
+    }
+    server.execute(
+        "SET ROLE admin",
+        "CREATE TABLE u (n int); GRANT SELECT ON u TO capture",
+        "INSERT INTO u VALUES (1)");
+    closeSessions();
   }
 
   private void hide(String ddl) {

@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.KnownIssue;
@@ -12,10 +13,13 @@ import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The triggers of an administrator who is no superuser, and so may not write to the catalog. */
 class PlainAdministratorIT {
@@ -26,6 +30,7 @@ class PlainAdministratorIT {
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
   private final Names names = Names.of(database.name);
   private final String admin = "admin_" + database.name;
+  private final List<TestDatabase.Client> holders = new ArrayList<>();
 
   @BeforeEach
   void setUpAndStepDown() {
@@ -84,17 +89,75 @@ class PlainAdministratorIT {
     assertWritable("t");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
+  void anyNumberOfOpenTransactionsMayMakeTables(String level) {
+    holdEveryPublication();
+    TestDatabase.Client other =
+        database.client().execute("SET ROLE " + admin, "BEGIN", "CREATE TABLE w (n int)");
+
+    database.execute("BEGIN ISOLATION LEVEL " + level, "CREATE TABLE u (n int)");
+    database.execute("INSERT INTO u VALUES (1); CREATE TABLE v (n int); INSERT INTO v VALUES (1)");
+    database.execute("COMMIT");
+    other.execute("INSERT INTO w VALUES (1)", "COMMIT");
+
+    restartTheRelay();
+    assertThat(database.events()).filteredOn(Changed.class::isInstance).hasSize(3);
+    assertThat(addedSpares()).hasSize(2);
+  }
+
   @Test
-  @KnownIssue("without a superuser, a new table is not logged while others hold every publication")
-  void anyNumberOfOpenTransactionsMayMakeTables() {
-    assumeTrue(SERVER.majorVersion() >= 15);
-    for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
-      database.client().execute("SET ROLE " + admin, "BEGIN", "CREATE TABLE u%d ()".formatted(n));
-    }
+  void aSpareThatAMigrationAddsIsUsedAgainAndOutlastsTheSetUp() {
+    addASpare();
+    database.execute("CREATE TABLE v (n int)");
+    assertThatAnInsertIsLogged("v");
+    long start = database.log().tail().start();
 
-    database.execute("CREATE TABLE u (n int)");
+    database.execute("RESET ROLE", "ALTER ROLE " + admin + " SUPERUSER");
+    holders.forEach(holder -> holder.execute("ROLLBACK"));
+    database.client().execute("SET ROLE " + admin, database.source().admin().setUpScript());
+    database.forgetLog();
 
-    assertThatAnInsertIsLogged("u");
+    assertThat(database.log().tail().start()).isEqualTo(start);
+    assertThat(addedSpares()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER PUBLICATION %s SET (publish = 'update')",
+        "ALTER PUBLICATION %s RENAME TO another",
+        "ALTER PUBLICATION %1$s RENAME TO another; ALTER PUBLICATION another RENAME TO %1$s",
+        "DROP PUBLICATION %s"
+      })
+  void aChangeToAnAddedSpareIsNoticed(String change) {
+    addASpare();
+
+    database.execute(change.formatted(addedSpares().getFirst()));
+
+    assertThatThrownBy(database::events).hasMessageContaining("tampered");
+  }
+
+  @Test
+  void aPublicationThatIsOnlyNamedLikeAnAddedSpareIsNotRead() {
+    assumeTrue(SERVER.majorVersion() >= 18);
+    database.execute(names.sql("CREATE PUBLICATION @name@$x0 FOR TABLE hidden.t"));
+    database.forgetLog();
+
+    database.execute("INSERT INTO hidden.t VALUES (1)");
+
+    assertThat(database.events()).noneMatch(Changed.class::isInstance);
+    assertThat(database.query(names.sql("SELECT @name@.published('hidden.t'::regclass)"))).isNull();
+  }
+
+  @Test
+  void destroyRemovesAddedSpares() {
+    addASpare();
+    database.disconnect();
+
+    var _ = database.source().admin().destroy(true);
+
+    assertThat(database.query("SELECT count(*) FROM pg_publication")).isEqualTo("0");
   }
 
   @Test
@@ -106,6 +169,33 @@ class PlainAdministratorIT {
         "BEGIN ISOLATION LEVEL SERIALIZABLE");
 
     assertThatNoException().isThrownBy(() -> database.execute("ALTER TABLE t ADD c int"));
+  }
+
+  private void holdEveryPublication() {
+    assumeTrue(SERVER.majorVersion() >= 18);
+    for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
+      String create = "CREATE TABLE u%d ()".formatted(n);
+      holders.add(database.client().execute("SET ROLE " + admin, "BEGIN", create));
+    }
+  }
+
+  private void addASpare() {
+    holdEveryPublication();
+    database.execute("CREATE TABLE u (n int)");
+    restartTheRelay();
+    database.events();
+  }
+
+  private void restartTheRelay() {
+    assertThatThrownBy(database::events).hasMessageContaining("more spare publications");
+    database.log().close();
+    database.forgetLog();
+  }
+
+  private List<String> addedSpares() {
+    String added =
+        "SELECT string_agg(pubname, ' ') FROM pg_publication WHERE pubname ^@ '@name@$x'";
+    return List.of(database.query(names.sql(added)).split(" "));
   }
 
   private void assertWritable(String table) {

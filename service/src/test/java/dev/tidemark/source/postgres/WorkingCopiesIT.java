@@ -79,6 +79,45 @@ class WorkingCopiesIT {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "public.cards_new, DROP TABLE cards",
+    "public.cards_new, ALTER TABLE cards RENAME TO old",
+    "public.cards_new, ALTER TABLE cards SET SCHEMA tool",
+    "public.work_#, DROP TABLE cards",
+    "public.work_#, CREATE TABLE st_cards (LIKE cards); DROP TABLE cards; ALTER TABLE st_cards RENAME TO cards"
+  })
+  void aCopyStaysOutWhenItsExcludedOriginalHasGone(String pattern, String removal) {
+    String copy = pattern.replace("#", database.query("SELECT 'cards'::regclass::oid"));
+    database.execute("CREATE TABLE " + copy + " (LIKE cards)");
+
+    database.execute(removal, "GRANT SELECT ON " + copy + " TO " + role);
+    database.execute(source.admin().setUpScript());
+    log = database.closeLater(new LogRecorder(source.tail("relay")));
+
+    assertHeldBack(copy, "cards");
+  }
+
+  @Test
+  void aCopyThatHasOutlivedItsOriginalIsCapturedUnderAnotherName() {
+    database.execute("CREATE TABLE cards_new (LIKE cards)", "DROP TABLE cards");
+
+    database.execute("ALTER TABLE cards_new RENAME TO sales", "INSERT INTO sales VALUES (1)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void theNoteOfADroppedCopyIsRemoved() {
+    String notes = "SELECT count(*) FROM pg_proc WHERE proname ^@ 'copy$'";
+    database.execute("CREATE TABLE cards_new (LIKE cards)", "DROP TABLE cards");
+    assertThat(database.query(notes)).isEqualTo("1");
+
+    database.execute("DROP TABLE cards_new", source.admin().setUpScript());
+
+    assertThat(database.query(notes)).isEqualTo("0");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "cards_stats (id int, total int)",

@@ -5,6 +5,7 @@ import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -25,10 +26,6 @@ public final class ExclusionLookup {
        WHERE p.oid <> c.oid)
       """;
 
-  /** The columns that {@link #about} needs of {@code c}. */
-  public static final String COLUMNS =
-      PARENTS + " AS parents, " + Originals.LISTED + " AS originals";
-
   private final Database database;
   private final SourceOptions options;
   private @Nullable List<TableName> all;
@@ -38,7 +35,12 @@ public final class ExclusionLookup {
     this.options = options;
   }
 
-  /** For a row that begins with a table's schema and name, and has the {@link #COLUMNS}. */
+  /** The columns that {@link #about} needs of {@code c}. */
+  public static String columns(Names names) {
+    return PARENTS + " AS parents, " + names.sql(Originals.LISTED) + " AS originals";
+  }
+
+  /** For a row that begins with a table's schema and name, and has the {@link #columns}. */
   public Optional<Problem> about(ResultSet row) throws SQLException {
     TableName name = name(row);
     List<String> originals = Inventory.texts(row, "originals");

@@ -50,7 +50,7 @@ public record Fingerprints(Database database, Names names, SourceOptions options
         hashtextextended(concat('logged ', c.relreplident, a.virtual, ARRAY(
           SELECT oid FROM pg_publication_rel WHERE prrelid = c.oid
             AND prpubid::bigint = ANY (ARRAY(
-              SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}'))))),
+              SELECT oid::bigint FROM pg_publication WHERE pubname = ANY (@own_publications@))))),
           0) AS logging,
         a.generated, a.bases, ARRAY(
           SELECT ARRAY[enumtypid::text, enumlabel::text] FROM pg_enum

@@ -47,9 +47,12 @@ public record Inventory(
   /** Whether {@code c} is in the publication that a parameter names, or in one of its spares. */
   public static final String PUBLISHED =
       "EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication b ON b.oid = prpubid"
-          + " WHERE prrelid = c.oid AND pubname::text = ANY (ARRAY(SELECT concat(?::text, suffix) FROM "
+          + " WHERE prrelid = c.oid AND pubname::text = ANY (ARRAY("
+          + "SELECT one FROM (SELECT ?::text) pipeline (object), LATERAL (SELECT concat(object, suffix) FROM "
           + Names.PUBLICATION_SUFFIXES
-          + ")))";
+          + " UNION ALL "
+          + Names.addedSpares("object")
+          + ") own (one))))";
 
   /** The columns of {@code c} that print other objects' names. */
   public static final String NAMING_COLUMNS = columnsOfType(TypeParts.NAMING);
@@ -110,7 +113,7 @@ public record Inventory(
             ConflictingPublication.sql(database) + " AS clash",
             Subscriptions.FILLER + " AS subscribed",
             "ARRAY(SELECT relid::oid::text FROM pg_partition_ancestors(c.oid)) AS line, c.oid",
-            ExclusionLookup.COLUMNS
+            ExclusionLookup.columns(Names.of(options.pipeline()))
                 + TABLES
                 + " AND c.oid = ANY (?::bigint[]::oid[]) ORDER BY 1, 2");
     record Found(InventoriedTable table, String relation, List<String> line) {}

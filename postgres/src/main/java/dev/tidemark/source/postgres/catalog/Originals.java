@@ -13,7 +13,8 @@ import java.util.Optional;
  * and it is named after it: by its id, or by its name within one schema.
  *
  * <p>A copy is held back if its original is, and also if an extension keeps it under the original's
- * id. The triggers apply the same rule, in selection.sql.
+ * id. The triggers apply the same rule, in selection.sql. When an excluded original goes first,
+ * they note it for the copy, in copies.sql.
  */
 public final class Originals {
   /** Each shorter run of the words in the name of {@code c}, as {@code part}. */
@@ -46,7 +47,12 @@ public final class Originals {
         EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid = o.reltype)
         OR (SELECT 2 * count(*) FILTER (WHERE EXISTS (
               SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = a.attname)) > count(*)
-            FROM pg_attribute a WHERE attrelid = o.oid AND attnum > 0 AND NOT attisdropped))\
+            FROM pg_attribute a WHERE attrelid = o.oid AND attnum > 0 AND NOT attisdropped))
+      UNION ALL
+      SELECT NULL, noted[2], noted[3], false
+      FROM pg_proc f, pg_description d, CAST(d.description AS text[]) noted
+      WHERE proname = ('copy$' || c.oid)::name AND pronamespace = to_regnamespace('@name@')
+        AND d.objoid = f.oid AND d.classoid = 'pg_proc'::regclass AND noted[1] = c.relname\
       """
           .replace("@name_parts@", NAME_PARTS);
 

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * @param object the name of the schema, the main publication and the slot; it never needs quotes
  */
 public record Names(String object) {
-  /** How many open transactions can each have added partitions; see spares.sql. */
+  /** How many spare publications the set-up makes; see spares.sql. */
   public static final int SPARE_PUBLICATIONS = 32;
 
   /** SQL that yields what follows an {@link #object} in each of its publications' names. */
@@ -38,11 +38,22 @@ public record Names(String object) {
     return new Names("tidemark_" + fit(pipeline, plain, PIPELINE_CHARACTERS));
   }
 
-  /** The main publication and the spares, with commas. No pipeline's object has a {@code $}. */
+  /** The publications that the set-up makes, with commas. No pipeline's object has a {@code $}. */
   public String publications() {
     return IntStream.rangeClosed(1, SPARE_PUBLICATIONS)
         .mapToObj(number -> ", " + spare(number))
         .collect(Collectors.joining("", object, ""));
+  }
+
+  /**
+   * A query for the names of the spares that migrations have added; see spares.sql.
+   *
+   * @param object an expression for the pipeline's {@link #object}
+   */
+  public static String addedSpares(String object) {
+    return ("SELECT proname FROM pg_proc WHERE proname > (%1$s || '$x')::name"
+            + " AND proname < (%1$s || '$y')::name AND pronamespace = to_regnamespace(%1$s)")
+        .formatted(object);
   }
 
   /** They count from 1. */
@@ -62,7 +73,11 @@ public record Names(String object) {
 
   /** Puts the pipeline's names into a statement. Users' text must be added afterwards. */
   public String sql(String template) {
-    return template.replace("@publications@", publications()).replace("@name@", object);
+    String own = "('{@publications@}'::name[] || ARRAY(%s))".formatted(addedSpares("'@name@'"));
+    return template
+        .replace("@own_publications@", own)
+        .replace("@publications@", publications())
+        .replace("@name@", object);
   }
 
   /** A file of SQL that lies beside this class. */

@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
 
@@ -27,7 +28,7 @@ import tools.jackson.core.JacksonException;
  *
  * <p>The other kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link
  * TriggerMessage}, as is {@code A}; {@code E}, edits of gates; {@code U}, which says that a right
- * was taken from the role; {@code S}, which says that a table has joined a spare publication; and
+ * was taken from the role; {@code S}, which names a spare publication that a table has joined; and
  * {@code G}, which says that the event triggers no longer match the guard in its payload. The
  * others list tables, for {@link TransactionBuffer}.
  */
@@ -43,7 +44,7 @@ public final class Messages {
   private final Secrets secrets;
   private final SecretWatch secretWatch;
   private final String guard;
-  private final boolean readsSpares;
+  private final List<String> publications;
   private final MarkReader marks;
   private final Receipts receipts;
   private final MessageDigest sha256 = newSha256();
@@ -60,8 +61,8 @@ public final class Messages {
       MarkReader marks,
       Receipts receipts,
       String guard,
-      boolean readsSpares) {
-    this.readsSpares = readsSpares;
+      List<String> publications) {
+    this.publications = publications;
     this.prefix = names.object();
     this.secrets = secrets;
     this.secretWatch = secretWatch;
@@ -120,13 +121,13 @@ public final class Messages {
       receipts.require(pos, commitPos, txid, whole);
     }
     try {
-      obey(kind, body.rest(), pos, transaction);
+      obey(kind, body.rest(), pos, txid, transaction);
     } catch (JacksonException e) {
       throw new ImpasseException("a signed message cannot be parsed");
     }
   }
 
-  private void obey(int kind, Slice payload, long pos, TransactionBuffer transaction) {
+  private void obey(int kind, Slice payload, long pos, long txid, TransactionBuffer transaction) {
     switch (kind) {
       case 'M' -> marks.read(payload, pos).ifPresent(transaction::addMark);
       case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);
@@ -140,18 +141,22 @@ public final class Messages {
       case 'U' -> transaction.addRevocation();
       case 'V' -> transaction.addVouched(payload);
       case 'T' -> tickets.add(Slice.of(payload.toArray()));
-      case 'S' -> {
-        if (!readsSpares) {
-          throw new ImpasseException(
-              "the spare publications are now in use, so the relay restarts");
-        }
-      }
+      case 'S' -> requireNamed(payload.text(), txid);
       case 'G' -> {
         if (payload.text().equals(guard)) {
           throw new ImpasseException("Tidemark's event triggers or publication were tampered with");
         }
       }
       default -> throw new ImpasseException("a signed message has the unknown kind " + kind);
+    }
+  }
+
+  /** Releases up to 0.7.0 left the name out, and had only the spares that the set-up makes. */
+  private void requireNamed(String spare, long txid) {
+    if (!publications.contains(spare.isEmpty() ? prefix + "$1" : spare)) {
+      // The next tail takes the names from the catalog.
+      var _ = receipts.awaitVisible(txid);
+      throw new ImpasseException("more spare publications are now in use, so the relay restarts");
     }
   }
 

@@ -17,6 +17,7 @@ import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SlotFloor;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -55,7 +56,7 @@ public final class PostgresTail implements LogTail {
   private final long end;
   private final long boot;
   private final Timeline timeline;
-  private final boolean readsSpares;
+  private final List<String> publications;
   private final LogGates gates;
   private final RightsWatch rights;
   private final BiFunction<Wire, LogText, LogDecoder> decoders;
@@ -99,7 +100,10 @@ public final class PostgresTail implements LogTail {
     timeline = Timelines.read(database);
     boot = database.startMicros();
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
-    readsSpares = database.test(names.sql("SELECT @name@.spares_readable()"));
+    publications =
+        database.test(names.sql("SELECT @name@.spares_readable()"))
+            ? database.texts(names.sql("SELECT unnest(@own_publications@)"))
+            : List.of(names.object());
     Secrets secrets = Secrets.read(database, names);
     SecretWatch secretWatch = new SecretWatch(connect, names, secrets, end);
     long keylessUntil = database.number(names.sql("SELECT @name@.keyless_until()"));
@@ -115,7 +119,7 @@ public final class PostgresTail implements LogTail {
     rights = new RightsWatch(beside, names, gates);
     Receipts receipts = new Receipts(beside, names, keylessUntil, relayed.atLeast());
     Messages messages =
-        new Messages(names, secrets, secretWatch, marks, receipts, guard, readsSpares);
+        new Messages(names, secrets, secretWatch, marks, receipts, guard, publications);
     decoders =
         (wire, text) -> new LogDecoder(wire, text, messages, gates, options, recentTxid, unsent);
     stream =
@@ -319,9 +323,7 @@ public final class PostgresTail implements LogTail {
   }
 
   private String publications() {
-    return unsent.isLeavingOut()
-        ? names.spare(unsent.spare())
-        : readsSpares ? names.publications() : names.object();
+    return unsent.isLeavingOut() ? names.spare(unsent.spare()) : String.join(", ", publications);
   }
 
   /**

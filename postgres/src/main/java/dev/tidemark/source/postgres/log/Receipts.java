@@ -93,7 +93,7 @@ final class Receipts {
   }
 
   /** The log can show a commit before queries do. */
-  private Token awaitVisible(long txid) {
+  Token awaitVisible(long txid) {
     for (int nap = 0; nap < 500; nap++) {
       Token token = Snapshots.parseToken(database.text("SELECT pg_current_snapshot()::text"));
       if (token.sees(txid)) {

@@ -84,7 +84,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
                 UNION ALL SELECT 'publication ' || pubname FROM pg_publication
                 WHERE pubname = '@name@'
                 UNION ALL SELECT count(*) || ' spare publications, named @name@$ and a number'
-                FROM pg_publication WHERE pubname = ANY ('{@publications@}') AND pubname <> '@name@'
+                FROM pg_publication WHERE pubname = ANY (@own_publications@) AND pubname <> '@name@'
                 HAVING count(*) > 0
                 UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger
                 JOIN pg_proc p ON p.oid = evtfoid WHERE pronamespace = to_regnamespace('@name@')
@@ -123,6 +123,10 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
     return List.of(
         names.sql("DROP SCHEMA IF EXISTS @name@ CASCADE;"),
         "DROP PUBLICATION IF EXISTS " + names.publications() + ";",
+        names.sql(
+            "DO $$ DECLARE added name; BEGIN FOR added IN SELECT pubname FROM pg_catalog.pg_publication"
+                + " WHERE pg_catalog.starts_with(pubname::text, '@name@$x') AND pg_catalog.pg_has_role(pubowner, 'USAGE')"
+                + " LOOP EXECUTE pg_catalog.format('DROP PUBLICATION %I', added); END LOOP; END $$;"),
         names.sql("SELECT " + InstallationScript.UNLINK_LEDGER + ";"));
   }
 

@@ -51,6 +51,7 @@ final class InstallationScript {
           "protection.sql",
           "spares.sql",
           "selection.sql",
+          "copies.sql",
           "partitions.sql",
           "changes.sql",
           "moves.sql",

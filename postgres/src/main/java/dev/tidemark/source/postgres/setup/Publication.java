@@ -122,7 +122,7 @@ public record Publication(Database database, Installation installation, SourceOp
         JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.name::name
         WHERE c.relkind = 'r' ORDER BY place
         """
-            .formatted(Inventory.PUBLISHED, ExclusionLookup.COLUMNS),
+            .formatted(Inventory.PUBLISHED, ExclusionLookup.columns(installation.names())),
         row ->
             new Found(
                 new TableName(row.getString(1), row.getString(2)),

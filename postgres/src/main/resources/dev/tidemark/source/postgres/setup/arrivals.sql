@@ -89,7 +89,7 @@ BEGIN
   ELSIF created || renamed <> '{}' THEN
     PERFORM @name@.latest('@name@.watch_schemas_of(%L)', (created || renamed)::text);
   END IF;
-  PERFORM @name@.announce_missed(renamed) WHERE renamed <> '{}';
+  PERFORM @name@.announce_missed(renamed), @name@.note_copies_of(renamed) WHERE renamed <> '{}';
   IF moved <> '{}' THEN
     attached := @name@.latest('@name@.unpublished(%L, %L)', moved::text, altered::text);
   END IF;

@@ -14,7 +14,7 @@ BEGIN
   END IF;
   FOR theirs IN
     SELECT oid, puballtables, to_jsonb(p) ->> 'pubgencols' AS sent FROM pg_publication p
-    WHERE (pubupdate OR pubdelete) AND pubname <> ALL ('{@publications@}')
+    WHERE (pubupdate OR pubdelete) AND pubname <> ALL (@own_publications@)
   LOOP
     listed := listed
       || ARRAY(SELECT prrelid FROM pg_publication_rel WHERE prpubid = theirs.oid AND prattrs IS NOT NULL);
@@ -137,7 +137,7 @@ BEGIN
   FOR publication IN
     SELECT pubname FROM (SELECT 's'::"char") older (pubgencols), LATERAL (
       SELECT pubname FROM pg_publication
-      WHERE pubname = ANY ('{@publications@}') AND pubgencols <> 's') ours
+      WHERE pubname = ANY (@own_publications@) AND pubgencols <> 's') ours
   LOOP
     PERFORM @name@.run(format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', publication));
   END LOOP;
@@ -158,7 +158,7 @@ DECLARE
   relations oid[];
   blamed name[];
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> ALL ('{@publications@}')) THEN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> ALL (@own_publications@)) THEN
     RETURN;
   END IF;
   IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
@@ -195,7 +195,7 @@ BEGIN
                      WHERE NOT @name@.stands(xmax))
      AND @name@.latest($sql$SELECT bool_and(NOT pubviaroot AND (rolsuper OR rolname = current_user)
                                             AND pg_has_role(pubowner, 'USAGE'))
-       FROM pg_publication JOIN pg_roles r ON r.oid = pubowner WHERE pubname = ANY ('{@publications@}')$sql$)::boolean THEN
+       FROM pg_publication JOIN pg_roles r ON r.oid = pubowner WHERE pubname = ANY (@own_publications@)$sql$)::boolean THEN
     PERFORM @name@.run(format(comment, NULL));
     PERFORM @name@.run(format(comment, json_build_object(@name@.latest('@name@.guard()'), former)));
   END IF;

@@ -22,7 +22,7 @@ LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   RETURN (SELECT to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL
           FROM pg_publication_rel r WHERE r.prrelid = relation
-            AND (SELECT pubname FROM pg_publication WHERE oid = r.prpubid) = ANY ('{@publications@}')
+            AND (SELECT pubname FROM pg_publication WHERE oid = r.prpubid) = ANY (@own_publications@)
           LIMIT 1);
 END $$;
 
@@ -31,7 +31,7 @@ CREATE OR REPLACE FUNCTION @name@.holders(relation oid) RETURNS name[]
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   RETURN ARRAY(SELECT pubname FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-               WHERE prrelid = relation AND pubname = ANY ('{@publications@}'));
+               WHERE prrelid = relation AND pubname = ANY (@own_publications@));
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.unpublish(relation oid) RETURNS void LANGUAGE plpgsql AS $$
@@ -113,7 +113,7 @@ DECLARE
   out_of_order CONSTANT boolean := current_setting('@name@.guarded') <> 'yes' AND @name@.guard() IS NULL;
   publication name;
 BEGIN
-  FOREACH publication IN ARRAY '{@publications@}'::name[] LOOP
+  FOREACH publication IN ARRAY @own_publications@ LOOP
     IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = publication) THEN
       EXECUTE format('CREATE PUBLICATION %I WITH (%s)', publication, options);
       -- For spares_readable(). A slot that is made later never decodes the log from before now.

@@ -8,6 +8,7 @@ BEGIN
   IF to_regclass('@name@.tidemark_scratch_held') IS NOT NULL THEN
     DELETE FROM @name@.tidemark_scratch_held WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id);
   END IF;
+  PERFORM @name@.forget_copies();
   IF obj_description('@name@.listed'::regproc, 'pg_proc') = selection THEN
     -- Only now, as others see a sequence before they see the comment that was written with it.
     IF @name@.selection_is_aside() THEN
@@ -78,7 +79,8 @@ DECLARE
   reader CONSTANT oid := @name@.capture_role();
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class c, LATERAL (@originals@ OFFSET 0) originals
-                 WHERE c.oid = relation AND (held OR @name@.listed(id, 'exclude'))) THEN
+                 WHERE c.oid = relation AND (held OR EXISTS (
+                   SELECT FROM @name@.patterns('exclude') WHERE originals.nspname || '.' || originals.relname LIKE as_like))) THEN
     RETURN false;
   END IF;
   RETURN @name@.published(relation) IS NULL AND strpos(@name@.closest(relation, 'include'), '*') > 0;

@@ -23,27 +23,27 @@ BEGIN
   RETURN NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '@name@'
                        AND since BETWEEN 0 AND 2147483647 AND age(made::xid) <= age(catalog_xmin))
     OR EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-               WHERE pubname = ANY ('{@publications@}') AND pubname <> '@name@');
+               WHERE pubname = ANY (@own_publications@) AND pubname <> '@name@');
 END $$;
 
 -- Publishes a table in the first spare that is free, or else in the main publication. Writers may be
--- queued behind this transaction, so it waits only briefly. If all are busy, slip_in() decides. A
--- transaction with many tables keeps to the one that it holds, by a note that any user can write.
+-- queued behind this transaction, so it waits only briefly. If all are busy, slip_in() or add_spare()
+-- may do it. A transaction with many tables keeps to the one that it holds, by a note that any user can write.
 CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass, again boolean) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 DECLARE
   held CONSTANT text := current_setting('@name@.spare', true);
-  usable CONSTANT text[] := CASE WHEN @name@.spares_readable() THEN '{@publications@}' ELSE ARRAY['@name@'] END;
+  usable text[] := CASE WHEN @name@.spares_readable() THEN @own_publications@ ELSE '{@name@}' END;
   given_up CONSTANT text := CASE WHEN again THEN 'still none' ELSE 'none' END;
   publication text;
 BEGIN
-  IF held = given_up THEN
-    RETURN @name@.slip_in(relation);
-  ELSIF held = ANY (usable) THEN
+  IF held = ANY (usable) THEN
     -- No transaction can be in its way, but it takes turns with others to extend the catalog's files.
     SET LOCAL lock_timeout = '5s';
     PERFORM @name@.add_to(held, relation);
     RETURN true;
+  ELSIF held = given_up THEN
+    usable := '{}';
   END IF;
   -- A relay passes rows that cannot be sent by the last spare, so that stays empty if it can.
   FOR publication IN SELECT one FROM unnest(usable) one ORDER BY one = '@name@', one = '@name@$@spares@', random() LOOP
@@ -57,7 +57,27 @@ BEGIN
   END LOOP;
   -- The transaction's other tables need not wait in turn.
   PERFORM set_config('@name@.spare', given_up, true);
-  RETURN @name@.slip_in(relation);
+  RETURN CASE WHEN @name@.slip_in(relation) THEN true ELSE @name@.add_spare(relation) END;
+END $$;
+
+-- From version 18 on, a stream may name a publication that is younger than its log. So a transaction
+-- can make a spare of its own, which later ones use too. Other users can make publications of any name,
+-- so a function of the same name in Tidemark's schema marks it, and nobody can foresee that name.
+CREATE OR REPLACE FUNCTION @name@.add_spare(relation regclass) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+DECLARE
+  spare CONSTANT text := '@name@$x' || right(gen_random_uuid()::text, 12);
+BEGIN
+  IF current_setting('server_version_num')::int < 180000 OR NOT @name@.spares_readable() THEN
+    RETURN false;
+  END IF;
+  PERFORM @name@.run(format($sql$CREATE FUNCTION @name@.%1$I() RETURNS void LANGUAGE sql AS '';
+    CREATE PUBLICATION %1$I WITH (publish_generated_columns = stored)$sql$, spare));
+  PERFORM @name@.add_to(spare, relation);
+  RETURN true;
+EXCEPTION WHEN OTHERS THEN
+  -- The administrator may lack CREATE on the database, or another's event trigger may object.
+  RETURN false;
 END $$;
 
 -- Writes the rows that ALTER PUBLICATION would, without its lock on the publication, as version 14 does.
@@ -88,7 +108,7 @@ CREATE OR REPLACE FUNCTION @name@.add_to(publication text, relation regclass) RE
 LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.run(format('ALTER PUBLICATION %I ADD TABLE ONLY %s', publication, relation));
-  -- A relay that began before the spares were readable must begin again.
-  PERFORM @name@.emit('S', '') WHERE publication <> '@name@';
+  -- A relay that has not named this spare must begin again.
+  PERFORM @name@.emit('S', convert_to(publication, 'UTF8')) WHERE publication <> '@name@';
   PERFORM set_config('@name@.spare', publication, true);
 END $$;

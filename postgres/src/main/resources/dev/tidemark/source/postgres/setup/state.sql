@@ -6,7 +6,7 @@ BEGIN
              WHERE NOT rolsuper AND rolname <> current_user
                AND oid IN (SELECT nspowner FROM pg_namespace WHERE nspname = '@name@' UNION ALL
                            SELECT pubowner FROM pg_publication
-                           WHERE pubname = ANY ('{@publications@}'))) THEN
+                           WHERE pubname = ANY (@own_publications@))) THEN
     RAISE 'the schema or publication @name@ belongs to another user; drop it first';
   END IF;
 END $$;
@@ -156,7 +156,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.publications() RETURNS bigint[]
 LANGUAGE plpgsql STABLE SET jit = off AS $$
 BEGIN
-  RETURN ARRAY(SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}'));
+  RETURN ARRAY(SELECT oid::bigint FROM pg_publication WHERE pubname = ANY (@own_publications@));
 END $$;
 
 -- Triggers fire in the order of their names: "clash" must see a table while it is still published,
@@ -182,17 +182,20 @@ RETURNS TABLE (name text, event text, tags text, handler text) LANGUAGE sql IMMU
 CREATE OR REPLACE FUNCTION @name@.guarded_parts(OUT hash text, OUT whole boolean)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid), 0)
+  SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid) FILTER (WHERE NOT as_added), 0)
       & x'7fffffffffffffff'::bigint | 1,
-    count(*) = (SELECT count(*) FROM @name@.event_triggers()) + 1 + @spares@
+    count(*) = (SELECT count(*) FROM @name@.event_triggers()) + cardinality(@own_publications@)
   INTO hash, whole FROM (
-    SELECT oid, xmin FROM pg_event_trigger
+    SELECT oid, xmin, false AS as_added FROM pg_event_trigger
     WHERE evtname IN (SELECT name FROM @name@.event_triggers()) AND evtenabled = 'A'
     UNION ALL
     -- Before version 18 the catalog lacks this column, and the name then means the outer one.
     SELECT ours.* FROM (SELECT 's'::"char") older (pubgencols), LATERAL (
-      SELECT oid, xmin FROM pg_publication
-      WHERE pubname = ANY ('{@publications@}')
+      -- A spare that a migration has added leaves the number as it is, until it is touched.
+      SELECT oid, xmin, EXISTS (
+        SELECT FROM pg_proc f WHERE proname = pubname AND pronamespace = '@name@'::regnamespace AND f.xmin = p.xmin)
+      FROM pg_publication p
+      WHERE pubname = ANY (@own_publications@)
         AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubgencols = 's') ours) parts
   HAVING @name@.has_secret();
   hash := coalesce(obj_description(to_regproc('@name@.guarded_parts'), 'pg_proc')::jsonb ->> hash, hash);

@@ -139,7 +139,7 @@ BEGIN
     FROM (SELECT *, address_names[1]::name AS namespace, address_names[2]::name AS table_name
           FROM pg_event_trigger_dropped_objects()) dropped
     WHERE NOT is_temporary AND (objsubid > 0 OR object_type IN ('table', 'default value', 'table constraint')
-      OR object_type = 'publication relation' AND address_args[1] = ANY ('{@publications@}'))
+      OR object_type = 'publication relation' AND address_args[1] = ANY (@own_publications@))
     GROUP BY namespace, table_name) tables;
   PERFORM @name@.announce(departed, 'VALUES'),
     @name@.note('values', shortened), @name@.note('default', undefaulted),
@@ -169,7 +169,8 @@ BEGIN
     PERFORM set_config('@name@.own_labels', @name@.latest('@name@.own_labels()'), true)
     WHERE tag = 'ALTER TYPE';
   WHEN 'sql_drop' THEN
-    PERFORM @name@.announce_missed(array_agg(objid)), @name@.vouch_for(array_agg(objid))
+    PERFORM @name@.announce_missed(array_agg(objid)), @name@.vouch_for(array_agg(objid)),
+      @name@.note_copies_of(array_agg(objid))
     FROM pg_event_trigger_dropped_objects()
     WHERE object_type = 'table' AND NOT is_temporary HAVING count(*) > 0;
     -- ALTER TABLE fires one more trigger, which takes the notes.
