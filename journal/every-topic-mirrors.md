@@ -63,3 +63,9 @@ The lane has two new saved facts, in place of notes, verdicts, debuts and cut-of
 | A namesake after a gap, which hides whether it was a swap | `incomplete`, and a new copy | The mirror is right either way, and history loses nothing. It costs a swap its cheap repair. |
 | The same table is included again. | It is repaired if the lane still counts its rows, and otherwise the name is closed. | 0.7.0 remembered uncounted rows for this. |
 | Rows that 0.7.0 kept below a namesake's | `ownSeq` stays as stored, and is never raised again. No fresh copy reaches below it. | An upgrade must take no kept row. |
+
+## The start as a plan
+
+`StartPlan.of` chooses from a lane's facts whether a start stops, empties, repairs or copies, and `LaneStarter` only carries that out.
+Seeds 0 to 1,499 gave the same counts of every kind of record and event before and after. Whole traces were not compared.
+The stop for a schema change and the jump to a base are still decided in `LaneStarter`, before the plan. The package is not split, and `hasTruncate()` still stands for two questions.

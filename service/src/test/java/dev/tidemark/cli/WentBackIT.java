@@ -75,7 +75,8 @@ class WentBackIT {
   void aLostSlotVouchesForARestartedSourceThoughTheRelayThatReplacedItDied() {
     source.execute("INSERT INTO ledger VALUES (1)");
     awaitConfirmation();
-    operator.ok("down");
+    // Kafka runs on, as a lost slot vouches only for the source.
+    operator.cluster().nodes().forEach(JavaProcess::kill);
     source.restart();
     source.execute("INSERT INTO ledger VALUES (2)");
     loseTheSlotAndARelay();

@@ -4,7 +4,6 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.output.Change.Origin;
-import dev.tidemark.output.encoding.Codecs;
 import java.util.List;
 import java.util.Optional;
 
@@ -51,22 +50,46 @@ final class LaneStarter {
     }
     LaneOutput output = lane.output;
     Capture next = start.capture();
-    // Without truncates, only a lane with rows of its own has any to delete.
-    boolean hadRows = output.rows() != Rows.NONE;
+    boolean hasOwnRows = output.rows() != Rows.NONE;
     LaneLifecycle.agreeOnRows(lane, start.written());
     Optional<String> objection = output.obstacle().or(() -> schemaObjection(lane, next));
     if (objection.isPresent()) {
       lane.stop(objection.get());
       return;
     }
-    // A lane that knows no table cannot know what an earlier history has left in its topic.
+    follow(lane, start);
+    Origin why = leaveEarlierRows(output, start);
+    boolean goesOn = output.count() instanceof Count.Exact && !output.owesTruncate(next);
+    Capture emitted = output.isStarted() ? output.capture() : null;
+    StartPlan.Facts facts =
+        new StartPlan.Facts(
+            emitted, output.rows(), hasOwnRows, goesOn, output.isClosedTo(next), why);
+    carryOut(lane, StartPlan.of(facts, next), start);
+  }
+
+  /** Has the lane take the table's changes, with its seq above any that were lost. */
+  private static void follow(LaneState lane, Mark.Start start) {
+    boolean rebased = takeBase(lane, start);
+    lane.setFingerprint(fingerprint(lane, start).orElse(null));
+    if (lane.events().following() && !lane.isOf(start.relation())) {
+      // The log has misled the lane about which table has its name, and it cannot tell since when.
+      lane.note(new Events.Break(0));
+    }
+    boolean isFirst = !start.late() && !rebased && lane.generation() == 0;
+    lane.follow(start.capture(), new Events.Start(isFirst));
+  }
+
+  /** Returns whether the lane has given up whatever an earlier history has left in its topic. */
+  private static boolean takeBase(LaneState lane, Mark.Start start) {
+    LaneOutput output = lane.output;
     long base = lane.placement.baseAfter(start.seqBase());
-    // Nor can one whose debt was forgiven while it followed a namesake.
+    // A lane that knows no table cannot know what that is, nor can one whose debt was forgiven.
     boolean forgiven = !output.isStarted() && output.rows().dropped();
-    boolean rebased = (!lane.hasTable() || forgiven) && base > output.emitter.save().seq();
-    if (rebased) {
+    if ((!lane.hasTable() || forgiven) && base > output.emitter.save().seq()) {
       output.giveUp(base, false);
-    } else if (start.seqBase() > 0
+      return true;
+    }
+    if (start.seqBase() > 0
         && lane.hasTable()
         && !output.isStarted()
         && !output.isInherited()
@@ -75,39 +98,55 @@ final class LaneStarter {
         && !lane.table().capture().settings().format().hasTruncate()) {
       output.beginAtBase();
     }
-    lane.setFingerprint(fingerprint(lane, start).orElse(null));
-    if (lane.events().following() && !lane.isOf(start.relation())) {
-      // The log has misled the lane about which table has its name, and it cannot tell since when.
-      lane.note(new Events.Break(0));
-    }
-    lane.follow(next, new Events.Start(!start.late() && !rebased && lane.generation() == 0));
+    return false;
+  }
+
+  /**
+   * Sets aside the rows of an ignored drop, and those that only a tombstone tells of. Returns what
+   * the records that take any others back would say.
+   */
+  private static Origin leaveEarlierRows(LaneOutput output, Mark.Start start) {
     boolean gone = hasReplacedADroppedTable(output, start);
     Origin why = output.reason(gone);
     if (gone && output.ignoresDrops()) {
       output.ignoreDrop();
     }
-    if (output.isClosedTo(next)) {
-      output.describe(next);
-      lane.stop(CLOSED);
-      return;
-    }
-    if (!output.isStarted() && output.rows() != Rows.NONE) {
+    if (!output.isStarted() && output.rows() != Rows.NONE && !output.isClosedTo(start.capture())) {
       output.leave();
     }
-    if (mustEmpty(output, next, hadRows, gone) && !output.empty(next, why)) {
-      output.describe(next);
-      lane.beginRetraction();
-    } else {
-      if (output.rows().dropped()) {
-        output.note(output.isOf(start.relation()) ? Rows.Fact.CONFIRMED : Rows.Fact.DISOWNED);
+    return why;
+  }
+
+  private static void carryOut(LaneState lane, StartPlan plan, Mark.Start start) {
+    Capture next = start.capture();
+    switch (plan) {
+      case StartPlan.Stop _ -> {
+        lane.output.describe(next);
+        lane.stop(CLOSED);
       }
-      output.goOn(next);
-      output.describe(next);
-      lane.beginCopy(
-          output.rows() == Rows.NONE ? LaneCopy.Mode.FRESH : LaneCopy.Mode.REPAIR,
-          start.estimatedBytes(),
-          start.estimatedRows());
+      case StartPlan.Empty(Origin why) -> {
+        if (lane.output.empty(next, why)) {
+          beginCopy(lane, LaneCopy.Mode.FRESH, start);
+        } else {
+          lane.output.describe(next);
+          lane.beginRetraction();
+        }
+      }
+      case StartPlan.Repair _ -> {
+        if (lane.output.rows().dropped()) {
+          boolean isBack = lane.output.isOf(start.relation());
+          lane.output.note(isBack ? Rows.Fact.CONFIRMED : Rows.Fact.DISOWNED);
+        }
+        beginCopy(lane, LaneCopy.Mode.REPAIR, start);
+      }
+      case StartPlan.Copy _ -> beginCopy(lane, LaneCopy.Mode.FRESH, start);
     }
+  }
+
+  private static void beginCopy(LaneState lane, LaneCopy.Mode mode, Mark.Start start) {
+    lane.output.goOn(start.capture());
+    lane.output.describe(start.capture());
+    lane.beginCopy(mode, start.estimatedBytes(), start.estimatedRows());
   }
 
   /** Whether the lane would know if the relation had lost its name or its logging meanwhile. */
@@ -146,22 +185,5 @@ final class LaneStarter {
     return !output.isOf(start.relation())
         && !output.owesARecopy()
         && (output.hasGone() || goneInAGap);
-  }
-
-  private static boolean mustEmpty(LaneOutput output, Capture next, boolean hadRows, boolean gone) {
-    if (!(output.count() instanceof Count.Exact) || output.owesTruncate(next)) {
-      return true;
-    }
-    if (output.rows() == Rows.NONE) {
-      return false;
-    }
-    Capture old = output.capture();
-    boolean unlike =
-        gone
-            || !next.shape().continues(old.shape())
-            || !next.hasLanesOf(old)
-            || Codecs.changesValues(old, next)
-            || Codecs.changesKeys(old, next);
-    return output.hasTruncate() ? unlike || output.rows() != Rows.STANDING : unlike && hadRows;
   }
 }
