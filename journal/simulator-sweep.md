@@ -202,3 +202,25 @@ At 2e519acf, 23 of the seeds from 0 to 99,999 failed. At 7360e3b4, 7 did, all wi
 | 86796 | The same verdict. Not traced. |
 | 25611 | **A kept row counts twice,** after another table has taken the name and a history is lost. Not traced further. |
 | 35786 | **A change has no event and no gap,** in a run with a new epoch. Not traced further. |
+
+## What 0.7.0 left open
+
+| seed | cause | fix |
+|---|---|---|
+| 35786 at 9e0c30da | The oracle's. Two placements of one name were on one shard, and it kept one `events_to` for both. The lane had said where its events end, and the new epoch's gap covers the rest. | `Followers` goes by placement. |
+| 200030 of the partitioned runs, with `"keep"` forced | The oracle's. The old lane had handed the name to a placement whose shard then started blank. The table came and went in that shard's gap, which announces it. | A lane stops answering at that handover. |
+| 1006 at 9e97246f | **A real deadlock.** On one shard, a leaf's deletes waited for a sibling's swap. That copy was planned by the sibling's first lane, which the same deletes had frozen on the other shard until they were done. | The swap is deleted, and that wait with it. |
+
+The first two pass at 9e0c30da with only the oracle changed. `MovingNamesTest` scripts what each announces. We could have had the awaited lane announce a gap of its own,
+but it cannot know when its move was decided, so it would repeat every old gap of its shard.
+
+## The sweeps for 0.8.0
+
+At 5eebc813, which no longer draws `"keep"`, 2 of the seeds from 0 to 99,999 failed. Both were the oracle's.
+
+| seed | cause |
+|---|---|
+| 27831 | A lane was taken to answer until its retirement was reported, and not until it retired. |
+| 12811 | A table was dropped just before the catalog was lost, so its gate crossed the epoch, and its namesake waited for `allow`. The manual lists that wait, and the oracle lacked it. The namesake may be the same table, back from outside with its columns swapped, so we left the product alone. |
+
+Then the simulator gained [new oracles](simulating-drops.md), which found the bugs listed there.

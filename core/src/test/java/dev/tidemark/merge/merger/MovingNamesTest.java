@@ -64,9 +64,8 @@ class MovingNamesTest {
     former.mark(new Mark.Created(NAMESAKE, false, false, false, null));
     long bornPos = former.pos;
 
-    ScriptedMerger blank = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(), 5000));
+    ScriptedMerger blank = new ScriptedMerger(spills, MergerState.blank(1, false, List.of(), 5000));
     blank.pos = bornPos + 10;
-    blank.merger.gap(0, blank.pos);
     blank.mark(new Mark.Revive(Tombstone.of(NEXT, List.of()), true));
     blank.mark(new Mark.Retire(NEXT, blank.pos, false, true));
 
