@@ -157,7 +157,12 @@ public final class Simulation {
                   database.pos,
                   broker.shards.stream().map(shard -> shard.report + " " + shard.lanes).toList()));
     }
-    broker.oracle.healed();
+    try {
+      broker.oracle.healed();
+    } catch (AssertionError verdict) {
+      // As in a fiber, the cause shows that an oracle has spoken.
+      throw new AssertionError(verdict.getMessage(), verdict);
+    }
   }
 
   private boolean isLive(long calmMicros) {
