@@ -46,27 +46,27 @@ record LeftRowRules(
   }
 
   /**
-   * The lanes that have left rows in a root's topic, and whose table has another name now.
+   * The lanes that have left rows in a root's topic, and whose table still exists.
    *
    * @param lanes the last reports of all lanes that have ever ended, the latest last
    */
-  Map<TableName, LaneProgress> renamedAmong(List<LaneProgress> lanes) {
+  Map<TableName, LaneProgress> ofExistingTables(List<LaneProgress> lanes) {
     Map<Placement.Slot, LaneProgress> latest = new TreeMap<>();
     lanes.stream()
         .filter(lane -> lane.relation() != 0)
         .forEach(lane -> latest.put(lane.slot(), lane));
-    Map<TableName, LaneProgress> renamed = new TreeMap<>();
+    Map<TableName, LaneProgress> existing = new TreeMap<>();
     for (LaneProgress lane : latest.values()) {
       Placement table = lane.placement();
       if (table.tie() != null
           && lane.digest().rows() != 0
           && names.containsKey(lane.relation())
-          && !listed.contains(table.table())
+          && (hasItsName(lane) || !listed.contains(table.table()))
           && stay(table.table(), table.parents(), lane)) {
-        renamed.put(table.table(), lane);
+        existing.put(table.table(), lane);
       }
     }
-    return renamed;
+    return existing;
   }
 
   private boolean hasItsName(LaneProgress lane) {

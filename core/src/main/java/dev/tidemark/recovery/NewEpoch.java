@@ -144,7 +144,7 @@ public final class NewEpoch {
     turn.bury(endings.tombstones(catalog.tables().values(), lanes));
     recognize(
         turn,
-        leftRows.renamedAmong(
+        leftRows.ofExistingTables(
             Stream.concat(forgotten.stream().flatMap(one -> one.lanes().stream()), lanes.stream())
                 .toList()));
     for (ShardProgress report : reports) {

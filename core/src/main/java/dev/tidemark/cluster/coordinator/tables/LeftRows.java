@@ -114,10 +114,14 @@ final class LeftRows {
         .anyMatch(lane -> lane.inherited() || (lane.relation() == relation && lane.leavesRows()))) {
       return true;
     }
-    return (lanes.isEmpty()
-            || lanes.stream().anyMatch(lane -> lane.relation() == 0 && !lane.closed()))
-        && lastReports(table).stream()
-            .anyMatch(lane -> lane.relation() != 0 && hasEndedWithRows(lane));
+    if (!lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.relation() != 0)) {
+      return false;
+    }
+    // A closed lane may count an earlier table's rows, which only the relation tells apart.
+    boolean isClosed = lanes.stream().anyMatch(LaneProgress::closed);
+    return lastReports(table).stream()
+        .filter(LeftRows::hasEndedWithRows)
+        .anyMatch(lane -> isClosed ? lane.relation() == relation : lane.relation() != 0);
   }
 
   /** By lane, the latest of this name in this topic. */

@@ -3,6 +3,8 @@ package dev.tidemark.cluster.coordinator.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -13,10 +15,12 @@ import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Session.Listing;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +33,8 @@ class LeftRowsTest {
   private final FakeWorld world = new FakeWorld();
   private TableReconciler reconciler = coordinator("");
   private long nowMillis;
+
+  @TempDir private Path spills;
 
   @BeforeEach
   void start() {
@@ -51,6 +57,19 @@ class LeftRowsTest {
     TableRecord record = world.tables().get(OLD);
     world.write(List.of(record.withoutRelations().withVersion(record.version() + 1)));
     looks();
+    list(RENAMED);
+    assertStops();
+  }
+
+  @Test
+  void aLeftOutPartitionThatIsRenamedStopsThoughANewEpochHasLeftOnlyAClosedLane() {
+    leaveOut(3);
+    LaneProgress ended = world.lanes.get(OLD).getFirst();
+    world.endedLanes.add(ended);
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(new Mark.Revive(ended.raise(Tombstone.of(ended.placement(), List.of()))));
+    shard.mark(new Mark.Retire(ended.placement(), Long.MAX_VALUE, false, false));
+    world.lanes.put(OLD, List.of(shard.lane()));
     list(RENAMED);
     assertStops();
   }
