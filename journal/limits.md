@@ -76,6 +76,25 @@ They can pass again only once each table has been described and read anew, which
 **A right goes and comes back.** What is committed without the right must not be emitted, so a gap is certain. If the right returns with a membership or an attribute, no event trigger fires, and the log does not show where. Only a node's later look can end that gap.
 After a plain `GRANT` the trigger could announce the table, and the gap could end sooner. That would need a failed lane to follow its table again without a start, and was not built. It would shorten the gap, and not remove it.
 
+### The independent check
+
+A reviewer (a model) that wrote none of the code judged these arguments. It built no fix either. It accepted three whole, and rejected the other four in whole or in part.
+
+| case | verdict | why |
+|---|---|---|
+| Hidden DDL | Accepted | The two histories are alike in the log and in every later catalog. The tests cover a rewrite and a detach. [The few cases](../docs/schema-changes.md#if-the-triggers-are-off) that only `verify` finds do not end exact by themselves. |
+| A writer outlasts a `GRANT` or a rename | Accepted | The old rows were never logged. The rest of the gap is forced too: a full identity needs a lock that the writer withholds, and no code of Tidemark runs at that writer's commit. Opposite orders of locks withhold the same lock. Only the rename is tested. |
+| `CREATE TABLE AS` | Accepted | Each way either sends excluded rows or holds up the application's command for a time that grows with the table. Writing small tables again would only move the limit. |
+| Over 32 open migrations | **Rejected** on 15 to 17 | It was first accepted, as spares are finite. But so are open transactions, and one spare for each would do. Only a later rise of the server's settings would be left as a limit. |
+| A change that cannot be sent | Accepted for the failing table, as a change of over 1 GB fits no message. **Rejected** for the others. | It was first accepted before 18. But three spares for each table need no late publication, so they might serve any version. A second reading in binary, which might save a deep `tsquery`, was not weighed either. |
+| Decoding fails because of the catalog | Accepted for that transaction, and for pipelines that exclude something. **Rejected** for later commits in others. | There nothing can leak. After a rewrite, changes go to `early` as true events that claim nothing about the rows, and these could too. Whether the slot can be moved past just that transaction was not tried. The entry's other half, an unsendable change that is older than the spares, has no argument of its own and no test here. |
+| A right goes and comes back | Accepted for a membership or an attribute. **Rejected** for a plain `GRANT`. | The known issue was the gap's length, and the argument grants that this could be mended. Its test takes the plain `GRANT`, so the accepted case has none. |
+
+What was rejected stays a bug. The last two cases have their marked tests again: `UndecodableLogIT.andCostsNoLaterCommit` and `UnlockedArrivalsIT.aGrantThatComesBackEndsItsGap`.
+
+`SourceLimitsIT` proves exact rows by `verify`. It took any gap for the announcement, even one elsewhere in the log. It now demands one that reaches the lost commit.
+All nine of its tests then passed once on PostgreSQL 17 and once on 18.
+
 ## Left to try
 
 The README names their marked tests.

@@ -30,6 +30,8 @@ class SourceLimitsIT {
   private final TestPostgres source = (TestPostgres) rig.source();
   private final PostgresServer server = source.server();
   private final List<Connection> sessions = new ArrayList<>();
+  private long beforeLostCommit;
+  private long afterLostCommit;
 
   @BeforeEach
   void startWithAPlainRole() {
@@ -79,22 +81,24 @@ class SourceLimitsIT {
     Connection writer = begin("DELETE FROM hidden.u WHERE n = 1");
 
     server.execute("ALTER SCHEMA hidden RENAME TO shown");
-    writer.commit();
+    commitLostChanges(writer);
     server.execute("INSERT INTO shown.u VALUES (3)");
 
     awaitGapAndExact("u");
   }
 
   @Test
-  void theRowsOfCreateTableAsAreAGap() {
-    server.execute("CREATE TABLE u AS SELECT 1 AS n", "INSERT INTO u VALUES (2)");
+  void theRowsOfCreateTableAsAreAGap() throws SQLException {
+    commitLostChanges(begin("CREATE TABLE u AS SELECT 1 AS n"));
+    server.execute("INSERT INTO u VALUES (2)");
 
     awaitGapAndExact("u");
   }
 
   @Test
-  void aTableThatExplainMakesHasAGapUntilItIsPrepared() {
-    server.execute("EXPLAIN ANALYZE CREATE TABLE u AS SELECT 1 AS n", "INSERT INTO u VALUES (2)");
+  void aTableThatExplainMakesHasAGapUntilItIsPrepared() throws SQLException {
+    server.execute("EXPLAIN ANALYZE CREATE TABLE u AS SELECT 1 AS n");
+    commitLostChanges(begin("INSERT INTO u VALUES (2)"));
     await("u", lane -> lane.state() == TableState.FAILED);
 
     server.execute("ALTER TABLE u REPLICA IDENTITY FULL");
@@ -125,39 +129,39 @@ class SourceLimitsIT {
   }
 
   @Test
-  void aChangeThatCannotBeSentCostsItsTransactionsOtherTablesAGap() {
+  void aChangeThatCannotBeSentCostsItsTransactionsOtherTablesAGap() throws SQLException {
     server.execute("ALTER SYSTEM SET max_stack_depth = '100kB'", "SELECT pg_reload_conf()");
 
-    server.execute(
-        "SET max_stack_depth = '2MB'",
-        """
-        INSERT INTO alerts SELECT ARRAY[string_agg('w' || n, '|')::tsquery] FROM generate_series(1, 3000) n;
-        TRUNCATE alerts; INSERT INTO t VALUES (3)
-        """);
+    commitLostChanges(
+        begin(
+            """
+            SET max_stack_depth = '2MB';
+            INSERT INTO alerts SELECT ARRAY[string_agg('w' || n, '|')::tsquery] FROM generate_series(1, 3000) n;
+            TRUNCATE alerts; INSERT INTO t VALUES (3)
+            """));
 
     awaitGapAndExact("t");
   }
 
   @Test
-  void aChangeThatTheCatalogOfItsTimeCannotExplainCostsAGap() {
+  void aChangeThatTheCatalogOfItsTimeCannotExplainCostsAGap() throws SQLException {
     String output = "UPDATE pg_type SET typoutput = %s::regproc WHERE typname = 'tag'; ";
 
-    server.execute(
-        output.formatted("999999")
-            + "INSERT INTO t VALUES (3, 'a'); "
-            + output.formatted("'textout'"),
-        "INSERT INTO t VALUES (4)");
+    commitLostChanges(
+        begin(
+            output.formatted("999999")
+                + "INSERT INTO t VALUES (3, 'a'); "
+                + output.formatted("'textout'")));
+    server.execute("INSERT INTO t VALUES (4)");
 
     awaitGapAndExact("t");
   }
 
   @Test
-  void aGrantThatGoesAndComesBackCostsAGap() {
-    server.execute(
-        "REVOKE SELECT ON t FROM capture",
-        "INSERT INTO t VALUES (3)",
-        "GRANT SELECT ON t TO capture",
-        "DELETE FROM t WHERE n = 1");
+  void aGrantThatGoesAndComesBackCostsAGap() throws SQLException {
+    server.execute("REVOKE SELECT ON t FROM capture");
+    commitLostChanges(begin("INSERT INTO t VALUES (3)"));
+    server.execute("GRANT SELECT ON t TO capture", "DELETE FROM t WHERE n = 1");
 
     awaitGapAndExact("t");
   }
@@ -167,10 +171,8 @@ class SourceLimitsIT {
     for (int n = 0; n <= Names.SPARE_PUBLICATIONS; n++) {
       begin("SET ROLE admin; CREATE TABLE u%d (); GRANT SELECT ON u%1$d TO capture".formatted(n));
     }
-    server.execute(
-        "SET ROLE admin",
-        "CREATE TABLE u (n int); GRANT SELECT ON u TO capture",
-        "INSERT INTO u VALUES (1)");
+    server.execute("SET ROLE admin", "CREATE TABLE u (n int); GRANT SELECT ON u TO capture");
+    commitLostChanges(begin("INSERT INTO u VALUES (1)"));
     closeSessions();
   }
 
@@ -189,8 +191,24 @@ class SourceLimitsIT {
     return session;
   }
 
+  private void commitLostChanges(Connection session) throws SQLException {
+    beforeLostCommit = position();
+    session.commit();
+    afterLostCommit = position();
+  }
+
+  private long position() {
+    return Long.parseLong(server.query("SELECT pg_current_wal_insert_lsn() - '0/0'"));
+  }
+
   private void awaitGapAndExact(String table) {
-    awaitExact(table, lane -> lane.gap() != null);
+    awaitExact(
+        table,
+        lane ->
+            lane.gap() != null
+                && lane.gap()
+                    .stretches()
+                    .anyMatch(gap -> gap.from() < afterLostCommit && gap.to() > beforeLostCommit));
   }
 
   /** The table is either {@code t}, or a third beside it and {@code alerts}. */

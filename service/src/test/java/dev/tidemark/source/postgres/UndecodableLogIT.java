@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
@@ -65,7 +66,7 @@ class UndecodableLogIT {
     database.execute("INSERT INTO t VALUES (1)");
     long written = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
 
-    moveTheDatabaseAndFailThrice();
+    moveTheDatabaseAndFailThrice(() -> {});
 
     LogTail tail = database.log().tail();
     assertThat(tail.start()).isGreaterThan(written);
@@ -73,13 +74,24 @@ class UndecodableLogIT {
     assertThat(LogRecorder.readable(database.replay(shape), 1)).isEqualTo(Map.of(List.of("2"), 1L));
   }
 
-  private void moveTheDatabaseAndFailThrice() throws IOException {
+  @Test
+  @KnownIssue("a change that the catalog cannot explain takes later commits with it")
+  void andCostsNoLaterCommit() throws IOException {
+    database.execute("INSERT INTO t VALUES (1)");
+
+    moveTheDatabaseAndFailThrice(() -> database.execute("INSERT INTO t VALUES (2)"));
+
+    assertThat(LogRecorder.readable(database.replay(shape), 1)).containsKey(List.of("2"));
+  }
+
+  private void moveTheDatabaseAndFailThrice(Runnable afterTheMove) throws IOException {
     database.disconnect();
     Path disk = Files.createDirectory(SERVER.dataDirectory().resolveSibling(database.name));
     SERVER.giveToServer(disk);
     SERVER.execute(
         "CREATE TABLESPACE %s LOCATION '%s'".formatted(database.name, disk),
         "ALTER DATABASE %s SET TABLESPACE %1$s".formatted(database.name));
+    afterTheMove.run();
     database.session().mark(List.of(MARK));
     Source source = database.source();
 

@@ -288,6 +288,17 @@ class UnlockedArrivalsIT {
   }
 
   @Test
+  @KnownIssue("after a grant has gone and come back, events resume only once a node has seen that")
+  void aGrantThatComesBackEndsItsGap() {
+    run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
+    assertThatAnInsertIsLogged("t");
+
+    run("REVOKE SELECT ON t FROM @", "GRANT SELECT ON t TO @");
+
+    assertThatAnInsertIsLogged("t");
+  }
+
+  @Test
   void aRestoreMayAddATableToThePublicationThatHasIt() {
     run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
     String holder = database.query("SELECT quote_ident(pubname) FROM pg_publication_tables");
