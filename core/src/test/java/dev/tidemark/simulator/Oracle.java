@@ -410,6 +410,8 @@ final class Oracle implements Judge {
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
           && !(canTruncate && excuses.hasEverLost(report.shard()))
           && !excuses.givenUp.covers(id.table(), report.pos())
+          // Its deletes were of what the topic still has, and a truncate or a stop is to follow.
+          && !lane.doubted()
           && !afresh) {
         require(mirror.counts.isEmpty(), "rows are left below first_seq: %s", lane);
       }

@@ -6,6 +6,7 @@ import dev.tidemark.checker.evidence.Received;
 import dev.tidemark.checker.evidence.SourceChange;
 import dev.tidemark.checker.evidence.Spool;
 import dev.tidemark.checker.evidence.Stretch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,14 +21,14 @@ record LabelRules(
     String table, int lane, RowLanes rowLanes, Causes causes, Consumer<String> broken) {
 
   /**
-   * What the table had when DDL emptied it in the history.
+   * What the table had at some point.
    *
    * @param unplaced the rows whose lane the output does not show
    */
   private record Content(long inLane, long unplaced) {}
 
   void check(Spool.Reader records, Spool.Reader history, Stretch tenure) {
-    NavigableMap<Long, Content> ends = contentsAtDdl(history);
+    NavigableMap<Long, List<Content>> ends = contentsAtDdl(history);
     long sum = 0;
     long lastPos = Long.MIN_VALUE;
     Emptying last = Emptying.NONE;
@@ -42,9 +43,12 @@ record LabelRules(
   }
 
   /** The lane's rows have this sum, and have not changed since before that DDL. */
-  private void judge(Received first, long sum, NavigableMap<Long, Content> ddl, Stretch tenure) {
+  private void judge(
+      Received first, long sum, NavigableMap<Long, List<Content>> ddl, Stretch tenure) {
     if (first.emptying() == Emptying.DROPPED) {
-      if (ddl.values().stream().noneMatch(had -> had.inLane() == sum || had.unplaced() != 0)) {
+      if (ddl.values().stream()
+          .flatMap(List::stream)
+          .noneMatch(had -> had.inLane() == sum || had.unplaced() != 0)) {
         broken.accept("seq " + first.seq() + " says dropped, but those were not the table's rows");
       }
     } else if (sum != 0
@@ -55,13 +59,23 @@ record LabelRules(
     }
   }
 
-  /** In the history, a migration empties each table that it names. */
-  private NavigableMap<Long, Content> contentsAtDdl(Spool.Reader history) {
-    NavigableMap<Long, Content> contents = new TreeMap<>();
+  /**
+   * In the history, a migration empties each table that it names, after all its writes. Some of
+   * those may be a namesake's, so the table may have gone before any of them.
+   */
+  private NavigableMap<Long, List<Content>> contentsAtDdl(Spool.Reader history) {
+    NavigableMap<Long, List<Content>> contents = new TreeMap<>();
     Content now = new Content(0, 0);
+    List<Content> inTransaction = new ArrayList<>();
+    long pos = Long.MIN_VALUE;
     for (var next = SourceChange.next(history); next != null; next = SourceChange.next(history)) {
+      if (next.pos() != pos) {
+        pos = next.pos();
+        inTransaction.clear();
+      }
+      inTransaction.add(now);
       if (next.kind() == SourceChange.Kind.TRUNCATE) {
-        contents.putIfAbsent(next.pos(), now);
+        contents.putIfAbsent(pos, List.copyOf(inTransaction));
         now = new Content(0, 0);
       } else {
         now = add(add(now, next.after(), 1), next.before(), -1);

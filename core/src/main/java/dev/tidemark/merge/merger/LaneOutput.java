@@ -165,7 +165,9 @@ final class LaneOutput {
       return Origin.RECOPY;
     }
     boolean whole = rows == Rows.DROPPED || removal == Origin.DROPPED;
-    return whole && count instanceof Count.Exact ? Origin.DROPPED : Origin.INCOMPLETE;
+    // Consumers have had every record of a live table, even if its topic no longer has them.
+    boolean isCounted = count instanceof Count.Exact || count instanceof Count.Unreadable;
+    return whole && isCounted ? Origin.DROPPED : Origin.INCOMPLETE;
   }
 
   /** What its deletes say, from the start of a retraction to its end. */

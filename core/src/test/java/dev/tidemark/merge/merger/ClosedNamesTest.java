@@ -185,6 +185,21 @@ class ClosedNamesTest {
   }
 
   @Test
+  void theTruncateEventOfALiveTableSaysDroppedThoughItsRecordsHaveExpired() {
+    Settings settings =
+        new Settings(
+            Format.DEBEZIUM, false, false, false, false, false, false, "p", false, false, true);
+    shard.goLiveWithARow(new Capture(PLAIN.shape(), TABLE, settings, List.of()));
+    drop();
+    retire(false);
+
+    shard.mark(new Mark.OutputLost(TABLE, shard.lane().generation()));
+    retire(false);
+
+    assertThat(shard.origins).containsExactly(Origin.DROPPED);
+  }
+
+  @Test
   void aMoveWithinTheTopicLeavesNoRowsBesideItsCopy() {
     shard.goLiveWithARow(IGNORING);
     drop();
