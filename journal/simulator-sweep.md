@@ -224,3 +224,11 @@ At 5eebc813, which no longer draws `"keep"`, 2 of the seeds from 0 to 99,999 fai
 | 12811 | A table was dropped just before the catalog was lost, so its gate crossed the epoch, and its namesake waited for `allow`. The manual lists that wait, and the oracle lacked it. The namesake may be the same table, back from outside with its columns swapped, so we left the product alone. |
 
 Then the simulator gained [new oracles](simulating-drops.md), which found the bugs listed there.
+
+At a3bcd866 the sweep of 0 to 99,999 shared an overloaded machine. These seeds failed.
+
+| seeds | cause | fix |
+|---|---|---|
+| 8459, 46479 | A live table was dropped, and its records had expired. Its truncate event said `incomplete`. | It says `dropped`. `ClosedNamesTest` |
+| 22179 | The oracle's. A lane that doubts its topic deletes what it finds and then stops, so rows are left below `first_seq` for a time. | It waits for the truncate or the stop, and still compares the rows once the table is live. |
+| 6698 | **Rows stayed in a sink.** | [Open](bugs/given-up-records-expire-unseen.md). |
