@@ -31,6 +31,13 @@ final class DropSettings implements Step {
                     placed.table(),
                     parents.getOrDefault(placed.table(), placed.parents()),
                     List.of());
+        if (wanted.ignoresDrops()
+            && !wanted.format().hasKeyedSinks()
+            && !OldLanes.isRetired(lane)) {
+          throw new RefusedException(
+              placed.table()
+                  + " would fail, as on_drop = \"ignore\" needs the debezium format; have its consumers keep a dropped table's rows, and remove that key");
+        }
         if (OldLanes.isDebezium(lane) && !OldLanes.isRetired(lane)) {
           if (wanted.ignoresDrops()) {
             set(shard, lane, "ignoresDrops", "ignores_drops");

@@ -96,6 +96,15 @@ class KeptRowsTest {
   }
 
   @Test
+  void ignoreIsRefusedForAPartitionOfAnotherFormat() {
+    OldData old = data("tables.'public.root' = {format = 'debezium', on_drop = 'ignore'}");
+
+    assertThatThrownBy(() -> new DropSettings().apply(old))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContainingAll("public.leaf", "needs the debezium format");
+  }
+
+  @Test
   void theDefaultNeedsNoChangeOfSettings() {
     OldData old = data("output.format = 'debezium'");
 
