@@ -14,6 +14,8 @@ A captured table's copy is held back only if it bears the id and lies in an exte
 
 A swap needed more. When `cards` becomes `op_cards`, no `cards` exists yet, so the old table is no copy of anything. A rename to a name with an excluded part is therefore decided at the commit.
 
+A tester partitioned an excluded table as pgslice does, and its rows came out through the copy's partitions. So a partition is judged by its root.
+
 A copy can outlive its original, and then nothing in the catalog shows what it is. So the command that drops or renames an excluded table notes its copies (`copies.sql`).
 A note made with the copy would miss those from before the set-up, and would be written for each run of pg_repack. An unlogged table would lose the notes in a crash, so each is a function's comment.
 

@@ -97,6 +97,35 @@ class WorkingCopiesIT {
     assertHeldBack(copy, "cards");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "DROP TABLE cards"})
+  void thePartitionsOfACopyStayOut(String meanwhile) {
+    database.execute("CREATE TABLE cards_sliced (LIKE cards) PARTITION BY RANGE (id)", meanwhile);
+
+    database.execute("CREATE TABLE slice PARTITION OF cards_sliced DEFAULT");
+
+    assertHeldBack("public.slice", "cards");
+  }
+
+  @Test
+  void thePartitionsOfACopyThatIsIncludedByNameAreCaptured() {
+    database.execute(
+        "CREATE TABLE cards_wanted (LIKE cards) PARTITION BY RANGE (id)",
+        "CREATE TABLE slice PARTITION OF cards_wanted DEFAULT; INSERT INTO slice VALUES (1)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void aTableIsNoCopyOfItsOwnExcludedPartition() {
+    database.execute(
+        "CREATE TABLE all_cards (LIKE cards) PARTITION BY LIST (id)",
+        "ALTER TABLE all_cards ATTACH PARTITION cards FOR VALUES IN (0)",
+        "CREATE TABLE slice PARTITION OF all_cards DEFAULT; INSERT INTO slice VALUES (1)");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(1);
+  }
+
   @Test
   void aCopyThatHasOutlivedItsOriginalIsCapturedUnderAnotherName() {
     database.execute("CREATE TABLE cards_new (LIKE cards)", "DROP TABLE cards");

@@ -44,10 +44,11 @@ public final class ExclusionLookup {
   public Optional<Problem> about(ResultSet row) throws SQLException {
     TableName name = name(row);
     List<String> originals = Inventory.texts(row, "originals");
+    List<TableName> parents = parents(row, row.findColumn("parents"));
     return options
         .exclusionCheck()
-        .about(name, parents(row, row.findColumn("parents")), this::all)
-        .or(() -> Originals.problem(name, originals, options.patterns()));
+        .about(name, parents, this::all)
+        .or(() -> Originals.problem(name, parents, originals, options.patterns()));
   }
 
   static List<TableName> parents(ResultSet row, int parentsColumn) throws SQLException {

@@ -6,6 +6,7 @@ import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions.Patterns;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds the table of which another is a working copy, as pg_repack and pg-osc make them. No catalog
@@ -25,13 +26,17 @@ public final class Originals {
       WHERE part <> c.relname\
       """;
 
-  /** {@code OFFSET 0} keeps each lookup on its index. */
+  /** A partition is judged by its root. {@code OFFSET 0} keeps each lookup on its index. */
   private static final String SQL =
       """
+      SELECT found.* FROM (
+        SELECT root.oid, root.relname, root.relnamespace, c.oid AS leaf FROM pg_class root
+        WHERE root.oid = CASE WHEN c.relispartition THEN pg_partition_root(c.oid)::oid ELSE c.oid END
+          AND c.relkind IN ('r', 'p') OFFSET 0) c, LATERAL (
       SELECT line.id, s.nspname::text, t.relname::text,
         (o.by_id AND EXISTS (
            SELECT FROM pg_depend WHERE classid = 'pg_namespace'::regclass AND objid = c.relnamespace AND deptype = 'e'))
-        OR (o.relkind = 'r' AND has_any_column_privilege(@reader@, c.oid, 'SELECT') AND NOT (
+        OR (o.relkind = 'r' AND has_any_column_privilege(@reader@, c.leaf, 'SELECT') AND NOT (
            has_any_column_privilege(@reader@, o.oid, 'SELECT') AND has_schema_privilege(@reader@, o.relnamespace, 'USAGE'))
         ) IS TRUE AS held
       FROM (@name_parts@) parts, LATERAL (
@@ -43,7 +48,7 @@ public final class Originals {
         LATERAL (SELECT o.oid UNION SELECT relid::oid FROM pg_partition_ancestors(o.oid)) line (id),
         LATERAL (SELECT relname, relnamespace FROM pg_class WHERE oid = line.id OFFSET 0) t,
         LATERAL (SELECT nspname FROM pg_namespace WHERE oid = t.relnamespace OFFSET 0) s
-      WHERE c.relkind = 'r' AND NOT c.relispartition AND o.relkind IN ('r', 'p') AND o.oid <> c.oid AND (
+      WHERE o.relkind IN ('r', 'p') AND coalesce(pg_partition_root(o.oid)::oid, o.oid) <> c.oid AND (
         EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid = o.reltype)
         OR (SELECT 2 * count(*) FILTER (WHERE EXISTS (
               SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = a.attname)) > count(*)
@@ -52,7 +57,7 @@ public final class Originals {
       SELECT NULL, noted[2], noted[3], false
       FROM pg_proc f, pg_description d, CAST(d.description AS text[]) noted
       WHERE proname = ('copy$' || c.oid)::name AND pronamespace = to_regnamespace('@name@')
-        AND d.objoid = f.oid AND d.classoid = 'pg_proc'::regclass AND noted[1] = c.relname\
+        AND d.objoid = f.oid AND d.classoid = 'pg_proc'::regclass AND noted[1] = c.relname) found\
       """
           .replace("@name_parts@", NAME_PARTS);
 
@@ -74,10 +79,14 @@ public final class Originals {
   }
 
   /**
-   * Why this table must not be started, if it is such a copy and is included only by a wildcard.
+   * Why this table must not be started, if it is such a copy and {@code include} names neither it
+   * nor a table above it.
    */
-  static Optional<Problem> problem(TableName table, List<String> listed, Patterns patterns) {
-    if (patterns.include().contains(table.toString())) {
+  static Optional<Problem> problem(
+      TableName table, List<TableName> parents, List<String> listed, Patterns patterns) {
+    if (Stream.concat(Stream.of(table), parents.stream())
+        .map(TableName::toString)
+        .anyMatch(patterns.include()::contains)) {
       return Optional.empty();
     }
     for (int at = 0; at < listed.size(); at += 3) {

@@ -16,7 +16,7 @@ BEGIN
   reader := @name@.capture_role();
   FOR suspect IN
     SELECT DISTINCT oid FROM pg_class, unnest(string_to_array(relname, '_')) word
-    WHERE relkind = 'r' AND NOT relispartition AND word IN (
+    WHERE relkind IN ('r', 'p') AND NOT relispartition AND word IN (
       SELECT unnest(ARRAY[split_part(relname, '_', 1), oid::text]) FROM pg_class WHERE oid = ANY (excluded))
   LOOP
     CONTINUE WHEN @name@.published(suspect) IS NOT NULL OR @name@.listed(suspect, 'exclude');

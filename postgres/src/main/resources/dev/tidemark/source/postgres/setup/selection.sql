@@ -83,7 +83,9 @@ BEGIN
                    SELECT FROM @name@.patterns('exclude') WHERE originals.nspname || '.' || originals.relname LIKE as_like))) THEN
     RETURN false;
   END IF;
-  RETURN @name@.published(relation) IS NULL AND strpos(@name@.closest(relation, 'include'), '*') > 0;
+  RETURN @name@.published(relation) IS NULL AND NOT EXISTS (
+    SELECT FROM (SELECT relation UNION SELECT relid::oid FROM pg_partition_ancestors(relation)) line (id)
+    WHERE strpos(@name@.closest(id, 'include'), '*') = 0);
 END $$;
 
 -- Whether it is unpublished, and a part of its name is excluded. A tool that swaps an excluded table for
