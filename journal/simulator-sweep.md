@@ -231,4 +231,4 @@ At a3bcd866 the sweep of 0 to 99,999 shared an overloaded machine. These seeds f
 |---|---|---|
 | 8459, 46479 | A live table was dropped, and its records had expired. Its truncate event said `incomplete`. | It says `dropped`. `ClosedNamesTest` |
 | 22179 | The oracle's. A lane that doubts its topic deletes what it finds and then stops, so rows are left below `first_seq` for a time. | It waits for the truncate or the stop, and still compares the rows once the table is live. |
-| 6698 | **Rows stayed in a sink.** | [Open](bugs/given-up-records-expire-unseen.md). |
+| 6698 | **Rows stayed in a sink.** | [Any expiry now stops it](bugs/given-up-records-expire-unseen.md). |

@@ -310,8 +310,14 @@ final class LaneOutput {
     if (isStarted()
         && !isInherited()
         && count instanceof Count.GivenUp(long base, Abandoned counted)) {
-      long neededSeq =
+      Long neededSeq =
           delivered.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : delivered.firstSeq();
+      if (neededSeq == Abandoned.UNREPORTED
+          && emitter.save().seq() > delivered.seq()
+          && !capture().shape().key().isEmpty()) {
+        // Later records may have been delivered since that report, so none may have expired.
+        neededSeq = null;
+      }
       long fromSeq = capture().shape().key().isEmpty() ? delivered.firstSeq() : 1;
       Abandoned owed =
           paid != null && delivered.firstSeq() <= paid.firstSeq()

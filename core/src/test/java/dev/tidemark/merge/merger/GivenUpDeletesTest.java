@@ -43,6 +43,20 @@ class GivenUpDeletesTest {
     assertThat(reportAfter(last, shard).lanes().getFirst().shownSeq()).isEqualTo(5001);
   }
 
+  @Test
+  void recordsThatMayHaveBeenDeliveredAfterAnEmptyReportMustAllBeThere(@TempDir Path spills) {
+    Capture table = Samples.capture(Samples.placement("p", "t", 0), Format.DEBEZIUM);
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.goLiveWithARow(table);
+    LaneProgress parked = shard.lane().parkedSince(null, shard.pos - 1, 1, "refused");
+
+    shard.mark(Bases.freshCopy(table.placement(), shard.pos, List.of(parked), 5000, false));
+    shard.mark(shard.startOf(table));
+
+    assertThat(shard.merger.copies().getFirst().abandoned())
+        .contains(new Abandoned(1, null, false, 0));
+  }
+
   private static ShardProgress reportAfter(ShardProgress last, ScriptedMerger shard) {
     var lanes = new GivenUpLanes(() -> Optional.of(last));
     return ProgressJson.decode(
