@@ -232,3 +232,15 @@ At a3bcd866 the sweep of 0 to 99,999 shared an overloaded machine. These seeds f
 | 8459, 46479 | A live table was dropped, and its records had expired. Its truncate event said `incomplete`. | It says `dropped`. `ClosedNamesTest` |
 | 22179 | The oracle's. A lane that doubts its topic deletes what it finds and then stops, so rows are left below `first_seq` for a time. | It waits for the truncate or the stop, and still compares the rows once the table is live. |
 | 6698 | **Rows stayed in a sink.** | [Any expiry now stops it](bugs/given-up-records-expire-unseen.md). |
+| 82671 | **A closed name was opened.** It was moving when a history was lost, so its lane became a debt, which forgot the rows that had been left. | See below. |
+
+That sweep was stopped before its end. At f28eed0c another had found these when this was written, and had not ended either. All are `debezium` tables.
+
+| seeds | cause | state |
+|---|---|---|
+| 57261, 82671 | **As above,** under `"ignore"`. | They pass if a closed lane gets no debt. |
+| 61916 | **A closed name was opened,** under `"ignore"`. A lane with a debt reports no settings, so its move within the topic did not inherit its rows. | It passes if the config is asked. |
+| 90593 | **A keyless table's rows were deleted from a sink that had been emptied.** A second history was lost before its start, and forgot `--emptied`. | It passes if such a debt counts no rows. |
+| 10122 | **Rows stayed in a sink.** By a short look, records ran ahead of a report with no rows, and expired before the new epoch's deletes. That is [6698's cause](bugs/given-up-records-expire-unseen.md), in `Debts`. | Open. It needs the reported seq in the debt. |
+| 12847 | An operator had a closed name's rows deleted, and its table was dropped meanwhile. The deletes say `incomplete`, though drops are ignored. | Open |
+| 27600 | The deletes of a keyless table include a `read` that says `recopy`. | Open, and not traced. It may be a wrong row. |
