@@ -139,7 +139,7 @@ class HistoryIT {
     mirror.kill();
     startMirror(List.of("--keep-dropped"));
     server.execute("DROP TABLE day4");
-    rig.run("resume", "public.day4");
+    rig.run("resume").succeeded();
     server.execute(
         "CREATE TABLE day4 PARTITION OF scans FOR VALUES IN (44); INSERT INTO scans VALUES (44, 7)",
         "ALTER TABLE scans ADD done boolean");
