@@ -244,3 +244,5 @@ That sweep was stopped before its end. At f28eed0c another had found these when 
 | 10122 | **Rows stayed in a sink.** By a short look, records ran ahead of a report with no rows, and expired before the new epoch's deletes. That is [6698's cause](bugs/given-up-records-expire-unseen.md), in `Debts`. | Open. It needs the reported seq in the debt. |
 | 12847 | An operator had a closed name's rows deleted, and its table was dropped meanwhile. The deletes say `incomplete`, though drops are ignored. | Open |
 | 27600 | The deletes of a keyless table include a `read` that says `recopy`. | Open, and not traced. It may be a wrong row. |
+
+Seed 71316 fails like 27600. The fixes for the first three rows came too late for a whole test run, and are in [a patch](closed-names-across-a-debt.patch).
