@@ -6,7 +6,9 @@
 CREATE OR REPLACE FUNCTION @name@.note_copies_of(relations oid[]) RETURNS void
 LANGUAGE plpgsql STABLE SET jit = off AS $$
 DECLARE
-  excluded CONSTANT oid[] := ARRAY(SELECT id FROM unnest(relations) id WHERE @name@.listed(id, 'exclude'));
+  excluded CONSTANT oid[] := ARRAY(
+    SELECT DISTINCT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, @name@.patterns('exclude')
+    WHERE c.oid = ANY (relations) AND n.nspname || '.' || c.relname LIKE as_like);
   reader oid;
   suspect oid;
 BEGIN
