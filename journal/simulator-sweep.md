@@ -246,3 +246,5 @@ That sweep was stopped before its end. At f28eed0c another had found these when 
 | 27600 | The deletes of a keyless table include a `read` that says `recopy`. | Open, and not traced. It may be a wrong row. |
 
 Seed 71316 fails like 27600. The fixes for the first three rows came too late for a whole test run, and are in [a patch](closed-names-across-a-debt.patch).
+
+At 2bc16e44 the whole sweep ran to its end, and 9 of the 100,000 seeds failed: the eight above, and 75875. That has a negative count like 90593, and is not traced.

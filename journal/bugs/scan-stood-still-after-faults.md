@@ -2,7 +2,7 @@
 
 **Found by** a recorded run with default settings, three nodes and three brokers, on a machine with a load of about 80. Its seed was 81003, and 81001 and 81002 held.
 
-**Seen.** After 14 faults in copies, among them crashes of the source and kills of all nodes, a keyless table with three lanes stayed at "scanned 75%" for over three minutes, until the run ended.
+**Seen.** The source restarted, a node was paused and a broker was killed, all during one copy. That table, which had three lanes, stayed at "scanned 75%" for over three minutes, until the run ended.
 `status` said "reads keep failing: the scan's snapshot has been closed", and the output's lag was under a second. The five other tables were live. No wrong record was seen.
 
 **Cause.** Not traced, and the run was not repeated on 0.7.0, so it may be new.
