@@ -70,3 +70,13 @@ One live lane with muted output, five inserts to a transaction, the best of 8 ro
 
 A lane's state is four small machines, each with one transition function. `Work` has the states above, and `Events` says whether every change is an event.
 `Rows` says what the source has done to the emitted rows, and `Count` whether the lane can go on from its `seq`.
+
+## Windows in a package of their own, and the three questions of a format
+
+`merge.merger` had 50 classes, of which 13 served only a chunk's window. Those are now `merge.window`, which knows nothing of a lane's life cycle.
+A third package for the lane was weighed and not made. `Merger` and the lane's classes share `LaneState`'s fields, which would all have become public.
+
+`hasTruncate()` stood for three questions. Callers that ask whether a sink goes by key now call `hasKeyedSinks()`, and those that ask about counts `hasCounts()`.
+The read-back and `verify` still name `DebeziumCodec` for its keys, as no other format has a key that a sink goes by.
+
+Seeds 0 to 1,499 gave the same counts before and after.

@@ -41,6 +41,7 @@ class ArchitectureTest {
   private static final String[] ROLES =
       own(
           "merge.merger",
+          "merge.window",
           "merge.shard",
           "merge.delivery",
           "follow.relay",
@@ -173,6 +174,7 @@ class ArchitectureTest {
         .resideInAnyPackage(
             own(
                 "merge.merger",
+                "merge.window",
                 "merge.shard",
                 "follow.relay",
                 "copy.reader",
@@ -229,7 +231,7 @@ class ArchitectureTest {
         .check(CODE);
     noClasses()
         .that()
-        .resideInAnyPackage(own("merge.merger"))
+        .resideInAnyPackage(own("merge.merger", "merge.window"))
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(LongSupplier.class)
@@ -240,7 +242,7 @@ class ArchitectureTest {
   void theMergeSeesNoLocalSetting() {
     noClasses()
         .that()
-        .resideInAnyPackage(own("merge.merger", "merge.shard", "output"))
+        .resideInAnyPackage(own("merge.merger", "merge.window", "merge.shard", "output"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(own("config"))

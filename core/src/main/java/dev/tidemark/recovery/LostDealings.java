@@ -26,7 +26,7 @@ final class LostDealings {
       if (intake != null
           && shape != null
           && settings != null
-          && !settings.format().hasTruncate()
+          && settings.format().hasKeyedSinks()
           && lane.placement().lanes() > 1
           && (lane.state() == TableState.LIVE || lane.state().hasCopy())) {
         Dealing.of(shape, 0, intake.cells()).ifPresent(one -> found.put(shape.name(), one));

@@ -101,7 +101,7 @@ public record Survey(Config config, Remains remains, Session session) {
   }
 
   private boolean isDebezium(TableName table) {
-    return !config.table(table).format().hasTruncate();
+    return config.table(table).format().hasKeyedSinks();
   }
 
   private Sinks sinks(Optional<Halt> halt, KafkaFate fate) {
@@ -127,7 +127,7 @@ public record Survey(Config config, Remains remains, Session session) {
                 .flatMap(report -> report.lanes().stream())
                 .flatMap(lane -> Stream.ofNullable(lane.settings()))
                 .map(Settings::format))
-        .anyMatch(format -> !format.hasTruncate());
+        .anyMatch(format -> format.hasKeyedSinks());
   }
 
   Optional<Halt> halt() {

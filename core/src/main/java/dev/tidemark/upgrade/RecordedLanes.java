@@ -3,7 +3,6 @@ package dev.tidemark.upgrade;
 import dev.tidemark.cluster.coordinator.tables.Families;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
-import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -71,7 +70,7 @@ final class RecordedLanes implements Step {
     Capture capture = captures.get(table.table());
     return table.shared()
         && Families.isLeaf(old.config(), table.table(), table.parents())
-        && (capture == null || capture.settings().format() == Format.DEBEZIUM);
+        && (capture == null || capture.settings().format().hasKeyedSinks());
   }
 
   /** Empty if the usual way gives each row the same lane. */

@@ -26,7 +26,7 @@ final class KeyOracle {
   }
 
   void committed(Oracle.Sent sent, Capture capture) {
-    if (sent.early() || capture.settings().format().hasTruncate()) {
+    if (sent.early() || !capture.settings().format().hasKeyedSinks()) {
       return;
     }
     if (sent.row().op() == Op.TRUNCATE) {

@@ -16,12 +16,12 @@ class ShortcutsTest {
   @SuppressWarnings("ImmutableEnumChecker")
   enum Shortcut {
     DROP_TOUCHED_ROWS(
-        "merge/merger/Reconciler",
+        "merge/window/Reconciler",
         "count += window.count();",
         "count = Math.max(0, window.count());"),
-    REPLAY_WHOLE_WINDOW("merge/merger/Windows", "!high.token().sees(txid)", "true"),
+    REPLAY_WHOLE_WINDOW("merge/window/Windows", "!high.token().sees(txid)", "true"),
     WINDOW_STARTS_AT_LOW_MARK(
-        "merge/merger/Windows",
+        "merge/window/Windows",
         "open.putIfAbsent(",
         "if (open.isEmpty()) { backlog.trim(Long.MAX_VALUE); } open.putIfAbsent("),
     CLASSIFY_UPDATE_BY_AFTER(
@@ -32,7 +32,7 @@ class ShortcutsTest {
     ACCEPT_OVERLAPPING_CHUNK("merge/merger/LaneCopy", "coverage.admits(high.chunk())", "true"),
     APPLY_RESENT_ENTRIES("follow/journal/Sequencer", "if (pos > cursor.pos() ||", "if (true ||"),
     ACCEPT_HOLES("follow/journal/Sequencer", "<= 0) {\n      return false;", "<= 0) {"),
-    COUNT_ROWS_OF_MANY_SNAPSHOTS("merge/merger/Windows", "trunk.byKey()", "false"),
+    COUNT_ROWS_OF_MANY_SNAPSHOTS("merge/window/Windows", "trunk.byKey()", "false"),
     JUMP_PAST_THE_BASE(
         "merge/merger/LaneOutput",
         "given.seqBase());\n    } else",

@@ -1,6 +1,6 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.merge.merger.WindowStore;
+import dev.tidemark.merge.window.WindowStore;
 import java.util.Optional;
 import java.util.OptionalLong;
 

@@ -202,6 +202,6 @@ final class CutReview {
 
   private static boolean isDebezium(LaneProgress lane) {
     Settings settings = lane.settings();
-    return settings != null && !settings.format().hasTruncate();
+    return settings != null && settings.format().hasKeyedSinks();
   }
 }

@@ -56,7 +56,7 @@ public record SinkAudit(Access access) {
         access
             .lanes()
             .get()
-            .filter(lane -> lane.settings() != null && !lane.settings().format().hasTruncate())
+            .filter(lane -> lane.settings() != null && lane.settings().format().hasKeyedSinks())
             .filter(lane -> exact.contains(lane.placement().table()))
             .toList();
     List<LaneProgress> decimals = lanes.stream().filter(this::needsPrecision).toList();

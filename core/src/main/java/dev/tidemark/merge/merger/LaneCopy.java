@@ -3,6 +3,10 @@ package dev.tidemark.merge.merger;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair;
+import dev.tidemark.merge.window.KeyReconciler;
+import dev.tidemark.merge.window.Reconciler;
+import dev.tidemark.merge.window.UnorderedReconciler;
+import dev.tidemark.merge.window.Windows;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.CopyMap;
 import dev.tidemark.model.chunk.Coverage;
@@ -100,7 +104,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private @Nullable List<Chunk> uncovered;
 
   LaneCopy(LaneState lane, Capture capture, Saved saved) {
-    this(lane, capture, saved, new Windows(lane.shard, saved.windows()));
+    this(lane, capture, saved, lane.shard.openWindows(saved.windows()));
   }
 
   private LaneCopy(LaneState lane, Capture capture, Saved saved, Windows windows) {

@@ -9,7 +9,6 @@ import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
@@ -134,7 +133,7 @@ final class LaneMerger {
   }
 
   private static boolean namesOtherKeys(Capture capture) {
-    return capture.settings().format() == Format.DEBEZIUM && !capture.shape().key().isEmpty();
+    return capture.settings().format().hasKeyedSinks() && !capture.shape().key().isEmpty();
   }
 
   /** Null if there is no such half, or it belongs to another lane. */
@@ -223,7 +222,7 @@ final class LaneMerger {
         high.stagedFor(shard.index).get(lane.slot.rank() - high.placement().firstRank());
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : shard.staging.fetch(staged);
-    if (!staged.equals(Staged.NOTHING) || copy.windows.archive.hasParts()) {
+    if (!staged.equals(Staged.NOTHING) || copy.windows.archive().hasParts()) {
       shard.unsavedChunkPos = shard.pos();
     }
     if (rows.isEmpty() || !copy.windows.fetch(high)) {

@@ -2,6 +2,8 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.merge.window.WindowStore;
+import dev.tidemark.merge.window.Windows;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
@@ -79,7 +81,7 @@ final class Lanes {
 
   /** The offsets in the {@link WindowStore} that are needed, from the first to the last. */
   LongSummaryStatistics archivedOffsets() {
-    return copies().flatMapToLong(copy -> copy.windows.archive.offsets()).summaryStatistics();
+    return copies().flatMapToLong(copy -> copy.windows.archive().offsets()).summaryStatistics();
   }
 
   /** The position of the oldest open window's low mark; the maximum if none is open. */

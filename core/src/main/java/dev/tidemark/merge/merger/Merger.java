@@ -3,6 +3,8 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.merge.window.SpillManager;
+import dev.tidemark.merge.window.WindowStore;
 import dev.tidemark.model.chunk.BlobValueException;
 import dev.tidemark.model.chunk.UnorderedValueException;
 import dev.tidemark.model.mark.Mark;

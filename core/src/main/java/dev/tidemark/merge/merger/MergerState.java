@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.merge.window.WindowArchive;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;

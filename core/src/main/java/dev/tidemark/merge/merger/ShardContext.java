@@ -2,6 +2,9 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.merge.window.SpillManager;
+import dev.tidemark.merge.window.WindowStore;
+import dev.tidemark.merge.window.Windows;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
@@ -66,6 +69,10 @@ final class ShardContext {
     numberedAbove = state.numberedAbove();
     paused = state.paused();
     pausedTables.addAll(state.pausedTables());
+  }
+
+  Windows openWindows(Windows.Saved saved) {
+    return new Windows(spills, windowStore, () -> transaction, saved);
   }
 
   /** The lane as the headers of a record that is emitted now describe it. */

@@ -1,17 +1,8 @@
 /**
  * The merge: a single-threaded state machine that turns one shard's journal into output.
  *
- * <pre>
- * log:    ── doubtful ──[low mark]──── changes ────[high mark]──►
- *                             └─ read, with a token ─┘
- * chunk at the high mark = rows read + the window's changes that the token did not see
- * </pre>
- *
- * <p>Marks alone cannot say whether a read saw a change, and a count must take each change exactly
- * once. The token can. A commit may be logged before the low mark and still be hidden from the
- * read, so a window also holds the doubtful commits: those that no logged token has seen. Holding
- * more than that is harmless, as the token filters it out; so trimming, spilling and rebuilding a
- * window can never change the output.
+ * <p>{@link dev.tidemark.merge.window} reconciles each chunk with the changes that its read missed.
+ * This package decides what each lane emits, from its first start until it is retired.
  *
  * <p>A change to the covered part is passed on at once. Any other reaches the output inside its
  * chunk. The halves of an update are judged apart.

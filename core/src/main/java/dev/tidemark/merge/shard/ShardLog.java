@@ -4,7 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.merge.delivery.Findings;
-import dev.tidemark.merge.merger.WindowStore;
+import dev.tidemark.merge.window.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;

@@ -1,6 +1,9 @@
 package dev.tidemark.model.table;
 
-/** The format of a table's records. */
+/**
+ * The format of a table's records. Code that depends on it asks one of the three questions here,
+ * and leaves the bytes to the format's codec.
+ */
 public enum Format {
   JSON,
   DEBEZIUM,
@@ -11,6 +14,10 @@ public enum Format {
     return this != DEBEZIUM;
   }
 
+  /**
+   * Whether one record can always empty a lane. If not, each row needs a delete, unless {@link
+   * Capture#takesTruncate} allows an event.
+   */
   public boolean hasTruncate() {
     return this != DEBEZIUM;
   }

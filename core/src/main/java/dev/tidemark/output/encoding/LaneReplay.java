@@ -3,7 +3,6 @@ package dev.tidemark.output.encoding;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
@@ -36,7 +35,7 @@ public final class LaneReplay {
   public LaneReplay(Capture capture, long firstSeq, Consumer<OutputRow> sink) {
     this.firstSeq = firstSeq;
     this.sink = sink;
-    sharesSeqs = capture.settings().format() == Format.DEBEZIUM;
+    sharesSeqs = !capture.settings().format().hasCounts();
     table = Slice.utf8(capture.name().toString());
     decoder = Codecs.of(capture).decoder(this::emit);
     seq = firstSeq - 1;

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import dev.tidemark.merge.window.WindowStore;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;

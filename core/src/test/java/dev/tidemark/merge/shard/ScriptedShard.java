@@ -12,7 +12,7 @@ import dev.tidemark.merge.delivery.Findings;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.merger.MemoryWindowStore;
-import dev.tidemark.merge.merger.WindowStore;
+import dev.tidemark.merge.window.WindowStore;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.LaneProgress;

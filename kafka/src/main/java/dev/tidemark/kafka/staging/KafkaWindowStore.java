@@ -6,7 +6,7 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.merge.merger.WindowStore;
+import dev.tidemark.merge.window.WindowStore;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;

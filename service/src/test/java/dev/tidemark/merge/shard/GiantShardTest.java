@@ -11,7 +11,7 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Journaled;
 import dev.tidemark.load.OrderRows;
 import dev.tidemark.merge.merger.MemoryWindowStore;
-import dev.tidemark.merge.merger.WindowStore;
+import dev.tidemark.merge.window.WindowStore;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;

@@ -3,7 +3,6 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.TopicNaming;
 import dev.tidemark.config.TopicTemplate;
-import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.LaneKey;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -87,7 +86,7 @@ public final class Families {
   /** Whether the config makes a table with these parents a leaf of a family. */
   public static boolean isLeaf(Config config, TableName table, List<TableName> parents) {
     return config.topics().isFamilyTopic(table, parents)
-        && config.table(table).format() == Format.DEBEZIUM;
+        && config.table(table).format().hasKeyedSinks();
   }
 
   /**
@@ -174,7 +173,7 @@ public final class Families {
   }
 
   private Optional<String> sharingSection(Placement table) {
-    return table.shared() && config.table(table.table()).format() == Format.DEBEZIUM
+    return table.shared() && config.table(table.table()).format().hasKeyedSinks()
         ? config.topics().sectionOf(table.table())
         : Optional.empty();
   }
@@ -253,7 +252,7 @@ public final class Families {
     LaneKey key = table.laneKey();
     return key != null
             && key.splitsNumbers()
-            && config.table(table.table()).format() == Format.DEBEZIUM
+            && config.table(table.table()).format().hasKeyedSinks()
             && !config.output().decimalStrings()
         ? Optional.of(
             "%s has keys such as 1.0 and 1.00 in different Kafka partitions, so a sink that goes by key could lose a row; set another topic, and have its consumers read that"

@@ -127,7 +127,7 @@ public final class Sizing {
   /** Whether it shares its topic with tables between which a key may pass. */
   private boolean isTied(Placement table) {
     return table.shared()
-        && !config.table(table.table()).format().hasTruncate()
+        && config.table(table.table()).format().hasKeyedSinks()
         && config.topics().hasTemplate(table);
   }
 

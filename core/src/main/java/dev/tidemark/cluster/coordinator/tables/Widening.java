@@ -58,10 +58,11 @@ public final class Widening {
   /** Why the table cannot be emptied and copied again in the topic that it has. */
   public static Optional<String> needsAnotherTopic(
       Config config, TableRecord table, List<LaneProgress> lanes) {
-    if (!config.table(table.name()).format().hasTruncate()
+    if (config.table(table.name()).format().hasKeyedSinks()
         || table.placement().family()
         || lanes.stream()
-            .anyMatch(lane -> lane.settings() != null && !lane.settings().format().hasTruncate())) {
+            .anyMatch(
+                lane -> lane.settings() != null && lane.settings().format().hasKeyedSinks())) {
       return Optional.of("a sink that goes by key could lose the rows that change partition");
     }
     return Optional.empty();

@@ -1,4 +1,4 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Token;

@@ -1,4 +1,4 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;

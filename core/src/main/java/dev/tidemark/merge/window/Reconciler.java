@@ -1,4 +1,4 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.CountedRow;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * Adds a window's net changes to a chunk's staged rows. Both come in the same order, so this is one
  * pass, and a segment with no change in its stretch of hashes goes through unread.
  */
-final class Reconciler {
+public final class Reconciler {
 
   private final RowHasher hasher;
   private final RowCursor window;
@@ -24,7 +24,7 @@ final class Reconciler {
   private long heldHash;
   private boolean more;
 
-  Reconciler(RowHasher hasher, RowCursor window, boolean repair, Consumer<Segment> sink) {
+  public Reconciler(RowHasher hasher, RowCursor window, boolean repair, Consumer<Segment> sink) {
     this.hasher = hasher;
     this.window = window;
     this.repair = repair;
@@ -33,7 +33,7 @@ final class Reconciler {
     this.more = window.next();
   }
 
-  void run(List<Segment> staged) {
+  public void run(List<Segment> staged) {
     for (Segment segment : staged) {
       if (repair || (more && window.hash() <= segment.lastHash())) {
         segment.forEach(this::merge);

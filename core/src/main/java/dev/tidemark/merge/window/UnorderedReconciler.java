@@ -1,4 +1,4 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowHasher;
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * Adds a window's net changes to rows that were staged {@link Segment#UNORDERED}. A filter of the
  * window's hashes picks the rows that it may touch. Those are summed with it, and come last.
  */
-final class UnorderedReconciler {
+public final class UnorderedReconciler {
   /** It decides the order of the output, so a replay must use the same. */
   private static final int FILTER_BITS = 16;
 
@@ -22,7 +22,7 @@ final class UnorderedReconciler {
   private final BitSet filter = new BitSet();
   private boolean touched;
 
-  UnorderedReconciler(RowHasher hasher, RowMultiset window, Consumer<Segment> sink) {
+  public UnorderedReconciler(RowHasher hasher, RowMultiset window, Consumer<Segment> sink) {
     this.hasher = hasher;
     this.window = window;
     this.sink = sink;
@@ -31,11 +31,11 @@ final class UnorderedReconciler {
     }
   }
 
-  static boolean appliesTo(List<Segment> staged) {
+  public static boolean appliesTo(List<Segment> staged) {
     return !staged.isEmpty() && staged.getFirst().lastHash() == Segment.UNORDERED;
   }
 
-  void run(List<Segment> staged) {
+  public void run(List<Segment> staged) {
     Segment.Builder builder = new Segment.Builder(sink);
     for (Segment segment : staged) {
       if (mayBeTouched(segment)) {

@@ -1,4 +1,4 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.SpillFile;
@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one shard's windows within its memory budget, by spilling the largest. */
-final class SpillManager {
+public final class SpillManager {
   /** Files are left behind at this size, so that trimmed windows give their room back. */
   private static final long FILE_BYTES = 256L << 20;
 
@@ -27,27 +27,27 @@ final class SpillManager {
   private @Nullable SharedSpill file;
   private @Nullable SpillFile parking;
 
-  SpillManager(long budgetBytes, Path directory) {
+  public SpillManager(long budgetBytes, Path directory) {
     this.directory = directory;
     setBudget(budgetBytes);
   }
 
   /** Half of the budget holds windows, and half folds one. */
-  void setBudget(long bytes) {
+  public void setBudget(long bytes) {
     budgetBytes = bytes / 2;
     spillExcess();
   }
 
-  Path directory() {
+  public Path directory() {
     return directory;
   }
 
-  RowMultiset newTally(RowHasher hasher) {
+  public RowMultiset newTally(RowHasher hasher) {
     return new RowMultiset(hasher, budgetBytes, directory);
   }
 
   /** Keeps a copy of the image, to be taken once. */
-  Supplier<@Nullable Slice> park(@Nullable Slice image) {
+  public Supplier<@Nullable Slice> park(@Nullable Slice image) {
     if (image == null || image.length() <= PARKED_IN_MEMORY_BYTES) {
       Slice copy = image == null ? null : Slice.of(image.toArray());
       return () -> copy;
@@ -62,14 +62,14 @@ final class SpillManager {
   }
 
   /** Once no parked image is needed any more. */
-  void clearParking() {
+  public void clearParking() {
     if (parking != null) {
       parking.close();
       parking = null;
     }
   }
 
-  long spilledBytes() {
+  public long spilledBytes() {
     return spilledBytes;
   }
 

@@ -1,6 +1,6 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
-import dev.tidemark.merge.merger.ArchiveFormat.Address;
+import dev.tidemark.merge.window.ArchiveFormat.Address;
 import dev.tidemark.model.chunk.Chunk;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * only from there on. A successor fetches of each part just what its next chunk needs. When parts
  * are cut cannot change the output, as a chunk is given the same halves in the same order.
  */
-final class WindowArchive implements AutoCloseable {
+public final class WindowArchive implements AutoCloseable {
   /** The changes above the part before, up to {@code lastPos}. Its blocks begin at {@code from}. */
-  record Part(long lastPos, long from, Address index) {}
+  public record Part(long lastPos, long from, Address index) {}
 
   /** The parts hold all that the windows need up to {@code throughPos}. */
-  record Saved(long throughPos, List<Part> parts) {}
+  public record Saved(long throughPos, List<Part> parts) {}
 
   private final WindowStore store;
   private final Deque<Part> parts = new ArrayDeque<>();
@@ -32,12 +32,12 @@ final class WindowArchive implements AutoCloseable {
 
   private long throughPos;
 
-  WindowArchive(ShardContext shard, @Nullable Saved saved) {
-    store = shard.windowStore;
+  WindowArchive(SpillManager spills, WindowStore store, @Nullable Saved saved) {
+    this.store = store;
     if (saved != null) {
       throughPos = saved.throughPos();
       parts.addAll(saved.parts());
-      SharedSpill file = shard.spills.newFile();
+      SharedSpill file = spills.newFile();
       parts.forEach(part -> inherited.add(new InheritedPart(part, store, file)));
       file.release();
     }
@@ -51,12 +51,12 @@ final class WindowArchive implements AutoCloseable {
     return throughPos;
   }
 
-  boolean hasParts() {
+  public boolean hasParts() {
     return !parts.isEmpty();
   }
 
   /** The first and the last offset that each part has in the store. */
-  LongStream offsets() {
+  public LongStream offsets() {
     return parts.stream().flatMapToLong(part -> LongStream.of(part.from(), part.index().offset()));
   }
 

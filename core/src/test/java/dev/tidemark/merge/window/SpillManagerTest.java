@@ -1,4 +1,4 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

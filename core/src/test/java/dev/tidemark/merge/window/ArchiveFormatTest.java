@@ -1,9 +1,9 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.merge.merger.ArchiveFormat.Address;
-import dev.tidemark.merge.merger.ArchiveFormat.IndexEntry;
+import dev.tidemark.merge.window.ArchiveFormat.Address;
+import dev.tidemark.merge.window.ArchiveFormat.IndexEntry;
 import dev.tidemark.model.row.Image;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -1,10 +1,10 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingCodec;
-import dev.tidemark.merge.merger.ArchiveFormat.Address;
-import dev.tidemark.merge.merger.ArchiveFormat.IndexEntry;
+import dev.tidemark.merge.window.ArchiveFormat.Address;
+import dev.tidemark.merge.window.ArchiveFormat.IndexEntry;
 import dev.tidemark.model.chunk.Chunk;
 import java.util.Comparator;
 import java.util.List;

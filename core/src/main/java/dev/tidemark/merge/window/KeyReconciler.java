@@ -1,4 +1,4 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * whose key the window touched is dropped, and the window gives that key's last image instead. A
  * row that nothing touched stayed in its place, and was read once.
  */
-final class KeyReconciler {
+public final class KeyReconciler {
   private final RowHasher hasher;
   private final List<Integer> key;
   private final RowCursor window;
@@ -31,7 +31,7 @@ final class KeyReconciler {
   private boolean more;
 
   /** {@code window} has each image that was changed, with a positive count if it is there now. */
-  KeyReconciler(Capture capture, RowCursor window, Consumer<Segment> sink) {
+  public KeyReconciler(Capture capture, RowCursor window, Consumer<Segment> sink) {
     key = capture.shape().key();
     this.window = window;
     this.sink = sink;
@@ -40,7 +40,7 @@ final class KeyReconciler {
     more = window.next();
   }
 
-  void run(List<Segment> staged) {
+  public void run(List<Segment> staged) {
     long lastHash = Long.MIN_VALUE;
     for (Segment segment : staged) {
       // Rows with one hash can span two segments. So a segment is opened not only if the window

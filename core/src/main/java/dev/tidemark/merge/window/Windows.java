@@ -1,4 +1,4 @@
-package dev.tidemark.merge.merger;
+package dev.tidemark.merge.window;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,15 +13,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One generation's open windows, and the changes that they may need. */
-final class Windows implements AutoCloseable {
+public final class Windows implements AutoCloseable {
   /**
    * The window needs the changes from {@code fromPos} on. Its low mark is at {@code lowPos}. {@code
    * byKey} is that of the scan that it is a fold of.
    */
-  record Window(
+  public record Window(
       long read,
       Range range,
       long fromPos,
@@ -29,42 +30,43 @@ final class Windows implements AutoCloseable {
       Mark.@Nullable Scanned scan,
       boolean byKey) {}
 
-  record Saved(List<Window> open, long doubtfulFrom, WindowArchive.@Nullable Saved archive) {
-    static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE, null);
+  public record Saved(List<Window> open, long doubtfulFrom, WindowArchive.@Nullable Saved archive) {
+    public static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE, null);
   }
 
-  final WindowArchive archive;
-
-  private final ShardContext shard;
+  private final Supplier<Entry.Begin> transaction;
+  private final WindowArchive archive;
   private final WindowBuffer backlog;
   private final Map<Long, Window> open = new LinkedHashMap<>();
   private final DoubtfulCommits doubtful = new DoubtfulCommits();
   private final long savedDoubtfulFrom;
 
-  Windows(ShardContext shard, Saved saved) {
-    this.shard = shard;
-    this.backlog = new WindowBuffer(shard.spills);
-    this.archive = new WindowArchive(shard, saved.archive());
+  /** {@code transaction} gives the one that is being merged, or else the last one. */
+  public Windows(
+      SpillManager spills, WindowStore store, Supplier<Entry.Begin> transaction, Saved saved) {
+    this.transaction = transaction;
+    this.backlog = new WindowBuffer(spills);
+    this.archive = new WindowArchive(spills, store, saved.archive());
     this.savedDoubtfulFrom = saved.doubtfulFrom();
     saved.open().forEach(window -> open.put(window.read(), window));
   }
 
-  Saved save() {
+  public Saved save() {
     return new Saved(List.copyOf(open.values()), doubtfulFrom(), archive.save());
   }
 
   /** Keeps one half of a change of the current transaction. */
-  void add(long hash, long count, Slice image) {
+  public void add(long hash, long count, Slice image) {
     add(hash, count, image, true);
   }
 
   /** As {@link #add}, for a transaction that was merged before the state was saved. */
-  void restore(long hash, long count, Slice image) {
-    add(hash, count, image, shard.pos() >= savedDoubtfulFrom);
+  public void restore(long hash, long count, Slice image) {
+    add(hash, count, image, pos() >= savedDoubtfulFrom);
   }
 
   private void add(long hash, long count, Slice image, boolean isDoubtful) {
-    Entry.Begin begin = shard.transaction;
+    Entry.Begin begin = transaction.get();
     if (isDoubtful) {
       doubtful.add(begin);
     }
@@ -74,65 +76,67 @@ final class Windows implements AutoCloseable {
   }
 
   /** Every read whose low mark follows this token in the log sees what it saw. */
-  void logged(Token token) {
+  public void logged(Token token) {
     doubtful.logged(token);
     backlog.trim(neededPos());
     archive.trim(neededPos());
   }
 
-  void open(long read, Range range) {
+  public void open(long read, Range range) {
     open.putIfAbsent(
-        read,
-        new Window(read, range, Math.min(doubtfulFrom(), shard.pos()), shard.pos(), null, false));
+        read, new Window(read, range, Math.min(doubtfulFrom(), pos()), pos(), null, false));
   }
 
   /** Nothing is staged under a scan's own window, so from here on it holds no staging back. */
-  void scanned(Mark.Scanned scan) {
+  public void scanned(Mark.Scanned scan) {
     open.computeIfPresent(
         scan.read(),
         (read, window) ->
             new Window(read, window.range(), window.fromPos(), Long.MAX_VALUE, scan, scan.byKey()));
   }
 
-  void branch(long read, long scan) {
+  public void branch(long read, long scan) {
     Window trunk = open.get(scan);
     if (trunk != null) {
       open.computeIfAbsent(
-          read,
-          _ -> new Window(read, trunk.range(), trunk.fromPos(), shard.pos(), null, trunk.byKey()));
+          read, _ -> new Window(read, trunk.range(), trunk.fromPos(), pos(), null, trunk.byKey()));
     }
   }
 
-  boolean isOpen(long read) {
+  public boolean isOpen(long read) {
     return open.containsKey(read);
   }
 
-  boolean isByKey(long read) {
+  public boolean isByKey(long read) {
     return requireNonNull(open.get(read)).byKey();
   }
 
-  void close(long read) {
+  public void close(long read) {
     open.remove(read);
   }
 
-  Collection<Window> all() {
+  public Collection<Window> all() {
     return open.values();
   }
 
+  public WindowArchive archive() {
+    return archive;
+  }
+
   /** The lowest position that a successor needs from the journal. */
-  long journalPos() {
+  public long journalPos() {
     return Math.min(doubtfulFrom(), Math.max(neededPos(), archive.throughPos() + 1));
   }
 
   /** Between transactions. A read of a range ends too soon for its window to be worth it. */
-  void archiveIfOlderThan(long pos) {
+  public void archiveIfOlderThan(long pos) {
     if (journalPos() <= pos && all().stream().anyMatch(each -> each.range().equals(Range.ALL))) {
-      archive.extend(backlog, shard.pos());
+      archive.extend(backlog, pos());
     }
   }
 
   /** Comes before {@link #fold}. False if changes that the chunk needs are lost. */
-  boolean fetch(Mark.High high) {
+  public boolean fetch(Mark.High high) {
     return archive.fetch(fromPos(high), high.chunk());
   }
 
@@ -150,7 +154,7 @@ final class Windows implements AutoCloseable {
    * one before. As a keyed image comes and goes in turn, its sum is then never zero, and has the
    * sign of its last change.
    */
-  void fold(Mark.High high, Predicate<Slice> inRange, RowMultiset multiset) {
+  public void fold(Mark.High high, Predicate<Slice> inRange, RowMultiset multiset) {
     long step = isByKey(high.read()) ? 1 : 0;
     long[] weight = {1};
     WindowBuffer.Visitor visitor =
@@ -172,6 +176,10 @@ final class Windows implements AutoCloseable {
 
   private long fromPos(Mark.High high) {
     return requireNonNull(open.get(high.read())).fromPos();
+  }
+
+  private long pos() {
+    return transaction.get().pos();
   }
 
   private long doubtfulFrom() {
