@@ -21,6 +21,12 @@
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
     </dependency>
+    <!-- Reads the kinds of client key that libpq takes and the driver does not. -->
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
     <!-- The driver's annotations, which the compiler must be able to read. -->
     <dependency>
       <groupId>org.checkerframework</groupId>

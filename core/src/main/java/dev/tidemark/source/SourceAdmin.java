@@ -2,6 +2,7 @@ package dev.tidemark.source;
 
 import dev.tidemark.model.table.TableName;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,11 @@ public interface SourceAdmin {
   /** What the configuration may exclude though no session lists it, such as a partitioned table. */
   default List<TableName> otherNames() {
     return List.of();
+  }
+
+  /** The relations that have a unique index on plain columns, and no primary key. */
+  default Set<Long> withOnlyUniqueIndexes() {
+    return Set.of();
   }
 
   /** A script that sets the source up by hand, followed by its undo. */

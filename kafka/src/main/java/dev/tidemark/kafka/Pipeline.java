@@ -19,6 +19,7 @@ import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import dev.tidemark.kafka.protocol.connection.QuotaProbe;
 import dev.tidemark.kafka.protocol.connection.SizeLimits;
+import dev.tidemark.kafka.protocol.connection.UnknownProperties;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.readback.KafkaOutputReader;
 import dev.tidemark.kafka.readback.KafkaProgress;
@@ -131,7 +132,7 @@ public final class Pipeline implements Remains, AutoCloseable {
   /** Whether some broker answers, however Kafka fares as a whole. */
   public boolean isReachable() {
     try (BrokerClient brokerClient = clients.brokerClient("probe")) {
-      return brokerClient.findsBroker();
+      return !brokerClient.findBrokers().isEmpty();
     } catch (KafkaException e) {
       return false;
     }
@@ -426,6 +427,7 @@ public final class Pipeline implements Remains, AutoCloseable {
     Set<String> kept = named();
     kept.removeAll(names.expiring());
     List<Problem> problems = new ArrayList<>(catalogLoss().stream().toList());
+    problems.addAll(UnknownProperties.notes(options));
     List<Placement> placements = placements();
     Set<String> compactable =
         placements.stream()

@@ -42,11 +42,13 @@ public final class Checks {
       List<Problem> problems = new ArrayList<>(source.admin().check());
       if (problems.stream().noneMatch(problem -> problem.fatal() && !problem.scripted())) {
         List<TableName> others = source.admin().otherNames();
+        Set<Long> onlyUniqueIndexes = source.admin().withOnlyUniqueIndexes();
         try (Session session = source.connect(Source.COMMAND)) {
           List<Session.Listing> tables = session.list();
           problems.addAll(
               names(config, tables.stream().map(Session.Listing::name).toList(), others));
           problems.addAll(chunkColumns(config, session, tables));
+          problems.addAll(withoutKafkaKeys(config, onlyUniqueIndexes, tables));
         }
       }
       return problems;
@@ -79,6 +81,22 @@ public final class Checks {
                       "correct or remove the setting" + Spelling.suggestion(name, captured))));
     }
     return problems;
+  }
+
+  /** Debezium keys such a table by a unique index, so a sink that worked behind it may stop. */
+  private static List<Problem> withoutKafkaKeys(
+      Config config, Set<Long> onlyUniqueIndexes, List<Session.Listing> tables) {
+    String effect = " a unique index but no primary key, and so no Kafka keys";
+    String remedy =
+        "if a sink goes by key, run ALTER TABLE ... ADD PRIMARY KEY USING INDEX before the first copy";
+    return tables.stream()
+        .filter(table -> onlyUniqueIndexes.contains(table.relation()))
+        .map(Session.Listing::name)
+        .filter(table -> config.includes(table) && config.table(table).format().hasKeyedSinks())
+        .map(table ->
+            Problem.note("the debezium table " + table + " has" + effect, remedy)
+                .grouped(table, "debezium tables have" + effect, remedy))
+        .toList();
   }
 
   /** A misspelt name would quietly leave a table out, or let an excluded column through. */

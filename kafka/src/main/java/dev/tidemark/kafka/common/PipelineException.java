@@ -20,6 +20,13 @@ public sealed class PipelineException extends RuntimeException implements Retrya
     super(message, cause);
   }
 
+  /** The same failure, with what explains it. */
+  public PipelineException because(String reason) {
+    PipelineException explained = new PipelineException(getMessage() + ": " + reason);
+    explained.initCause(getCause());
+    return explained;
+  }
+
   /** Whether Kafka was silent or not ready, as opposed to having said no. */
   public boolean isPassing() {
     return getCause() instanceof RetriableException

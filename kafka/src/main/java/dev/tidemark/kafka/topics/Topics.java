@@ -71,6 +71,8 @@ public final class Topics {
   /** Zero until Kafka has been asked. */
   private volatile int possibleReplicas;
 
+  private volatile boolean hasAnswered;
+
   public Topics(KafkaOptions options, Clients clients) {
     this.options = options;
     this.clients = clients;
@@ -363,7 +365,15 @@ public final class Topics {
   /** At least one. */
   public Collection<Node> brokers() {
     String what = "reach Kafka at " + options.bootstrap();
-    Collection<Node> brokers = Futures.await(what, clients.admin().describeCluster().nodes());
+    Collection<Node> brokers;
+    try {
+      brokers = Futures.await(what, clients.admin().describeCluster().nodes());
+    } catch (PipelineException e) {
+      // Once Kafka has answered, the config is right, and a search for mistakes would only take
+      // time.
+      throw e.isPassing() && !hasAnswered ? clients.explainSilence().map(e::because).orElse(e) : e;
+    }
+    hasAnswered = true;
     if (brokers.isEmpty()) {
       throw new PipelineException("cannot " + what + ": no broker is in service");
     }

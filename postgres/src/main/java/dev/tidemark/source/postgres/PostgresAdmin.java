@@ -9,6 +9,7 @@ import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Backends;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.LoginFailures;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
@@ -22,6 +23,7 @@ import dev.tidemark.source.postgres.setup.SlotFloor;
 import dev.tidemark.source.postgres.standby.Standbys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Checks a database, writes its set-up script, and removes what Tidemark made in it. */
 record PostgresAdmin(
@@ -76,11 +78,7 @@ record PostgresAdmin(
       problems.addAll(Inventory.take(database, options, installation.role()).problems());
       return problems;
     } catch (SourceException e) {
-      return List.of(
-          new Problem(
-              String.valueOf(e.getMessage()),
-              "check source.url, that the server runs, and that pg_hba.conf admits this role",
-              true));
+      return List.of(new Problem(String.valueOf(e.getMessage()), LoginFailures.remedy(e), true));
     }
   }
 
@@ -88,6 +86,18 @@ record PostgresAdmin(
   public List<TableName> otherNames() {
     try (Database database = connector.openCommand()) {
       return Inventory.others(database);
+    }
+  }
+
+  @Override
+  public Set<Long> withOnlyUniqueIndexes() {
+    String sql =
+        """
+        SELECT indrelid FROM pg_index WHERE indisunique AND indexprs IS NULL
+        GROUP BY indrelid HAVING NOT bool_or(indisprimary)
+        """;
+    try (Database database = connector.openCommand()) {
+      return Set.copyOf(database.query(sql, row -> row.getLong(1)));
     }
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,10 +29,15 @@ class UrlIT {
   @BeforeAll
   static void secure() throws Exception {
     SERVER.execute(
-        "CREATE ROLE scram LOGIN PASSWORD '" + PASSWORD + "'", "CREATE DATABASE \"a b/c+d\"");
+        "CREATE ROLE scram LOGIN PASSWORD '" + PASSWORD + "'",
+        "CREATE ROLE certified LOGIN",
+        "CREATE DATABASE \"a b/c+d\"");
     certificate =
         TestCertificate.install(
-            SERVER, "host all scram 127.0.0.1/32 scram-sha-256", "host all all 127.0.0.1/32 trust");
+            SERVER,
+            "hostssl all certified 127.0.0.1/32 cert",
+            "host all scram 127.0.0.1/32 scram-sha-256",
+            "host all all 127.0.0.1/32 trust");
   }
 
   @ParameterizedTest
@@ -63,6 +69,67 @@ class UrlIT {
       })
   void staysOutWherePsqlWould(String url) {
     assertThatThrownBy(() -> connect(url)).isInstanceOf(SourceException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "scram:wrong@127.0.0.1:PORT/postgres, password authentication failed, source.password",
+    "postgres@127.0.0.1:PORT/absent, does not exist, database's name",
+    "absent@127.0.0.1:PORT/postgres, does not exist, role exists",
+    "postgres@127.0.0.1:PORT?sslrootcert=system, SSL, sslrootcert",
+  })
+  void checkNamesEachMistakeInTheUrlWithItsOwnRemedy(String url, String cause, String remedy) {
+    assertThat(Sources.open(config(url)).admin().check())
+        .singleElement()
+        .satisfies(problem -> {
+          assertThat(problem.cause()).contains(cause);
+          assertThat(problem.remedy()).contains(remedy);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "genpkey -algorithm RSA",
+        "genrsa -traditional",
+        "genrsa -traditional -aes128 -passout pass:sesame",
+        "genpkey -algorithm RSA -aes256 -pass pass:sesame",
+        "genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256",
+        "ecparam -name prime256v1 -genkey",
+        "genpkey -algorithm ED25519",
+      })
+  void aClientLogsInWithEachKindOfKeyThatPsqlTakes(String makeKey, @TempDir Path folder)
+      throws Exception {
+    String url =
+        "certified@127.0.0.1:PORT/postgres?sslmode=verify-full&sslrootcert=ROOT&sslpassword=sesame&"
+            + TestCertificate.forClient(SERVER, "certified", makeKey, folder);
+
+    try (Session session = connect(url)) {
+      assertThat(session.identity()).startsWith("postgresql:");
+    }
+  }
+
+  @Test
+  void aWrongPasswordForTheClientsKeyIsNamed(@TempDir Path folder) throws Exception {
+    String makeKey = "genpkey -algorithm RSA -aes256 -pass pass:sesame";
+    String url =
+        "certified@127.0.0.1:PORT/postgres?sslmode=require&sslpassword=hunter2&"
+            + TestCertificate.forClient(SERVER, "certified", makeKey, folder);
+
+    assertThatThrownBy(() -> connect(url))
+        .hasMessageContaining("check sslpassword")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void aClientWithAKeyStillChecksTheServersCertificate(@TempDir Path folder) throws Exception {
+    String key = TestCertificate.forClient(SERVER, "certified", "genrsa -traditional", folder);
+    try (PostgresServer impostor = PostgresServer.start()) {
+      TestCertificate.install(impostor, "host all all 127.0.0.1/32 trust");
+      String url = "postgres@127.0.0.1:" + impostor.port() + "?sslmode=require&" + key;
+
+      assertThatThrownBy(() -> connect(url + "&sslrootcert=ROOT")).hasMessageContaining("PKIX");
+    }
   }
 
   @Test
@@ -98,16 +165,18 @@ class UrlIT {
   }
 
   private static Session connect(String url) {
+    return Sources.open(config(url)).connect("test");
+  }
+
+  private static Config config(String url) {
     String whole = url.replace("PORT", "" + SERVER.port()).replace("ROOT", certificate.toString());
-    Config config =
-        Config.parse(
-            """
-            name = "urls"
-            kafka.bootstrap = "127.0.0.1:1"
-            source.url = "postgresql://%s"
-            source.password = "%s"
-            """
-                .formatted(whole, PASSWORD));
-    return Sources.open(config).connect("test");
+    return Config.parse(
+        """
+        name = "urls"
+        kafka.bootstrap = "127.0.0.1:1"
+        source.url = "postgresql://%s"
+        source.password = "%s"
+        """
+            .formatted(whole, PASSWORD));
   }
 }

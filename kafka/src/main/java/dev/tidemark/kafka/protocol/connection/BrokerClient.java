@@ -195,13 +195,13 @@ public final class BrokerClient implements AutoCloseable {
     return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
   }
 
-  /** Whether any broker answers this new client within a few seconds. */
-  public boolean findsBroker() {
+  /** The brokers, if any answers this new client within a few seconds. */
+  public List<Node> findBrokers() {
     long until = now() + FIND_MILLIS;
     while (metadata.lastSuccessfulUpdate() == 0 && now() < until) {
       refresh();
     }
-    return metadata.lastSuccessfulUpdate() != 0;
+    return metadata.lastSuccessfulUpdate() == 0 ? List.of() : metadata.fetch().nodes();
   }
 
   /** Connects if need be. If this is false, a request would not have left. */

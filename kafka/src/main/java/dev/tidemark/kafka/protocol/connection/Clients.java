@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Clients implements AutoCloseable {
   private final String bootstrap;
   private final ClientSettings settings;
+  private final FirstContact firstContact;
   private final MemoryLimits buffers = new MemoryLimits(Runtime.getRuntime().maxMemory());
   private final BrokerMonitor brokerMonitor =
       new BrokerMonitor(() -> brokerClient("broker-monitor"));
@@ -45,6 +46,7 @@ public final class Clients implements AutoCloseable {
   public Clients(KafkaOptions options) {
     bootstrap = options.bootstrap();
     settings = new ClientSettings(options);
+    firstContact = new FirstContact(options);
   }
 
   public ClientSettings settings() {
@@ -79,6 +81,7 @@ public final class Clients implements AutoCloseable {
     Admin admin = Admin.create(properties);
     ClientFields.set(
         ClientFields.get(admin, "client"), "defaultRequestTimeoutMs", settings.lookupMillis());
+    FetchMemoryPool.limitAnswers((NetworkClient) ClientFields.get(admin, "client"));
     return MonotonicTime.impose(admin);
   }
 
@@ -105,6 +108,17 @@ public final class Clients implements AutoCloseable {
   /** As they were last found, which a node does every few seconds. Does not wait. */
   public Optional<LivingBrokers> livingBrokers() {
     return Optional.ofNullable(living);
+  }
+
+  /**
+   * The mistake in the config or the network that explains a time-out, if one does. Takes seconds.
+   */
+  public Optional<String> explainSilence() {
+    return firstContact.explainSilence(() -> {
+      try (BrokerClient probe = brokerClient("probe")) {
+        return probe.findBrokers();
+      }
+    });
   }
 
   /** See {@link BrokerReach}. Does not wait. */
@@ -190,6 +204,7 @@ public final class Clients implements AutoCloseable {
   }
 
   private <T> T connect(Supplier<T> client) {
+    firstContact.refuseOtherProtocols();
     try {
       return client.get();
     } catch (KafkaException e) {

@@ -14,11 +14,20 @@ import org.apache.kafka.common.memory.MemoryPool;
  * memory. Kafka's clients have no setting for their pool, so it is put in by reflection.
  */
 public final class FetchMemoryPool implements MemoryPool {
+  /** Above any answer of a broker, and below the length that a TLS alert or HTTP seems to have. */
+  private static final int LARGEST_ANSWER_BYTES = 320 << 20;
+
   private FetchMemoryPool() {}
 
   /** Before its first connection. */
   static void budget(NetworkClient client) {
     ClientFields.set(ClientFields.get(client, "selector"), "memoryPool", new FetchMemoryPool());
+    limitAnswers(client);
+  }
+
+  /** Has a client close a connection that does not speak Kafka's protocol, and allocate nothing. */
+  static void limitAnswers(NetworkClient client) {
+    ClientFields.set(ClientFields.get(client, "selector"), "maxReceiveSize", LARGEST_ANSWER_BYTES);
   }
 
   /** A consumer keeps its last answer until the next, which may have to wait for the lock again. */

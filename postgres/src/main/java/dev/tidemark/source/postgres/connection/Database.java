@@ -97,7 +97,8 @@ public final class Database implements AutoCloseable {
       Connection connection = requireNonNull(new Driver().connect(url.jdbcUrl(), properties));
       database = new Database(connection, url);
     } catch (SQLException e) {
-      String message = "cannot connect to PostgreSQL at " + url.address() + ": " + firstLine(e);
+      String message =
+          "cannot connect to PostgreSQL at " + url.address() + ": " + LoginFailures.cause(e);
       throw TOO_MANY_CONNECTIONS.equals(e.getSQLState())
           ? SourceException.crowded(message, e)
           : new SourceException(message, e);
@@ -264,7 +265,7 @@ public final class Database implements AutoCloseable {
     return new SourceException("PostgreSQL at " + address + ": " + firstLine(cause), cause);
   }
 
-  private static String firstLine(Exception cause) {
+  static String firstLine(Throwable cause) {
     return String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
   }
 

@@ -1,7 +1,6 @@
 package dev.tidemark.source.postgres.connection;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -60,6 +59,9 @@ final class UrlParameters {
     parameters.forEach(
         (name, value) -> driverNames(name, value).forEach(own -> properties.put(own, value)));
     verifyServerAsLibpqDoes(properties);
+    if (!properties.containsKey("sslfactory") && ClientKeySockets.serve(properties)) {
+      properties.setProperty("sslfactory", ClientKeySockets.class.getName());
+    }
     return properties;
   }
 
@@ -103,7 +105,7 @@ final class UrlParameters {
       properties.setProperty("sslfactory", DefaultJavaSSLFactory.class.getName());
     } else if (mode.equals("require")) {
       if (root != null
-          || Files.exists(Path.of(System.getProperty("user.home"), ".postgresql", "root.crt"))) {
+          || Files.exists(ClientKeySockets.file(properties, "sslrootcert", "root.crt"))) {
         properties.setProperty("sslmode", "verify-ca");
       }
     } else if (root != null && !mode.startsWith("verify-")) {
