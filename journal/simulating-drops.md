@@ -39,5 +39,4 @@ At first 371 of 3,000 partitioned runs failed. 277 of those were the stop at a r
 
 ## What remains, under `"ignore"`
 
-- A table that is renamed between a lost history and its next start passes for dropped. Its rows stay, and its name is closed. Only a memory of relations across epochs could tell.
 - A partition that goes after a move within its topic was decided has its rows deleted.

@@ -245,6 +245,7 @@ That sweep was stopped before its end. At f28eed0c another had found these when 
 | 12847 | An operator had a closed name's rows deleted, and its table was dropped meanwhile. The deletes say `incomplete`, though drops are ignored. | Open |
 | 27600 | The deletes of a keyless table include a `read` that says `recopy`. | Open, and not traced. It may be a wrong row. |
 
-Seed 71316 fails like 27600. The fixes for the first three rows came too late for a whole test run, and are in [a patch](closed-names-across-a-debt.patch).
+Seed 71316 fails like 27600.
 
 At 2bc16e44 the whole sweep ran to its end, and 9 of the 100,000 seeds failed: the eight above, and 75875. That has a negative count like 90593, and is not traced.
+All nine were then traced and fixed. [What a debt must carry](what-a-debt-carries.md) has their causes.

@@ -144,7 +144,8 @@ public final class Fixtures {
         null,
         null,
         0,
-        false);
+        false,
+        0);
   }
 
   public static Mark.Start withSeqBase(Mark.Start start, long base) {

@@ -64,6 +64,11 @@ public record Change(
       return label;
     }
 
+    /** For records that take rows back: of a table that has gone, or else is copied again. */
+    public static Origin ofRemoval(boolean gone, boolean whole) {
+      return !gone ? RECOPY : whole ? DROPPED : INCOMPLETE;
+    }
+
     public static Origin labelled(Slice label) {
       for (Origin origin : ALL) {
         if (origin.label.equals(label)) {

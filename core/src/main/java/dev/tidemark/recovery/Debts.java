@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.model.progress.Ask;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -83,8 +84,10 @@ record Debts(
     boolean retired = last != null && last.state() == TableState.RETIRED;
     boolean hasMoved = table.version() < record.placement().version();
     boolean isGone = config.includes(name) && !present.contains(name);
+    // A move's mark decides on the rows of the table that moves, but never on an earlier one's.
+    boolean awaitsItsMove = hasMoved && (last == null || !last.closed());
     if ((retired && (hasMoved || isGone))
-        || (!hasMoved && leftRows.stay(name, record.parents(), last))) {
+        || (!awaitsItsMove && leftRows.stay(name, record.parents(), last))) {
       return Optional.empty();
     }
     Settings settings =
@@ -99,7 +102,11 @@ record Debts(
     Abandoned owed =
         owed(last, earlier.keptIn(lane), settings.ignoresDrops() ? earlier.seqs().get(lane) + 1 : 1)
             .notBelow(last == null ? 0 : last.ownSeq());
-    boolean doubted = last == null ? mayHaveUnreportedRows(record, epoch) : last.doubted();
+    // An operator may have emptied the sinks, and the mark that says so be lost.
+    boolean doubted =
+        last == null
+            ? mayHaveUnreportedRows(record, epoch)
+            : last.doubted() || last.asksFor(Ask.EMPTIED);
     if (isGone
         && config.namesOnDrop(name)
         && !config.ignoresDrops(name, record.parents(), List.of())) {
@@ -114,7 +121,8 @@ record Debts(
             sinks == Prospect.Sinks.EMPTIED && !settings.format().hasTruncate()
                 ? owed.needingNone()
                 : owed.orPartial(doubted || sinks != Prospect.Sinks.IN_STEP),
-            settings.ignoresDrops() && ((isGone && !hasMoved) || isDeleting)));
+            leftRows.ownerOf(name, last),
+            settings.ignoresDrops() && isDeleting));
   }
 
   /**
@@ -128,10 +136,9 @@ record Debts(
     if (last == null || (last.owesOldKeys() && last.digest().rows() <= 0)) {
       return new Abandoned(unpaid.map(Tombstone.Kept::firstSeq).orElse(leastSeq), null, false, 0);
     }
-    return new Abandoned(
-        last.firstSeq(),
-        last.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : last.firstSeq(),
-        false,
-        last.seq() < last.firstSeq() ? 0 : last.seq());
+    Abandoned unreported = Abandoned.afterNoRows(last.firstSeq(), last.firstSeq(), last.seq());
+    return last.digest().equals(Digest.EMPTY)
+        ? unreported
+        : new Abandoned(last.firstSeq(), last.firstSeq(), false, unreported.reportedSeq());
   }
 }

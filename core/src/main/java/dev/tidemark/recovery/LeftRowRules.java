@@ -1,5 +1,7 @@
 package dev.tidemark.recovery;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.tidemark.config.Config;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -7,7 +9,6 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  *     an id can be another table's, and counts only together with its name.
  */
 record LeftRowRules(
-    Config config, Map<Long, TableName> names, boolean hasItsSource, Set<TableName> listed) {
+    Config config, Map<Long, TableName> names, boolean hasItsSource, Map<TableName, Long> listed) {
   LeftRowRules(Config config, Map<Long, TableName> names, boolean hasItsSource) {
-    this(config, names, hasItsSource, Set.copyOf(names.values()));
+    this(
+        config,
+        names,
+        hasItsSource,
+        names.entrySet().stream()
+            .collect(toMap(Map.Entry::getValue, Map.Entry::getKey, Math::max)));
   }
 
   /** {@code last} is the lane's latest report, if any is left. */
@@ -37,7 +43,10 @@ record LeftRowRules(
     }
     if (last == null || last.relation() == 0) {
       boolean isDeleting = last != null && last.disowned() && !last.inherited();
-      return !isDeleting && !listed.contains(table) && ignoresDrops(table, parents, last);
+      return !isDeleting
+          && !listed.containsKey(table)
+          && ignoresDrops(table, parents, last)
+          && (last == null || !isRenamed(last));
     }
     // The log has shown a truncate or a rename, after which the rows go in any case.
     return !last.disowned()
@@ -61,7 +70,7 @@ record LeftRowRules(
       if (table.tie() != null
           && lane.digest().rows() != 0
           && names.containsKey(lane.relation())
-          && (hasItsName(lane) || !listed.contains(table.table()))
+          && (hasItsName(lane) || !listed.containsKey(table.table()))
           && stay(table.table(), table.parents(), lane)) {
         existing.put(table.table(), lane);
       }
@@ -69,12 +78,23 @@ record LeftRowRules(
     return existing;
   }
 
+  /**
+   * The id that the table of a lane's rows has in the new epoch, by which the coordinator can tell
+   * its rename from its drop. Zero if it is not known.
+   */
+  long ownerOf(TableName table, @Nullable LaneProgress last) {
+    long known = last == null ? 0 : last.owner();
+    return hasItsSource && known != 0
+        ? known
+        : listed.getOrDefault(table, names.containsKey(known) ? 0 : known);
+  }
+
   private boolean hasItsName(LaneProgress lane) {
     return lane.placement().table().equals(names.get(lane.relation()));
   }
 
   private boolean isRenamed(LaneProgress lane) {
-    return hasItsSource && names.containsKey(lane.relation());
+    return hasItsSource && names.containsKey(lane.owner());
   }
 
   /** A pattern yields to a parent that only the lane knew of. */

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
 import dev.tidemark.recovery.Prospect.Sinks;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +26,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which lanes of the debezium table public.t owe their rows after a lost history. */
 class DebtsTest {
@@ -38,6 +46,7 @@ class DebtsTest {
   private TableRecord record = TableRecord.of(TABLE.placement(), false).withRelation(ID);
   private Sinks sinks = Sinks.IN_STEP;
   private boolean hasItsSource = true;
+  @TempDir private Path spills;
 
   @Test
   void aTableThatIsGoneOwesItsRows() {
@@ -58,10 +67,24 @@ class DebtsTest {
   }
 
   @Test
+  void aClosedLaneOwesNothingThoughItsNameIsMoving() {
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    Capture ignoring = Samples.ignoringDrops(TABLE);
+    shard.goLiveWithARow(ignoring);
+    shard.mark(new Mark.Retire(TABLE.placement(), shard.lane().generation(), true, Cause.GONE));
+    shard.mark(new Mark.Created(Samples.namesakeOf(ignoring), false, false, false, null));
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+    record = record.movedTo(TABLE.placement().withTopic("other"), TableRecord.Leaving.DELETE, 1000);
+
+    assertThat(debts(IGNORE, shard.lane()))
+        .noneMatch(debt -> debt.capture().placement().version() == 0);
+  }
+
+  @Test
   void aRenameInTheHaltIsNotIgnored() {
     listed.put(ID, new TableName("public", "other"));
 
-    assertThat(debts(IGNORE, IGNORING)).singleElement().matches(Debt::recopy);
+    assertThat(debts(IGNORE, IGNORING)).singleElement().returns(ID, Debt::relation);
   }
 
   @Test
@@ -122,6 +145,58 @@ class DebtsTest {
         .singleElement()
         .returns(doubted, Debt::isDoubted)
         .returns(neededSeq, debt -> debt.records().neededSeq());
+  }
+
+  @Test
+  void aRenameIsKnownThoughASecondHistoryIsLostBeforeTheTableHasStarted() {
+    listed.put(ID, TABLE.name());
+    LaneProgress owing = blank(debts(IGNORE, IGNORING)).lane();
+    listed.put(ID, new TableName("public", "other"));
+
+    assertThat(debts(IGNORE, owing)).singleElement().returns(ID, Debt::relation);
+  }
+
+  @Test
+  void afterARestoreADebtIsOfTheTableThatHasItsName() {
+    hasItsSource = false;
+    listed.put(ID + 1, TABLE.name());
+
+    assertThat(blank(debts("", LIVE)).lane().owner()).isEqualTo(ID + 1);
+  }
+
+  @Test
+  void aSecondLostHistoryDoubtsTheKeylessSinksThatWereEmptiedForTheFirst() {
+    listed.put(ID, TABLE.name());
+    sinks = Sinks.EMPTIED;
+    LaneProgress owing = blank(debts("", LIVE)).lane();
+    sinks = Sinks.IN_STEP;
+
+    assertThat(debts("", owing)).singleElement().matches(Debt::isDoubted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostHistoryDoubtsTheKeylessSinksThatAnOperatorHasJustEmptied(boolean hasOnlyADebt) {
+    listed.put(ID, TABLE.name());
+    Shape keyed = TABLE.shape();
+    Shape keyless = new Shape(keyed.name(), ID, 1, keyed.columns(), List.of(), List.of());
+    ScriptedMerger shard = blank(List.of());
+    shard.goLiveWithARow(TABLE.with(keyless, List.of()));
+    shard = hasOnlyADebt ? blank(debts("", shard.lane())) : shard;
+    shard.mark(Bases.freshCopy(TABLE.placement(), 0, List.of(), 9000, true));
+
+    assertThat(debts("", shard.lane())).singleElement().matches(Debt::isDoubted);
+  }
+
+  @Test
+  void aLaneThatHasAskedForItsSinksToBeEmptiedIsDoubted() {
+    LaneProgress asking = LIVE.cutOff(100, TableState.FAILED, "run it with --emptied", false);
+
+    assertThat(debts("", asking)).singleElement().matches(Debt::isDoubted);
+  }
+
+  private ScriptedMerger blank(List<Debt> debts) {
+    return new ScriptedMerger(spills, MergerState.blank(0, false, debts, 5000));
   }
 
   private static LaneProgress ended(LaneProgress lane, TableState state) {

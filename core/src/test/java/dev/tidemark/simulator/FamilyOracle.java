@@ -9,6 +9,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -77,6 +78,9 @@ final class FamilyOracle implements Judge {
 
   /** The placements whose table was to be copied again into the same topic, so their rows go. */
   private final Set<Placement.Id> rejoined = new HashSet<>();
+
+  /** The placements whose table was to be copied again under another name or topic. */
+  private final Set<Placement.Id> recopied = new HashSet<>();
 
   /** By relation, the last record that has emptied one of its lanes. */
   private final Map<Long, Oracle.Sent> emptyings = new TreeMap<>();
@@ -251,8 +255,13 @@ final class FamilyOracle implements Judge {
   public void journaled(int shard, Batch batch) {
     followers.journaled(shard, batch);
     for (Entry entry : batch.entries()) {
-      if (entry instanceof Entry.Marked(long _, Mark.Retire retire) && retire.withinTopic()) {
+      if (entry instanceof Entry.Marked(long _, Mark.Retire retire)
+          && retire.cause() == Cause.REJOIN) {
         rejoined.add(retire.placement().id());
+      }
+      if (entry instanceof Entry.Marked(long _, Mark.Retire retire)
+          && retire.cause() == Cause.RECOPY) {
+        recopied.add(retire.placement().id());
       }
     }
   }
@@ -292,11 +301,12 @@ final class FamilyOracle implements Judge {
   private boolean mayStop(LaneProgress lane) {
     if (ResnapshotCommand.isClosed(lane)) {
       TableName name = lane.placement().table();
-      return setup.ignoresDrops() && (database.hasLostATable(name) || mayPassForDropped(name));
+      return setup.ignoresDrops() && database.hasLostATable(name);
     }
     if (ResnapshotCommand.awaitsApproval(lane)) {
       return setup.ignoresDrops()
-          && (world.counters.containsKey("root lost its key")
+          && (recopied.contains(lane.placement().id())
+              || world.counters.containsKey("root lost its key")
               || database.hasRenamed(lane.placement().table())
               || database.hasLostATable(lane.placement().table()));
     }
@@ -347,16 +357,10 @@ final class FamilyOracle implements Judge {
 
   private boolean isLeftByAnIgnoredDrop(Held held) {
     return setup.ignoresDrops()
-        && (mayPassForDropped(held.sent().id().table())
-            || database
-                .departures
-                .of(held.relation())
-                .anyMatch(end -> end.pos() >= held.sent().row().pos() || mayBeLate));
-  }
-
-  /** Only names cross a lost history, so a table that is renamed then is gone under its old one. */
-  private boolean mayPassForDropped(TableName name) {
-    return hasLost && database.hasRenamed(name);
+        && database
+            .departures
+            .of(held.relation())
+            .anyMatch(end -> end.pos() >= held.sent().row().pos() || mayBeLate);
   }
 
   /** Each change above the position is one event, unless it lies in a gap that has a cause. */

@@ -28,7 +28,10 @@ class FamilyShortcutsTest {
   @Test
   void aDroppedPartitionLeavesItsRows() throws Exception {
     assertCaughtAs(
-        "has also", "merge/merger/LaneRetirer", "boolean stays =", "boolean stays = gone ||");
+        "has also",
+        "merge/merger/RetirePlan",
+        "!cause.takesRows() ||",
+        "gone || !cause.takesRows() ||");
   }
 
   @Test
@@ -56,11 +59,7 @@ class FamilyShortcutsTest {
 
   @Test
   void anIgnoredDropDeletesItsRows() throws Exception {
-    assertCaughtAs(
-        "is not ignored",
-        "merge/merger/LaneRetirer",
-        "boolean ignored =",
-        "boolean ignored = false &&");
+    assertCaughtAs("is not ignored", "merge/merger/RetirePlan", "if (gone &&", "if (false &&");
   }
 
   @Test

@@ -42,7 +42,9 @@ class ShortcutsTest {
     ROUTE_BY_THE_NEW_ROW("follow/relay/Router", "shard != from &&", ""),
     KEEP_ROUTES_AFTER_DDL("follow/relay/Router", "deals.doubt(relation, pos);", ""),
     EMPTY_ONLY_THE_FIRST_LANE(
-        "merge/merger/LaneRetirer", "boolean stays =", "boolean stays = lane.index != 0 ||"),
+        "merge/merger/LaneRetirer",
+        "switch (RetirePlan.of(",
+        "switch (lane.index != 0 ? new RetirePlan.Leave() : RetirePlan.of("),
     IGNORE_ARRIVALS_AFTER_A_GAP(
         "merge/merger/Merger",
         "markTable(created);",

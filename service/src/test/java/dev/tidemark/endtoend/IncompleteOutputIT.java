@@ -2,6 +2,7 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.control.Control;
 import dev.tidemark.control.LiveWait;
 import dev.tidemark.control.Remedy;
@@ -123,7 +124,7 @@ class IncompleteOutputIT {
       try (Control control = new Control(rig.config());
           Session session = control.connect()) {
         Placement table = control.tables(List.of("scans")).getFirst();
-        session.mark(List.of(new Mark.Retire(table, Long.MAX_VALUE, true, true, null).encode()));
+        session.mark(List.of(new Mark.Retire(table, Long.MAX_VALUE, true, Cause.GONE).encode()));
       }
       rig.startNodes();
 

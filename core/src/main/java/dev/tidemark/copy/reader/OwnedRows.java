@@ -85,7 +85,7 @@ final class OwnedRows implements AutoCloseable {
         hashes.set(bit(slot(key)));
         latest.put(slot(key), record.offset(), value == null ? null : rowLeft(key, value));
       } else if (value != null && abandoned != null) {
-        count(record.lastSeq(), value, abandoned.neededSeq());
+        count(record.lastSeq(), value, abandoned);
       }
     } else if (key != null
         && !hasName
@@ -112,8 +112,10 @@ final class OwnedRows implements AutoCloseable {
       return false;
     }
     Long neededSeq = abandoned.neededSeq();
-    if (neededSeq == null) {
-      return oldestSeq <= abandoned.fromSeq() || !hasExpired.getAsBoolean();
+    if (neededSeq == null || neededSeq == Repair.Abandoned.UNREPORTED) {
+      // No report says whether there are such records, so none may have expired.
+      long firstSeq = neededSeq == null ? abandoned.fromSeq() : abandoned.firstUnreportedSeq();
+      return oldestSeq <= firstSeq || !hasExpired.getAsBoolean();
     }
     // Compaction keeps a record of each row, and unlike a retention it leaves the start at zero.
     return neededSeq == 0
@@ -153,17 +155,25 @@ final class OwnedRows implements AutoCloseable {
     return DebeziumCodec.leavesRow(value) ? StoredKey.of(key, value).image(capture.shape()) : null;
   }
 
-  /** Rows with no key can only be added up, and only from a seq at which there were none. */
-  private void count(long seq, Slice value, @Nullable Long neededSeq) {
-    if (neededSeq != null
-        && neededSeq != Repair.Abandoned.UNREPORTED
-        && (neededSeq == 0 || seq < neededSeq)) {
+  /**
+   * Rows with no key can only be added up, and only from a seq at which there were none. A sink
+   * that is in doubt gets no deletes, as one for a row that it lacks would leave a negative count.
+   */
+  private void count(long seq, Slice value, Repair.Abandoned records) {
+    Long neededSeq = records.neededSeq();
+    if (neededSeq != null && neededSeq == Repair.Abandoned.UNREPORTED) {
+      neededSeq = records.firstUnreportedSeq();
+    }
+    if (neededSeq != null && (neededSeq == 0 || seq < neededSeq)) {
       return;
     }
     OutputRow row = decode(value);
     if (row != null && row.op() == Op.TRUNCATE) {
       hasUnknownRows = neededSeq != null;
-    } else if (row == null || neededSeq == null || !capture.shape().key().isEmpty()) {
+    } else if (row == null
+        || neededSeq == null
+        || records.partial()
+        || !capture.shape().key().isEmpty()) {
       hasUnknownRows = true;
     } else {
       Optional.ofNullable(row.before()).ifPresent(image -> sink.accept(image, -1, false));

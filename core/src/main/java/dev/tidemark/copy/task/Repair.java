@@ -2,6 +2,7 @@ package dev.tidemark.copy.task;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Capture;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,16 @@ public record Repair(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long reportedSeq) {
     public static final long UNREPORTED = Long.MAX_VALUE;
 
+    /** Consumers held no row at {@code seq}, which a report has counted from {@code firstSeq}. */
+    public static Abandoned afterNoRows(long fromSeq, long firstSeq, long seq) {
+      return new Abandoned(fromSeq, UNREPORTED, false, seq < firstSeq ? 0 : seq);
+    }
+
+    /** The first seq of the records that can follow the last report. */
+    public long firstUnreportedSeq() {
+      return Math.max(fromSeq, reportedSeq + 1);
+    }
+
     public Abandoned notBelow(long seq) {
       boolean needsLess = neededSeq != null && neededSeq != 0 && neededSeq < seq;
       return new Abandoned(
@@ -47,6 +58,13 @@ public record Repair(
 
     public Abandoned needingNone() {
       return new Abandoned(fromSeq, 0L, false, 0);
+    }
+
+    /** Whether they call for no delete, as their table has no key and consumers hold no row. */
+    public boolean spares(Capture table) {
+      return equals(needingNone())
+          && table.settings().format().hasKeyedSinks()
+          && table.shape().key().isEmpty();
     }
 
     public Abandoned orPartial(boolean lost) {

@@ -18,6 +18,7 @@ final class Damage {
     lane.output.emitter.release(RecordFlags.LAST);
     if (lane.work() instanceof Work.Retired
         && lane.output.isStarted()
+        && !lane.output.isLeft()
         && lane.output.emitter.save().digest().equals(Digest.EMPTY)) {
       oweRowsAgain(lane.output);
     }

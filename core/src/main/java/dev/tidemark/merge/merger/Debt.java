@@ -14,13 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param capture what its deletes or its truncate are written with, unless a start brings another
  * @param index that of the lane
  * @param last null if no report of the lane is left
- * @param recopy whether a rename or a truncate has left the rows, so that they go even under {@code
- *     on_drop = "ignore"}
+ * @param relation that of its rows' table, in the source as it is now; zero if it is not known
+ * @param recopy whether the log has shown a rename or a truncate, so that the rows go even under
+ *     {@code on_drop = "ignore"}
  */
 public record Debt(
-    Capture capture, int index, @Nullable LaneProgress last, Abandoned records, boolean recopy) {
+    Capture capture,
+    int index,
+    @Nullable LaneProgress last,
+    Abandoned records,
+    long relation,
+    boolean recopy) {
   public Debt(Capture capture, int index, @Nullable LaneProgress last, Abandoned records) {
-    this(capture, index, last, records, false);
+    this(capture, index, last, records, 0, false);
   }
 
   /** For a first lane. */
@@ -53,6 +59,7 @@ public record Debt(
             null,
             last == null ? 1 : last.ownSeq(),
             false,
-            recopy ? Origin.RECOPY : null));
+            recopy ? Origin.RECOPY : null,
+            relation));
   }
 }

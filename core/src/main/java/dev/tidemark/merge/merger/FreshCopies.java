@@ -32,7 +32,8 @@ final class FreshCopies {
     long base = base(output.emitter.save(), fresh);
     boolean retired = lane.work() instanceof Work.Retired;
     boolean reopens = !retired && lane.hasTable() && output.isClosedTo(lane.table().capture());
-    if (output.count() instanceof Count.Lost || reopens || (output.isStarted() && !retired)) {
+    boolean hasRecords = output.isStarted() || (output.isInherited() && fresh.emptied());
+    if (output.count() instanceof Count.Lost || reopens || (hasRecords && !retired)) {
       // An earlier request's debt reaches further back than any report since.
       boolean owes = output.count() instanceof Count.Lost lost && lost.owed() != null;
       output.giveUp(base, fresh.emptied());

@@ -126,7 +126,9 @@ final class LaneEmitter {
   /** For records that will follow a jump to this base. */
   void schema(Lane lane, @Nullable Shape early, long base) {
     shard.output.schema(
-        lane.describingEarly(earlySeq + 1, early), Math.max(seq, base) + 1, shard.pos());
+        shard.stamp(lane).describingEarly(earlySeq + 1, early),
+        Math.max(seq, base) + 1,
+        shard.pos());
   }
 
   void raiseSeq(long base) {

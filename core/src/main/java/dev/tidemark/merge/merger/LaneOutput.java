@@ -30,6 +30,7 @@ final class LaneOutput {
    * @param ownSeq a release before 0.8.0 has kept the rows of earlier tables below this
    * @param left as {@link #isLeft}
    * @param removal as {@link #removal}; null while the rows stand
+   * @param debtRelation as {@link Debt#relation}, while that is inherited
    */
   record Saved(
       @Nullable Capture capture,
@@ -42,7 +43,8 @@ final class LaneOutput {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Paid paid,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean left,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin removal) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin removal,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long debtRelation) {
     static final Saved NEW =
         new Saved(
             null,
@@ -55,7 +57,8 @@ final class LaneOutput {
             null,
             1,
             false,
-            null);
+            null,
+            0);
   }
 
   /**
@@ -67,6 +70,7 @@ final class LaneOutput {
 
   private final int index;
   private final long ownSeq;
+  private final long debtRelation;
   private @Nullable Lane lane;
   private @Nullable Capture inherited;
   private Rows rows;
@@ -89,6 +93,7 @@ final class LaneOutput {
     ownSeq = Math.max(1, saved.ownSeq());
     isLeft = saved.left();
     removal = saved.removal();
+    debtRelation = saved.debtRelation();
     Optional.ofNullable(saved.capture()).ifPresent(this::setCapture);
   }
 
@@ -104,7 +109,8 @@ final class LaneOutput {
         paid,
         ownSeq,
         isLeft,
-        removal);
+        removal,
+        isInherited() ? debtRelation : 0);
   }
 
   /** Whether the lane has a schema for its topic. Before that, the topic may be someone else's. */
@@ -114,6 +120,11 @@ final class LaneOutput {
 
   boolean isInherited() {
     return inherited != null;
+  }
+
+  /** The relation whose rows it has or owes; zero if that is not known. */
+  long owner() {
+    return isInherited() || !isStarted() ? debtRelation : capture().shape().relation();
   }
 
   /** Whether the latest records were written under {@code on_drop = "ignore"}. */
@@ -129,7 +140,10 @@ final class LaneOutput {
         && !last.settings().format().hasTruncate()
         && switch (count) {
           case Count.Lost lost -> lost.read();
-          case Count.GivenUp given -> given.records().partial();
+          case Count.GivenUp given ->
+              given.records().partial()
+                  || (given.records().spares(last)
+                      && !emitter.save().digest().equals(Digest.EMPTY));
           default -> count instanceof Count.Unreadable;
         };
   }
@@ -159,15 +173,20 @@ final class LaneOutput {
     return isInherited() && ignoresDrops() && removal == Origin.RECOPY;
   }
 
-  /** What the records that empty it are to say, if its table has {@code gone} and if not. */
-  Origin reason(boolean gone) {
-    if (!gone) {
-      return Origin.RECOPY;
-    }
-    boolean whole = rows == Rows.DROPPED || removal == Origin.DROPPED;
-    // Consumers have had every record of a live table, even if its topic no longer has them.
+  /** Whether its table went while it was live, and consumers have had every record. */
+  boolean isWhole() {
+    // They have had them even if the topic no longer has.
     boolean isCounted = count instanceof Count.Exact || count instanceof Count.Unreadable;
-    return whole && isCounted ? Origin.DROPPED : Origin.INCOMPLETE;
+    return isCounted && (rows == Rows.DROPPED || removal == Origin.DROPPED);
+  }
+
+  /** Whether it counts rows of its own table, and nothing has begun to take them back. */
+  boolean hasUntouchedRows() {
+    return isStarted()
+        && !isLeft
+        && removal == null
+        && count instanceof Count.Exact
+        && !emitter.save().digest().equals(Digest.EMPTY);
   }
 
   /** What its deletes say, from the start of a retraction to its end. */
@@ -177,7 +196,7 @@ final class LaneOutput {
 
   /** Its table was dropped or detached before the rows that it owed were deleted. */
   void goneWhileOwed() {
-    removal = rows == Rows.OWED ? reason(true) : removal;
+    removal = rows == Rows.OWED ? Origin.ofRemoval(true, isWhole()) : removal;
   }
 
   /** Its table has gone under {@code on_drop = "ignore"}, so it owes no deletes. */
@@ -310,19 +329,17 @@ final class LaneOutput {
     if (isStarted()
         && !isInherited()
         && count instanceof Count.GivenUp(long base, Abandoned counted)) {
-      Long neededSeq =
-          delivered.digest().equals(Digest.EMPTY) ? Abandoned.UNREPORTED : delivered.firstSeq();
-      if (neededSeq == Abandoned.UNREPORTED
-          && emitter.save().seq() > delivered.seq()
-          && !capture().shape().key().isEmpty()) {
-        // Later records may have been delivered since that report, so none may have expired.
-        neededSeq = null;
-      }
       long fromSeq = capture().shape().key().isEmpty() ? delivered.firstSeq() : 1;
-      Abandoned owed =
-          paid != null && delivered.firstSeq() <= paid.firstSeq()
-              ? paid.records()
-              : new Abandoned(fromSeq, neededSeq, false, 0);
+      Abandoned owed;
+      if (paid != null && delivered.firstSeq() <= paid.firstSeq()) {
+        owed = paid.records();
+      } else if (!delivered.digest().equals(Digest.EMPTY)) {
+        owed = new Abandoned(fromSeq, delivered.firstSeq(), false, 0);
+      } else if (emitter.save().seq() > delivered.seq()) {
+        owed = Abandoned.afterNoRows(fromSeq, delivered.firstSeq(), delivered.seq());
+      } else {
+        owed = new Abandoned(fromSeq, 0L, false, 0);
+      }
       count = new Count.GivenUp(base, owed.notBelow(ownSeq()).orPartial(counted.partial()));
     }
   }
@@ -408,8 +425,7 @@ final class LaneOutput {
       inherited = debt;
       emitter.schema(lane(), null);
 
-      if (capture().shape().key().isEmpty()
-          && given.records().equals(given.records().needingNone())) {
+      if (given.records().spares(capture())) {
         return empty(start, why);
       }
       // A consumer that goes by key would keep the rows that the copy does not bring again.

@@ -24,11 +24,14 @@ final class LaneReporter {
             : lane.output.isStarted() && !lane.output.hasOnlyItsDebt()
                 ? lane.output.capture()
                 : null;
+    long relation = capture == null || lane.retraction() != null ? 0 : capture.shape().relation();
+    boolean disowned =
+        lane.owesDeletes() || (lane.output.isInherited() && !(lane.work() instanceof Work.Retired));
     return new LaneProgress(
         lane.placement,
         lane.index,
         lane.state(),
-        capture == null || lane.retraction() != null ? 0 : capture.shape().relation(),
+        relation,
         capture == null ? 0 : capture.shape().layout(),
         capture == null ? null : capture.settings(),
         lane.generation(),
@@ -51,13 +54,14 @@ final class LaneReporter {
         failure == null ? 0 : failure.relation(),
         lane.alteredBy(),
         lane.output.freshSeq(),
-        lane.owesDeletes() || (lane.output.isInherited() && !(lane.work() instanceof Work.Retired)),
+        disowned,
         null,
         lane.output.isDoubted(),
         intake(lane),
         awaitsItsJump(lane) ? emitted.seq() : null,
         lane.output.ownSeq(),
-        lane.output.isLeft());
+        lane.output.isLeft(),
+        disowned && relation == 0 ? lane.output.owner() : 0);
   }
 
   private static boolean awaitsItsJump(LaneState lane) {

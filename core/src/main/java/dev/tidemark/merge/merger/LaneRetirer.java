@@ -1,14 +1,15 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.output.Change.Origin;
 import java.util.Optional;
 
-/**
- * Obeys a retire mark. The lane's rows go, unless the mark says that they stay, an earlier table
- * has left them, or their table has gone under {@code on_drop = "ignore"}.
- */
+/** Obeys a retire mark, as its {@link RetirePlan} says. */
 final class LaneRetirer {
+  private static final String AWAITS_APPROVAL =
+      "it has another name or topic, and on_schema_change is \"stop\"; drop it only once it is live there, as its rows are deleted here when you run tidemark resnapshot";
+
   private LaneRetirer() {}
 
   static void retire(LaneState lane, Mark.Retire retire) {
@@ -21,24 +22,24 @@ final class LaneRetirer {
       lane.note(retire.moves() ? Events.Simple.MOVE : Events.Simple.RETIRE);
     }
     LaneLifecycle.agreeOnRows(lane, retire.written() && !output.isLeft());
-    boolean gone = hasGone(output, retire);
-    Origin why = output.reason(gone);
-    boolean ofAnEarlierTable =
-        output.isLeft() && !(lane.work() instanceof Work.Retired was && was.excluded());
-    boolean ignored = gone && output.ignoresDrops() && !ofAnEarlierTable;
-    if (ignored) {
-      output.ignoreDrop();
-    }
-    boolean stays = !retire.empties() || ofAnEarlierTable || ignored;
-    if (stays && !lane.owesDeletes()) {
-      boolean excluded = !retire.moves() && retire.listedAfter() == null;
-      leave(lane, excluded);
-      lane.move(new Work.Retired(ignored && output.isLeft() && why != Origin.DROPPED, excluded));
-    } else {
-      empty(lane, why);
-      if (lane.work() instanceof Work.Retired && !retire.moves() && output.followsKeptRows()) {
-        // Its tombstone cannot say where those rows end, so it closes the name.
-        output.findLeftRows();
+    boolean excluded = retire.cause() == Cause.EXCLUDED;
+    switch (RetirePlan.of(facts(lane), retire.cause())) {
+      case RetirePlan.Leave _ -> {
+        leave(lane, excluded);
+        lane.move(new Work.Retired(false, excluded));
+      }
+      case RetirePlan.Ignore(boolean whole) -> {
+        output.ignoreDrop();
+        leave(lane, excluded);
+        lane.move(new Work.Retired(output.isLeft() && !whole, excluded));
+      }
+      case RetirePlan.Stop _ -> lane.stop(AWAITS_APPROVAL);
+      case RetirePlan.Empty(Origin why) -> {
+        empty(lane, why);
+        if (lane.work() instanceof Work.Retired && !retire.moves() && output.followsKeptRows()) {
+          // Its tombstone cannot say where those rows end, so it closes the name.
+          output.findLeftRows();
+        }
       }
     }
     if (retire.moves() && lane.work() instanceof Work.Retired) {
@@ -47,24 +48,25 @@ final class LaneRetirer {
     }
   }
 
-  /**
-   * A move may have been decided before a drop that the lane has seen since. But no rows may stay
-   * beside a copy in the same topic.
-   */
-  private static boolean hasGone(LaneOutput output, Mark.Retire retire) {
-    if (!retire.empties()) {
-      return output.hasGone();
-    }
-    boolean hasSeenItGo =
-        output.reason(true) == Origin.DROPPED && !(retire.withinTopic() && output.ignoresDrops());
-    return hasSeenItGo || !(retire.recopy() || output.owesARecopy());
+  private static RetirePlan.Facts facts(LaneState lane) {
+    LaneOutput output = lane.output;
+    return new RetirePlan.Facts(
+        output.ignoresDrops(),
+        output.isLeft() && !(lane.work() instanceof Work.Retired was && was.excluded()),
+        output.hasGone(),
+        output.isWhole(),
+        lane.owesDeletes(),
+        output.owesARecopy(),
+        output.hasUntouchedRows()
+            && output.capture().settings().stopOnSchemaChange()
+            && !lane.work().approved());
   }
 
   private static boolean heeds(LaneState lane, Mark.Retire retire) {
     return lane.generation() <= retire.basis()
         && !LaneLifecycle.isOlderThanItsTable(lane, retire.listedAfter())
         && (!(lane.work() instanceof Work.Retired retired)
-            || (retire.empties() && (retire.moves() || retired.excluded())));
+            || (retire.cause().takesRows() && (retire.moves() || retired.excluded())));
   }
 
   /** A table that is only excluded keeps any debt, which its next start settles. */

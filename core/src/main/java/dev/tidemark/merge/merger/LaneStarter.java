@@ -107,7 +107,7 @@ final class LaneStarter {
    */
   private static Origin leaveEarlierRows(LaneOutput output, Mark.Start start) {
     boolean gone = hasReplacedADroppedTable(output, start);
-    Origin why = output.reason(gone);
+    Origin why = Origin.ofRemoval(gone, output.isWhole());
     if (gone && output.ignoresDrops()) {
       output.ignoreDrop();
     }

@@ -73,7 +73,7 @@ final class TableEvents {
           case Work.Failed failed -> "has failed: " + failed.reason();
           case Work.Retired _
               when entry instanceof Entry.Marked(long _, Mark.Retire retire)
-                  && !retire.empties()
+                  && !retire.cause().takesRows()
                   && lane.output.isStarted()
                   && lane.output.rows() == Rows.NONE ->
               "is no longer captured, and its rows are deleted downstream";
@@ -81,7 +81,8 @@ final class TableEvents {
               when lane.output.isLeft() && lane.output.ignoresDrops() && lane.output.hasGone() ->
               "is no longer captured, and its rows stay downstream under on_drop = \"ignore\"";
           case Work.Retired _ ->
-              entry instanceof Entry.Marked(long _, Mark.Retire retire) && !retire.empties()
+              entry instanceof Entry.Marked(long _, Mark.Retire retire)
+                      && !retire.cause().takesRows()
                   ? "is no longer captured and its output stands, as " + whyItStands(retire)
                   : "is no longer captured, as it was dropped or renamed" + truncated;
         };

@@ -1,5 +1,8 @@
 package dev.tidemark.model.mark;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -213,56 +216,59 @@ public sealed interface Mark {
   /**
    * The table is no longer captured.
    *
-   * @param empties whether its rows go with it; if not, they stand
    * @param listedAfter a token from before the list that lacked the table; null if it was listed
-   * @param recopy whether the table was renamed or has moved, and not dropped or detached
-   * @param withinTopic whether it moves to other lanes of the same topic
    */
   record Retire(
       Placement placement,
       long basis,
       boolean written,
-      @JsonProperty("dropped") boolean empties,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean recopy,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withinTopic)
+      Cause cause,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter)
       implements ForTable {
-    public Retire(
-        Placement placement,
-        long basis,
-        boolean written,
-        boolean empties,
-        @Nullable Token listedAfter,
-        boolean recopy) {
-      this(placement, basis, written, empties, listedAfter, recopy, false);
+
+    /** What has become of the table, from which a lane decides what becomes of its rows. */
+    public enum Cause {
+      /** The config leaves it out. Its rows stay, though a later mark may take them back. */
+      EXCLUDED,
+      /** The config has given its topic up, or a release before 0.8.0 was to keep its rows. */
+      KEPT,
+      /** It was dropped or detached. */
+      GONE,
+      /** It is copied again under another name, or into another topic. */
+      RECOPY,
+      /** It is copied again into other lanes of the same topic. */
+      REJOIN;
+
+      public boolean takesRows() {
+        return this != EXCLUDED && this != KEPT;
+      }
     }
 
-    public Retire(
-        Placement placement,
-        long basis,
-        boolean written,
-        boolean empties,
-        @Nullable Token listedAfter) {
-      this(placement, basis, written, empties, listedAfter, false);
-    }
-
-    public Retire(Placement placement, long basis, boolean written, boolean empties) {
-      this(placement, basis, written, empties, null);
+    public Retire(Placement placement, long basis, boolean written, Cause cause) {
+      this(placement, basis, written, cause, null);
     }
 
     /** For a placement that its table has left. That never comes back, so nothing overtakes it. */
-    public static Retire ofMove(Placement old, boolean written, boolean recopy) {
-      return new Retire(old, Long.MAX_VALUE, written, true, null, recopy);
+    public static Retire ofMove(Placement old, boolean written, Cause cause) {
+      return new Retire(old, Long.MAX_VALUE, written, cause);
     }
 
-    /** As {@link #ofMove}, for a table that is copied again into the same topic. */
-    public static Retire ofRejoining(Placement old, boolean written) {
-      return new Retire(old, Long.MAX_VALUE, written, true, null, true, true);
-    }
-
-    /** As {@link #ofMove}, for a topic that the config has given up, whose rows stay. */
-    public static Retire ofAbandoned(Placement old, boolean written) {
-      return new Retire(old, Long.MAX_VALUE, written, false);
+    /** A release before 0.8.0 gave no cause, and said only whether the rows go. */
+    @JsonCreator
+    static Retire read(
+        @JsonProperty("placement") Placement placement,
+        @JsonProperty("basis") long basis,
+        @JsonProperty("written") boolean written,
+        @JsonProperty("cause") @Nullable Cause cause,
+        @JsonProperty("listedAfter") @Nullable Token listedAfter,
+        @JsonProperty("dropped") boolean dropped) {
+      Cause stays = basis != Long.MAX_VALUE && listedAfter == null ? Cause.EXCLUDED : Cause.KEPT;
+      return new Retire(
+          placement,
+          basis,
+          written,
+          requireNonNullElse(cause, dropped ? Cause.GONE : stays),
+          listedAfter);
     }
 
     public boolean moves() {

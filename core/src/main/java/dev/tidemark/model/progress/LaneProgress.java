@@ -36,11 +36,13 @@ import org.jspecify.annotations.Nullable;
  * @param freshSeq as in its records
  * @param disowned whether its table was truncated or renamed, and its rows await their deletes
  * @param parked null unless it is shown as failed because a topic has yet to take some records
- * @param doubted whether a sink may hold keys of records that Kafka has lost
+ * @param doubted whether a sink may hold keys of records that Kafka has lost, or has been emptied
+ *     of keyless rows that the lane still counts
  * @param intake null unless it is one of several lanes and heeds only the changes of its own rows
  * @param deliveredSeq null unless its seq is about to jump. Later records may have been given up.
  * @param ownSeq a release before 0.8.0 has kept the rows of earlier tables below this; or zero
  * @param closed whether its rows have stayed when their table ceased to be captured
+ * @param owedRelation that of the rows which it has yet to delete, while {@code relation} is zero
  */
 public record LaneProgress(
     Placement placement,
@@ -75,7 +77,13 @@ public record LaneProgress(
     @Nullable Intake intake,
     @Nullable Long deliveredSeq,
     long ownSeq,
-    boolean closed) {
+    boolean closed,
+    long owedRelation) {
+
+  /** The relation whose rows it has or owes; zero if that is not known. */
+  public long owner() {
+    return relation == 0 ? owedRelation : relation;
+  }
 
   /** The seq up to which consumers are to expect records. */
   public long shownSeq() {
@@ -116,7 +124,8 @@ public record LaneProgress(
         intake,
         lastSeq,
         ownSeq,
-        closed);
+        closed,
+        owedRelation);
   }
 
   /** Whether it has no events until the coordinator starts it, for which it needs no operator. */
@@ -170,7 +179,8 @@ public record LaneProgress(
         null,
         null,
         0,
-        false);
+        false,
+        0);
   }
 
   /** For a lane that has ended. */
@@ -217,7 +227,8 @@ public record LaneProgress(
         null,
         null,
         ownSeq,
-        closed);
+        closed,
+        owedRelation);
   }
 
   /**
@@ -261,7 +272,8 @@ public record LaneProgress(
         intake,
         before == null ? null : before.deliveredSeq,
         ownSeq,
-        closed);
+        closed,
+        owedRelation);
   }
 
   public boolean asksFor(Ask ask) {

@@ -214,7 +214,8 @@ public final class ProgressJson {
       LaneProgress.@Nullable Intake intake,
       @Nullable Long usedSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ownSeq,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long owedRelation) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -280,7 +281,8 @@ public final class ProgressJson {
           lane.intake(),
           lane.deliveredSeq() == null ? null : lane.seq(),
           lane.ownSeq(),
-          lane.closed());
+          lane.closed(),
+          lane.owedRelation());
     }
 
     LaneProgress toModel() {
@@ -347,7 +349,8 @@ public final class ProgressJson {
           intake,
           usedSeq == null ? null : seq,
           ownSeq,
-          closed);
+          closed,
+          owedRelation);
     }
   }
 }

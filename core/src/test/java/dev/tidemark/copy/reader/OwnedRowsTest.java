@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class OwnedRowsTest {
@@ -107,18 +109,55 @@ class OwnedRowsTest {
     assertThat(scan(table, reported)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noRecordThatFollowsAReportOfNoRowsMayHaveExpired(boolean keyed) {
+    Capture table = keyed ? table("t", false, 0) : table("t", false);
+    insert(table, "1", "a");
+    insert(table, "2", "b");
+    Repair.Abandoned unreported = Repair.Abandoned.afterNoRows(1, 1, 0);
+    expired = true;
+    assertThat(scan(table, unreported)).isTrue();
+
+    topic.removeFirst();
+
+    assertThat(scan(table, unreported)).isFalse();
+  }
+
   @Test
-  void soIsOneWhoseFirstKeyHasExpired() {
+  void keylessRecordsThatAddUpToNothingAreNotCountedInPart() {
+    Capture keyless = table("t", false);
+    insert(keyless, "1", "a");
+    change(keyless, Image.of(List.of("1", "a")), null);
+    insert(keyless, "2", "b");
+    topic.removeFirst();
+    expired = true;
+
+    assertThat(scan(keyless, Repair.Abandoned.afterNoRows(1, 1, 2))).isTrue();
+    assertThat(owned).containsExactly(Image.of(List.of("2", "b")));
+  }
+
+  @Test
+  void aKeylessSinkThatIsInDoubtGetsNoDeletes() {
+    Capture keyless = table("t", false);
+    insert(keyless, "1", "a");
+
+    assertThat(scan(keyless, new Repair.Abandoned(1, 1L, true, 1))).isFalse();
+    assertThat(owned).isEmpty();
+  }
+
+  @Test
+  void aTopicWhoseFirstKeyHasExpiredIsDoubted() {
     assertThat(scanAfterAnExpiry(false)).isFalse();
   }
 
   @Test
-  void evenIfItIsCompacted() {
+  void aCompactedTopicWhoseFirstKeyHasExpiredIsDoubted() {
     assertThat(scanAfterAnExpiry(true)).as("whether all keys pass for known").isFalse();
   }
 
   @Test
-  void butNotOneWhoseFirstRecordWasOnlyCompactedAway() {
+  void aTopicWhoseFirstRecordWasOnlyCompactedAwayIsNotDoubted() {
     assertThat(scanWithoutTheFirstRecord(true)).isTrue();
   }
 

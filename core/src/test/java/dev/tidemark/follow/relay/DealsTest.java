@@ -16,6 +16,7 @@ import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.TableState;
@@ -276,7 +277,7 @@ class DealsTest implements JournalWriter {
   private void leaveOut() {
     isIncluded = false;
     report(0, 1, 2);
-    Slice retire = Slice.of(new Mark.Retire(TABLE, pos, true, false, null).encode());
+    Slice retire = Slice.of(new Mark.Retire(TABLE, pos, true, Cause.EXCLUDED).encode());
     commit(() -> router.mark(retire));
     report(0, 1, 2);
   }

@@ -8,6 +8,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -38,6 +39,13 @@ class ClosedNamesTest {
       Samples.capture(
           TABLE, Settings.of(Format.DEBEZIUM), List.of(Samples.column("id", "text")), List.of(0));
   private static final Capture IGNORING = Samples.ignoringDrops(PLAIN);
+  private static final Capture STOPPING =
+      new Capture(
+          PLAIN.shape(),
+          TABLE,
+          new Settings(
+              Format.DEBEZIUM, true, false, false, false, false, true, "p", false, false, false),
+          List.of());
   private static final long RELATION = PLAIN.shape().relation();
 
   @TempDir private Path spills;
@@ -61,6 +69,63 @@ class ClosedNamesTest {
     assertThat(shard.records).containsExactly("change 1");
     assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
     assertThat(shard.lane().error() == null).isEqualTo(isLive);
+  }
+
+  @Test
+  void aMoveDeletesRowsThatWouldOutlastADropOnlyOnceAnOperatorAsks() {
+    shard.goLiveWithARow(STOPPING);
+    move();
+    move();
+    assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
+    assertThat(shard.lane().error()).endsWith("run tidemark resnapshot");
+
+    shard.mark(new Mark.Resnapshot(TABLE));
+    move();
+    assertThat(shard.lane().retracting()).isTrue();
+
+    shard.gapTo(shard.pos + 10);
+    move();
+    assertThat(shard.lane().retracting()).as("deletes that have begun go on").isTrue();
+  }
+
+  @Test
+  void aTableThatIsDroppedWhileItsMoveWaitsLeavesItsRows() {
+    shard.goLiveWithARow(STOPPING);
+    move();
+    drop();
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.GONE));
+
+    assertThat(shard.records).containsExactly("change 1");
+    assertThat(shard.lane().closed()).isTrue();
+    assertThat(shard.lane().error()).contains("may be incomplete");
+  }
+
+  @Test
+  void aTableWithNoRowsMovesUnasked() {
+    shard.mark(shard.startOf(STOPPING));
+    shard.cover();
+    move();
+    shard.cover();
+    move();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  @Test
+  void rowsThatADropHasLeftStayThoughTheirTopicLosesRecordsTwice() {
+    shard.goLiveWithARow(IGNORING);
+    drop();
+    retire(false);
+    for (long base : List.of(5000L, 9000L)) {
+      shard.merger.damage(List.of(TABLE), "lost", shard.pos);
+      shard.mark(Fixtures.freshCopy(TABLE, base));
+      retire(false);
+    }
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().closed()).isTrue();
   }
 
   @Test
@@ -203,7 +268,7 @@ class ClosedNamesTest {
   void aMoveWithinTheTopicLeavesNoRowsBesideItsCopy() {
     shard.goLiveWithARow(IGNORING);
     drop();
-    shard.mark(Mark.Retire.ofRejoining(TABLE, true));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.REJOIN));
 
     assertThat(shard.lane().retracting()).isTrue();
   }
@@ -211,8 +276,8 @@ class ClosedNamesTest {
   @Test
   void theRepeatedMarkOfAMoveLeavesAnIgnoredDebtClosed() {
     inherit(false);
-    shard.mark(Mark.Retire.ofMove(TABLE, true, false));
-    shard.mark(Mark.Retire.ofMove(TABLE, true, false));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.GONE));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.GONE));
 
     assertThat(shard.lane().closed()).isTrue();
   }
@@ -221,7 +286,7 @@ class ClosedNamesTest {
   void anIgnoredDebtEndsWithALastReportEvenIfItHasNoGap() {
     inherit(false);
     shard.mark(new Mark.Revive(Tombstone.of(TABLE, List.of()), true));
-    shard.mark(Mark.Retire.ofMove(TABLE, true, false));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.GONE));
     assertThat(shard.lane().gap()).isNull();
 
     shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(TABLE, List.of()))));
@@ -241,7 +306,8 @@ class ClosedNamesTest {
   /** Starts the shard blank, after its table has gone live with a row. */
   private void inherit(boolean recopy) {
     shard.goLiveWithARow(IGNORING);
-    Debt debt = new Debt(IGNORING, 0, shard.lane(), new Abandoned(1, 1L, false, 0), recopy);
+    Debt debt =
+        new Debt(IGNORING, 0, shard.lane(), new Abandoned(1, 1L, false, 0), RELATION, recopy);
     shard = new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
   }
 
@@ -273,11 +339,15 @@ class ClosedNamesTest {
 
   private void retire(boolean recopy) {
     Token listed = new Token(shard.pos + 1, List.of());
-    shard.mark(new Mark.Retire(TABLE, shard.pos, true, true, listed, recopy));
+    shard.mark(new Mark.Retire(TABLE, shard.pos, true, recopy ? Cause.RECOPY : Cause.GONE, listed));
+  }
+
+  private void move() {
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.RECOPY));
   }
 
   private void exclude() {
-    shard.mark(new Mark.Retire(TABLE, shard.pos, true, false));
+    shard.mark(new Mark.Retire(TABLE, shard.pos, true, Cause.EXCLUDED));
   }
 
   /** {@code base} is that of a new epoch which comes between the two, or zero. */

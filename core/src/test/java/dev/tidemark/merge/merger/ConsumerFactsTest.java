@@ -8,6 +8,7 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
@@ -95,7 +96,7 @@ class ConsumerFactsTest extends MutedOutput {
         new Entry.Altered(
             1, RELATION, new Description.Refused(CAPTURE.name(), "no identity"), false));
     insert();
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
     assertThat(merger.report(pos, true).lanes().getFirst().gap())
         .isEqualTo(new LaneProgress.Gap(101, 104));
   }
@@ -128,7 +129,7 @@ class ConsumerFactsTest extends MutedOutput {
   @Test
   void aTableThatWasNotAnnouncedIsAGapOfEveryNameThatWasFree() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
     commit(new Entry.Altered(1, 0, Description.Refused.nameless(0, "failed"), true));
     long made = pos;
@@ -153,7 +154,7 @@ class ConsumerFactsTest extends MutedOutput {
   @Test
   void aPlainDropIsNoGap() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
   }
 
@@ -168,7 +169,7 @@ class ConsumerFactsTest extends MutedOutput {
   @Test
   void norIsAPlainRename() {
     commit(renamedTo("aside"));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
   }
@@ -179,7 +180,7 @@ class ConsumerFactsTest extends MutedOutput {
         new Mark.Watch(CAPTURE.placement(), RELATION, new Token(pos + 1, List.of()));
     commit(renamedTo("aside"));
     mark(decided);
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
   }
@@ -189,7 +190,7 @@ class ConsumerFactsTest extends MutedOutput {
     commit(renamedTo("aside"));
     commit(renamedTo("further"));
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
   }
@@ -200,7 +201,7 @@ class ConsumerFactsTest extends MutedOutput {
     commit(renamedTo(CAPTURE.name().table()));
     insert();
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap())
         .isEqualTo(new LaneProgress.Gap(101, 106));
@@ -210,7 +211,7 @@ class ConsumerFactsTest extends MutedOutput {
   void soDoesANamesakeThatIsDroppedBeforeItsStart() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Watch(CAPTURE.placement(), RELATION + 1));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap())
         .isEqualTo(new LaneProgress.Gap(101, 104));
@@ -236,7 +237,7 @@ class ConsumerFactsTest extends MutedOutput {
   void soDoesOneThatIsRefusedAndThenDropped() {
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
     mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true, RELATION + 1));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap())
         .isEqualTo(new LaneProgress.Gap(101, 104));
@@ -249,7 +250,7 @@ class ConsumerFactsTest extends MutedOutput {
     insert();
     commit(new Entry.Truncate(1, RELATION));
     commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
 
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
   }
@@ -344,16 +345,16 @@ class ConsumerFactsTest extends MutedOutput {
     Token older = new Token(pos + 1, List.of());
     commit(altered(CAPTURE.shape()));
 
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true, older));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE, older));
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
 
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true, new Token(pos, List.of())));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE, new Token(pos, List.of())));
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.RETIRED);
   }
 
   private LaneProgress.@Nullable Gap gapAfterAWatchAndRetirement() {
     mark(new Mark.Watch(CAPTURE.placement(), RELATION));
-    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, Cause.GONE));
     return merger.report(pos, true).lanes().getFirst().gap();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
@@ -32,7 +33,7 @@ class ConsumersLimitsTest {
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.goLiveWithARow(Samples.capture(TABLE, Format.JSON));
     shard.commit(new Entry.Altered(1, 7, new Description.Dropped(), false));
-    shard.mark(new Mark.Retire(TABLE, shard.pos, false, true));
+    shard.mark(new Mark.Retire(TABLE, shard.pos, false, Cause.GONE));
 
     shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(TABLE, List.of(7L)))));
 

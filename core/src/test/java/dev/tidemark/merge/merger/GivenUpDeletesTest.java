@@ -54,7 +54,7 @@ class GivenUpDeletesTest {
     shard.mark(shard.startOf(table));
 
     assertThat(shard.merger.copies().getFirst().abandoned())
-        .contains(new Abandoned(1, null, false, 0));
+        .contains(new Abandoned(1, Abandoned.UNREPORTED, false, 0));
   }
 
   private static ShardProgress reportAfter(ShardProgress last, ScriptedMerger shard) {

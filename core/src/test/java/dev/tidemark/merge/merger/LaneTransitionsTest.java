@@ -6,6 +6,7 @@ import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -210,9 +211,11 @@ class LaneTransitionsTest {
       case RESNAPSHOT -> shard.mark(new Mark.Resnapshot(placement));
       case FRESH -> shard.mark(Fixtures.freshCopy(placement));
       case FRESH_EMPTIED -> shard.mark(Fixtures.freshCopy(placement, shard.pos * 10_000_000, true));
-      case RETIRE_EMPTIED -> shard.mark(new Mark.Retire(placement, shard.pos, false, true, now));
-      case RETIRE_KEPT -> shard.mark(new Mark.Retire(placement, shard.pos, false, false, now));
-      case RETIRE_LEFT_OUT -> shard.mark(new Mark.Retire(placement, shard.pos, false, false));
+      case RETIRE_EMPTIED ->
+          shard.mark(new Mark.Retire(placement, shard.pos, false, Cause.GONE, now));
+      case RETIRE_KEPT -> shard.mark(new Mark.Retire(placement, shard.pos, false, Cause.KEPT, now));
+      case RETIRE_LEFT_OUT ->
+          shard.mark(new Mark.Retire(placement, shard.pos, false, Cause.EXCLUDED));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -63,7 +64,7 @@ class LateMarksTest {
   void aForgottenLaneStaysSo() {
     shard.mark(shard.startOf(JSON));
     long generation = shard.pos;
-    shard.mark(Mark.Retire.ofMove(TABLE, false, true));
+    shard.mark(Mark.Retire.ofMove(TABLE, false, Cause.RECOPY));
     shard.mark(new Mark.Forget(shard.lane().raise(Tombstone.of(TABLE, List.of()))));
 
     shard.mark(new Mark.Low(TABLE, generation, 1, Range.ALL));

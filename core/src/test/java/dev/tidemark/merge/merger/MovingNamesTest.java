@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
@@ -48,7 +49,7 @@ class MovingNamesTest {
 
     shard.mark(new Mark.Created(NAMESAKE, false, false, false, null));
     long takenPos = shard.pos;
-    shard.mark(Mark.Retire.ofMove(FORMER, false, true));
+    shard.mark(Mark.Retire.ofMove(FORMER, false, Cause.RECOPY));
 
     assertThat(shard.merger.report(shard.pos, true).lanes())
         .filteredOn(lane -> lane.placement().equals(NEXT))
@@ -67,7 +68,7 @@ class MovingNamesTest {
     ScriptedMerger blank = new ScriptedMerger(spills, MergerState.blank(1, false, List.of(), 5000));
     blank.pos = bornPos + 10;
     blank.mark(new Mark.Revive(Tombstone.of(NEXT, List.of()), true));
-    blank.mark(new Mark.Retire(NEXT, blank.pos, false, true));
+    blank.mark(new Mark.Retire(NEXT, blank.pos, false, Cause.GONE));
 
     assertThat(former.merger.report(bornPos, true).lanes().getFirst().eventsTo())
         .isEqualTo(bornPos - 1);

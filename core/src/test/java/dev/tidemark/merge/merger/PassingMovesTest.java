@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.copy.task.Repair.Abandoned;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
@@ -28,8 +29,9 @@ class PassingMovesTest {
   void bothPlacementsOnlyTruncateIfItIsDroppedAcrossANewEpoch() {
     Placement next = OWN.withVersion(1, 500);
     ScriptedMerger shard = new ScriptedMerger(spills, owing(OWN, next));
-    shard.mark(new Mark.Retire(next, shard.pos, false, true, new Token(shard.pos + 1, List.of())));
-    shard.mark(Mark.Retire.ofMove(OWN, true, true));
+    shard.mark(
+        new Mark.Retire(next, shard.pos, false, Cause.GONE, new Token(shard.pos + 1, List.of())));
+    shard.mark(Mark.Retire.ofMove(OWN, true, Cause.RECOPY));
 
     assertThat(shard.records)
         .containsExactly("truncate " + (next.baseAfter(1000) + 1), "truncate 1001");
@@ -45,8 +47,9 @@ class PassingMovesTest {
     shard.commit(
         Stream.of(
                 new Mark.Revive(Tombstone.of(next, List.of()), true),
-                Mark.Retire.ofMove(OWN, true, true),
-                new Mark.Retire(next, shard.pos, false, true, new Token(shard.pos + 1, List.of())))
+                Mark.Retire.ofMove(OWN, true, Cause.RECOPY),
+                new Mark.Retire(
+                    next, shard.pos, false, Cause.GONE, new Token(shard.pos + 1, List.of())))
             .map(mark -> new Entry.Marked(1, mark))
             .toArray(Entry[]::new));
 

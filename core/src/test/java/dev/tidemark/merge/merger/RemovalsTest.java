@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -88,7 +89,7 @@ class RemovalsTest {
 
   @Test
   void aTableThatMovesIsLabelledRecopy() {
-    shard.mark(Mark.Retire.ofMove(TABLE, true, true));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.RECOPY));
 
     assertEmptiedAs(Origin.RECOPY);
   }
@@ -96,7 +97,7 @@ class RemovalsTest {
   @Test
   void aDropJustBeforeTheMarkOfAnEarlierMoveIsLabelledDropped() {
     drop();
-    shard.mark(Mark.Retire.ofMove(TABLE, true, true));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.RECOPY));
 
     assertEmptiedAs(Origin.DROPPED);
   }
@@ -142,7 +143,8 @@ class RemovalsTest {
   @Test
   void aDropThatAnEarlierReleasesMarkHasKeptStaysKeptAtALaterMark() {
     drop();
-    shard.mark(new Mark.Retire(TABLE, shard.pos, true, false, new Token(shard.pos + 1, List.of())));
+    shard.mark(
+        new Mark.Retire(TABLE, shard.pos, true, Cause.KEPT, new Token(shard.pos + 1, List.of())));
     shard.reopen();
     retire(false);
 
@@ -171,7 +173,7 @@ class RemovalsTest {
 
   private void retire(boolean recopy) {
     Token listed = new Token(shard.pos + 1, List.of());
-    shard.mark(new Mark.Retire(TABLE, shard.pos, true, true, listed, recopy));
+    shard.mark(new Mark.Retire(TABLE, shard.pos, true, recopy ? Cause.RECOPY : Cause.GONE, listed));
   }
 
   private void startANamesake() {

@@ -6,6 +6,7 @@ import dev.tidemark.Fixtures;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -140,12 +141,12 @@ class SeqBaseTest {
     shard.cover();
     long parkedPos = shard.pos;
     shard.insert(JSON);
-    shard.mark(Mark.Retire.ofMove(TABLE, true, true));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.RECOPY));
     shard.mark(Fixtures.created(moved, false, null));
     shard.insert(moved);
     shard.mark(new Mark.FreshCopy(TABLE, 1L << 48, false, List.of(), parkedPos).ofFormerLanes());
     long givenUpPos = shard.pos;
-    shard.mark(Mark.Retire.ofMove(TABLE, true, true));
+    shard.mark(Mark.Retire.ofMove(TABLE, true, Cause.RECOPY));
 
     List<LaneProgress> lanes = shard.merger.report(shard.pos, true).lanes();
     assertThat(lanes.getFirst().seq()).isBetween(1_000_000L, moved.placement().baseSeq());

@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
 import dev.tidemark.model.table.Capture;
@@ -89,7 +90,7 @@ class UnrecordedLeavesTest {
 
   private void drop() {
     shard.commit(new Entry.Altered(1, 8, new Description.Dropped(), true));
-    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, false));
+    shard.mark(Mark.Retire.ofMove(LEAVING.placement(), true, Cause.GONE));
   }
 
   private static Capture leaf(String table, long relation) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.Fixtures;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
@@ -65,7 +66,7 @@ class CompactedLossTest {
   @Test
   void aDroppedTableDoesNotPassForEmptied() {
     loseAnInsertAndItsDelete();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, Cause.GONE));
     shard.settle();
 
     assertAsksForAFreshCopy();

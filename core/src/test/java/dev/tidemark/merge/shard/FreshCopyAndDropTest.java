@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.Fixtures;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Tombstone;
@@ -83,7 +84,7 @@ class FreshCopyAndDropTest {
   }
 
   private void retire() {
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, Cause.GONE));
     shard.settle();
   }
 

@@ -9,6 +9,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LaneProgress.Gap;
 import dev.tidemark.model.progress.TableState;
@@ -197,7 +198,7 @@ class HolesTest {
     find(IN_ITS_TOPIC);
 
     table.copyAfresh();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, Cause.GONE));
     shard.settle();
 
     assertThat(table.values()).containsExactly("old", "truncate", "truncate");
@@ -213,13 +214,13 @@ class HolesTest {
     if (isForgotten) {
       forget();
     } else {
-      shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+      shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, Cause.GONE));
       shard.settle();
     }
     find(new Holes(Set.of(PLACEMENT.topic()), Set.of(PLACEMENT.table().toString()), false));
     assertThat(shard.lane().state()).isEqualTo(TableState.FAILED);
     table.copyAfresh();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, false));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, Cause.KEPT));
     shard.settle();
 
     assertThat(table.values()).containsExactly("old", "truncate", "truncate");
@@ -261,7 +262,7 @@ class HolesTest {
     table.goLive();
     shard.insert("old");
     shard.drop();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, false));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, Cause.KEPT));
     shard.settle();
     find(new Holes(Set.of(PLACEMENT.topic()), Set.of(PLACEMENT.table().toString()), false));
 
@@ -273,7 +274,7 @@ class HolesTest {
   /** Returns the latest last report, as it is read back. */
   private LaneProgress failAndForget(Tombstone dead) {
     shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "it has no replica identity", true));
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, Cause.GONE));
     shard.settle();
     shard.mark(new Mark.Forget(dead));
     shard.settle();
@@ -296,7 +297,7 @@ class HolesTest {
 
   private Tombstone forget() {
     shard.drop();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, Cause.GONE));
     shard.settle();
     Tombstone dead =
         Tombstone.of(PLACEMENT, List.of(1L))

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -199,12 +200,12 @@ class LeftRowsTest {
   /** As the coordinator does for a table that the source no longer lists. */
   private void retireAsDropped() {
     Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false, listedAfter));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, Cause.KEPT, listedAfter));
     shard.settle();
   }
 
   private void retireEmptied() {
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, Cause.GONE));
     shard.settle();
   }
 
@@ -216,7 +217,7 @@ class LeftRowsTest {
   }
 
   private void retireKeepingRows() {
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, Cause.KEPT));
     shard.settle();
   }
 

@@ -9,6 +9,7 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -99,7 +100,7 @@ class RecoveryTest {
   @Test
   void aLaneWithNoRowsJoinsTheRetractionOfADroppedTableThatHasSome() {
     table.start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
-    shard.mark(new Mark.Retire(TWO_LANES, table.generation, true, true));
+    shard.mark(new Mark.Retire(TWO_LANES, table.generation, true, Cause.GONE));
     shard.settle();
 
     assertThat(shard.lane().retracting()).isTrue();

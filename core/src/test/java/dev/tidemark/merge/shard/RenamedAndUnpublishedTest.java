@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
@@ -69,7 +70,7 @@ class RenamedAndUnpublishedTest {
   void oneThatKeepsItsNewNameLeavesTheGapToThatName() {
     renameAndArrive();
     shard.alter(new Description.Refused(ASIDE, "no grant"));
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, Cause.GONE));
     shard.settle();
 
     assertThat(lane(PLACEMENT).state()).isEqualTo(TableState.RETIRED);
@@ -104,7 +105,7 @@ class RenamedAndUnpublishedTest {
     shard.insert("logged");
     long pos = shard.cursor.pos();
     shard.drop();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, Cause.GONE));
     shard.settle();
 
     assertThat(shard.gaps).anyMatch(gap -> gap.from() < pos && pos <= gap.to());
@@ -124,8 +125,8 @@ class RenamedAndUnpublishedTest {
 
   private void dropAndRetire() {
     shard.drop();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, true));
-    shard.mark(new Mark.Retire(NEW, Long.MAX_VALUE, false, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, Cause.GONE));
+    shard.mark(new Mark.Retire(NEW, Long.MAX_VALUE, false, Cause.GONE));
     shard.settle();
     assertThat(List.of(lane(PLACEMENT), lane(NEW)))
         .allMatch(lane -> lane.state() == TableState.RETIRED);

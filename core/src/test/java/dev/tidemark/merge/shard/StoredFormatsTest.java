@@ -21,6 +21,7 @@ import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.RunAddress;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
@@ -82,7 +83,7 @@ class StoredFormatsTest {
           new Mark.OutputLost(PLACEMENT, 100),
           new Mark.Resnapshot(PLACEMENT),
           new Mark.Refuse(PLACEMENT, 100, "why", true),
-          new Mark.Retire(PLACEMENT, 100, true, true));
+          new Mark.Retire(PLACEMENT, 100, true, Cause.GONE));
 
   @TempDir Path spills;
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.Fixtures;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.table.Tombstone;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,7 +27,7 @@ class UndoneDropTest {
     table.goLive();
     forkPos = shard.cursor.pos();
     shard.drop();
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, Cause.GONE));
     shard.settle();
   }
 

@@ -43,18 +43,21 @@ final class LeftRows {
    * count them, and so stop as those of a namesake do. The reports must have caught up with the
    * move's cause.
    */
-  TableRecord inherit(TableRecord before, TableRecord moved) {
+  TableRecord inherit(TableRecord before, TableRecord moved, Config config) {
     Placement next = moved.placement();
     Stream<LaneProgress> left = Stream.empty();
     if (before.placement().topic().equals(next.topic())) {
-      left = progress.lanes(before.placement()).stream().filter(lane -> staysIn(moved, lane));
+      left =
+          progress.lanes(before.placement()).stream()
+              .filter(lane -> staysIn(before, moved, lane, config));
     } else if (before.earlier().stream().anyMatch(old -> old.topic().equals(next.topic()))) {
       Stream<LaneProgress> unforgotten =
           before.earlier().stream()
               .filter(old -> old.topic().equals(next.topic()))
               .flatMap(old -> progress.lanes(old).stream());
       left =
-          Stream.concat(lastReports(next).stream(), unforgotten).filter(LeftRows::hasEndedWithRows);
+          Stream.concat(lastReports(next).stream(), unforgotten)
+              .filter(lane -> lane.closed() || hasEndedWithRows(lane));
     }
     return moved.keeping(
         left.filter(lane -> lane.settings() == null || lane.settings().format().hasKeyedSinks())
@@ -64,11 +67,20 @@ final class LeftRows {
   }
 
   /** Whether the lane has rows that the move's mark will not take. */
-  private static boolean staysIn(TableRecord moved, LaneProgress lane) {
-    return lane.closed()
-        || (lane.leavesRows()
-            && (moved.leaving() == Leaving.ABANDON
-                || (moved.leaving() == Leaving.DROP && lane.ignoresDrops())));
+  private boolean staysIn(TableRecord before, TableRecord moved, LaneProgress lane, Config config) {
+    if (lane.closed() || !(lane.leavesRows() || lane.owesOldKeys())) {
+      return lane.closed();
+    }
+    return moved.leaving() == Leaving.ABANDON
+        || (moved.leaving() == Leaving.DROP && ignoresDrops(before, lane, config));
+  }
+
+  /** A debt reports no settings. It has those of its lane's last report, or else the config's. */
+  private boolean ignoresDrops(TableRecord table, LaneProgress lane, Config config) {
+    return lane.settings() != null
+        ? lane.ignoresDrops()
+        : config.ignoresDrops(table.name(), table.parents(), List.of())
+            || lastReports(table.placement()).stream().anyMatch(LaneProgress::ignoresDrops);
   }
 
   static boolean hasEndedWithRows(LaneProgress lane) {

@@ -152,9 +152,13 @@ record MovePlanner(
             && (was == null
                 ? table.parents().isEmpty() != record.parents().isEmpty()
                 : was.root() != table.attachment().root());
+    long owner =
+        admission != null && admission.relation() != 0
+            ? admission.relation()
+            : lanes.stream().mapToLong(LaneProgress::owedRelation).max().orElse(0);
     boolean gone =
-        (admission != null && admission.relation() != 0 && admission.relation() != table.relation())
-            ? Retirements.hasGone(record, existing.get(admission.relation()))
+        owner != 0 && owner != table.relation()
+            ? Retirements.hasGone(record, existing.get(owner))
             : leftItsRoot && !destination.topic().equals(record.placement().topic());
     return gone ? Leaving.DROP : Leaving.DELETE;
   }

@@ -88,7 +88,9 @@ final class Moves {
       List<Integer> both =
           Stream.concat(record.placement().shards().stream(), to.get().shards().stream()).toList();
       if (sightings.isReported(table, both)) {
-        revised.add(leftRows.inherit(record, planner.moved(record, table, to.get(), leastSeq)));
+        revised.add(
+            leftRows.inherit(
+                record, planner.moved(record, table, to.get(), leastSeq), planner.config()));
       }
     }
     placements.offer(revised);

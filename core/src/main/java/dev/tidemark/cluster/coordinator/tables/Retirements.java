@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -45,17 +46,15 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
             placement,
             PendingTable.basis(lanes),
             PendingTable.written(lanes),
-            gone,
-            gone ? listedAfter : null,
-            isCopiedAgain));
+            !gone ? Cause.EXCLUDED : isCopiedAgain ? Cause.RECOPY : Cause.GONE,
+            gone ? listedAfter : null));
   }
 
-  /** Those of its rows. A lane that has only a debt reports none. */
+  /** Those of its rows. */
   private static Stream<Long> relations(TableRecord record, List<LaneProgress> lanes) {
     TableRecord.Admission started = record.admission();
     return lanes.stream()
-        .map(
-            lane -> lane.relation() == 0 && started != null ? started.relation() : lane.relation());
+        .map(lane -> lane.owner() == 0 && started != null ? started.relation() : lane.owner());
   }
 
   /**
@@ -70,17 +69,20 @@ record Retirements(Config config, Map<Long, Listing> existing, Token listedAfter
 
   /** For the lanes of a placement that the table has left. */
   Mark.Retire ofMove(TableRecord record, Placement old, List<LaneProgress> lanes) {
-    boolean written = PendingTable.written(lanes);
+    return Mark.Retire.ofMove(old, PendingTable.written(lanes), causeOfMove(record, old, lanes));
+  }
+
+  private Cause causeOfMove(TableRecord record, Placement old, List<LaneProgress> lanes) {
+    if (record.leaving() == Leaving.ABANDON) {
+      return Cause.KEPT;
+    }
     if (record.leaving() == Leaving.DELETE && old.topic().equals(record.placement().topic())) {
-      return Mark.Retire.ofRejoining(old, written);
+      return Cause.REJOIN;
     }
     // No copy follows a move whose table has been dropped since.
     boolean dropped =
-        lanes.stream()
-            .anyMatch(lane -> lane.relation() != 0 && !existing.containsKey(lane.relation()));
-    return record.leaving() == Leaving.ABANDON
-        ? Mark.Retire.ofAbandoned(old, written)
-        : Mark.Retire.ofMove(old, written, record.leaving() != Leaving.DROP && !dropped);
+        lanes.stream().anyMatch(lane -> lane.owner() != 0 && !existing.containsKey(lane.owner()));
+    return dropped || record.leaving() == Leaving.DROP ? Cause.GONE : Cause.RECOPY;
   }
 
   private static @Nullable Attachment lastListed(TableRecord record) {

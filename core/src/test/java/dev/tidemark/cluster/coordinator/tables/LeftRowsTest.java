@@ -6,9 +6,11 @@ import dev.tidemark.config.Config;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Attachment;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
@@ -68,7 +70,7 @@ class LeftRowsTest {
     world.endedLanes.add(ended);
     ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
     shard.mark(new Mark.Revive(ended.raise(Tombstone.of(ended.placement(), List.of()))));
-    shard.mark(new Mark.Retire(ended.placement(), Long.MAX_VALUE, false, false));
+    shard.mark(new Mark.Retire(ended.placement(), Long.MAX_VALUE, false, Cause.KEPT));
     world.lanes.put(OLD, List.of(shard.lane()));
     list(RENAMED);
     assertStops();
@@ -117,19 +119,8 @@ class LeftRowsTest {
   void aNameThatMovesBackCountsTheRowsThatItHasLeft(int rows) {
     LaneProgress ended = retired(rows);
     world.endedLanes.add(ended);
-    TableRecord away =
-        world
-            .tables()
-            .get(OLD)
-            .movedTo(ended.placement().withTopic("n.own"), TableRecord.Leaving.DROP, 1000)
-            .arrived();
 
-    Tombstone base =
-        new LeftRows(new Placements(world, 1), world)
-            .inherit(away, away.movedTo(ended.placement(), TableRecord.Leaving.DELETE, 2000))
-            .tombstone();
-
-    assertThat(base.kept())
+    assertThat(movedBackTo(ended.placement()).kept())
         .isEqualTo(rows == 0 ? List.of() : List.of(new Tombstone.Kept(0, 1, 2000, ended.digest())));
   }
 
@@ -152,6 +143,42 @@ class LeftRowsTest {
     TableRecord moved = world.tables().get(OLD);
     assertThat(moved.leaving()).isEqualTo(leaving);
     assertThat(moved.tombstone().kept()).hasSize(closedLanes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ignore, 1", "delete, 0"})
+  void aNamesakeCountsTheRowsOfADebtThatWillStay(String onDrop, int closedLanes) {
+    reconciler = coordinator("tables.'public.root'.on_drop = '%s'".formatted(onDrop));
+    looks();
+    world.lanes.put(OLD, List.of(LaneProgress.ofDoubt(retired(3).placement(), 0)));
+    world.frozenTables.add(OLD);
+    list(OLD, 8);
+    looks();
+
+    assertThat(world.tables().get(OLD).tombstone().kept()).hasSize(closedLanes);
+  }
+
+  @Test
+  void aNameThatMovesBackIsClosedThoughALostHistoryCutItsClosedLaneOff() {
+    LaneProgress ended = retired(3);
+    ScriptedMerger shard = new ScriptedMerger(spills, MergerState.EMPTY);
+    shard.mark(new Mark.Revive(ended.raise(Tombstone.of(ended.placement(), List.of()))));
+    world.endedLanes.add(shard.lane().cutOff(100, TableState.PENDING, "", false));
+
+    assertThat(movedBackTo(ended.placement()).kept()).hasSize(1);
+  }
+
+  /** What the name's lanes go on from, once it has left this placement's topic and come back. */
+  private Tombstone movedBackTo(Placement old) {
+    TableRecord away =
+        world
+            .tables()
+            .get(OLD)
+            .movedTo(old.withTopic("n.own"), TableRecord.Leaving.DROP, 1000)
+            .arrived();
+    return new LeftRows(new Placements(world, 1), world)
+        .inherit(away, away.movedTo(old, TableRecord.Leaving.DELETE, 2000), config(""))
+        .tombstone();
   }
 
   private void assertStops() {
@@ -199,6 +226,10 @@ class LeftRowsTest {
   }
 
   private TableReconciler coordinator(String more) {
+    return new TableReconciler(world, config(more), 1, world, world, world);
+  }
+
+  private static Config config(String more) {
     String config =
         """
         name = 'n'
@@ -207,6 +238,6 @@ class LeftRowsTest {
         output.format = 'debezium'
         output.topic = 'n.{root}'
         """;
-    return new TableReconciler(world, Config.parse(config + more), 1, world, world, world);
+    return Config.parse(config + more);
   }
 }

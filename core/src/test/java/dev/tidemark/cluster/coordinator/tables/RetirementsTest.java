@@ -3,7 +3,12 @@ package dev.tidemark.cluster.coordinator.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.copy.task.Repair.Abandoned;
+import dev.tidemark.merge.merger.Debt;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.merge.merger.ScriptedMerger;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Mark.Retire.Cause;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Attachment;
@@ -14,10 +19,12 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.TableRecord;
 import dev.tidemark.output.Samples;
 import dev.tidemark.source.Session.Listing;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,62 +45,66 @@ class RetirementsTest {
 
   @Test
   void aDropTakesTheRowsBack() {
-    assertThat(retire("", null))
-        .returns(true, Mark.Retire::empties)
-        .returns(false, Mark.Retire::recopy);
+    assertThat(retire("", null)).returns(Cause.GONE, Mark.Retire::cause);
   }
 
   @Test
   void aRenameIsANewCopyUnlessTheTableHasAlsoLeftItsRoot() {
-    assertThat(retire("", ATTACHED))
-        .returns(true, Mark.Retire::empties)
-        .returns(true, Mark.Retire::recopy);
-    assertThat(retire("", Attachment.NONE))
-        .returns(true, Mark.Retire::empties)
-        .returns(false, Mark.Retire::recopy);
+    assertThat(retire("", ATTACHED)).returns(Cause.RECOPY, Mark.Retire::cause);
+    assertThat(retire("", Attachment.NONE)).returns(Cause.GONE, Mark.Retire::cause);
   }
 
   @ParameterizedTest
-  @CsvSource({"days.other, false", "days.third, true"})
-  void aPlainTablesRenameIsANewCopyOnlyIfItsNewNameIsIncluded(String excluded, boolean recopy) {
+  @CsvSource({"days.other, GONE", "days.third, RECOPY"})
+  void aPlainTablesRenameIsANewCopyOnlyIfItsNewNameIsIncluded(String excluded, Cause cause) {
     TableRecord plain =
         TableRecord.of(new Placement(DAY.name(), "p.one", false, List.of(0)), false);
     Retirements after = retirements("source.exclude = ['%s']".formatted(excluded), Attachment.NONE);
 
-    assertThat(after.choose(plain, LANES).orElseThrow())
-        .returns(true, Mark.Retire::empties)
-        .returns(recopy, Mark.Retire::recopy);
+    assertThat(after.choose(plain, LANES).orElseThrow()).returns(cause, Mark.Retire::cause);
   }
 
   @Test
   void theCatalogShowsTheRenameOfATableWhoseLaneHasOnlyADebt() {
     List<LaneProgress> blank = List.of(LaneProgress.ofDoubt(DAY.placement(), 0));
 
-    assertThat(retirements("", ATTACHED).choose(RECORD, blank).orElseThrow().recopy()).isTrue();
+    assertThat(retirements("", ATTACHED).choose(RECORD, blank).orElseThrow().cause())
+        .isEqualTo(Cause.RECOPY);
+  }
+
+  @Test
+  void aDebtShowsTheRenameOfItsTableThoughANewEpochHasMadeTheCatalogForgetIt(@TempDir Path spills) {
+    Debt debt =
+        new Debt(DAY, 0, null, new Abandoned(1, null, false, 0), DAY.shape().relation(), false);
+    ScriptedMerger shard =
+        new ScriptedMerger(spills, MergerState.blank(0, false, List.of(debt), 5000));
+
+    assertThat(retirements("", ATTACHED).choose(RECORD.withoutRelations(), List.of(shard.lane())))
+        .map(Mark.Retire::cause)
+        .contains(Cause.RECOPY);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "DELETE, true, true, true",
-    "DELETE, false, true, false",
-    "DROP, true, true, false",
-    "ABANDON, true, false, false"
+    "DELETE, true, RECOPY",
+    "DELETE, false, GONE",
+    "DROP, true, GONE",
+    "ABANDON, true, KEPT"
   })
   void aMoveIsANewCopyOnlyWhileItsTableExistsAndHasNotLeftItsRoot(
-      TableRecord.Leaving rows, boolean exists, boolean empties, boolean recopy) {
+      TableRecord.Leaving rows, boolean exists, Cause cause) {
     TableRecord moved = RECORD.movedTo(DAY.placement().withTopic("p.other"), rows, 1000);
 
     assertThat(retirements("", exists ? ATTACHED : null).ofMove(moved, DAY.placement(), LANES))
-        .returns(empties, Mark.Retire::empties)
-        .returns(recopy, Mark.Retire::recopy);
+        .returns(cause, Mark.Retire::cause);
   }
 
   @Test
   void aTableThatIsLeftOutIsEmptiedOnlyIfItWasDroppedToo() {
     assertThat(retire(LEFT_OUT, ATTACHED))
-        .returns(false, Mark.Retire::empties)
+        .returns(Cause.EXCLUDED, Mark.Retire::cause)
         .returns(null, Mark.Retire::listedAfter);
-    assertThat(retire(LEFT_OUT, null).empties()).isTrue();
+    assertThat(retire(LEFT_OUT, null).cause()).isEqualTo(Cause.GONE);
   }
 
   /** {@code now} is how its relation is attached, or null if that is gone. */
