@@ -74,7 +74,7 @@ Take two histories in which it is equally unreadable. In one it has moved an exc
 They can pass again only once each table has been described and read anew, which is the present gap.
 
 **A right goes and comes back.** What is committed without the right must not be emitted, so a gap is certain. If the right returns with a membership or an attribute, no event trigger fires, and the log does not show where. Only a node's later look can end that gap.
-After a plain `GRANT` the trigger could announce the table, and the gap could end sooner. That would need a failed lane to follow its table again without a start, and was not built. It would shorten the gap, and not remove it.
+After a plain `GRANT` the trigger announces the table, and [the gap ends there](bugs/gap-outlasted-a-grant.md). That was built after the check below, as was a test of the membership.
 
 ### The independent check
 

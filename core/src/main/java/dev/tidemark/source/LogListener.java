@@ -36,6 +36,11 @@ public interface LogListener {
   /** These relations are losing these names, under which they may have had unlogged changes. */
   default void missed(SortedMap<Long, TableName> tables) {}
 
+  /**
+   * Stands where another tail may make a call, so that both count the transaction's calls alike.
+   */
+  default void skip() {}
+
   /** A mark that one of this pipeline's sessions wrote. Forged ones are never delivered. */
   void mark(Slice mark);
 

@@ -10,6 +10,7 @@ import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -164,6 +165,24 @@ class SourceLimitsIT {
     server.execute("GRANT SELECT ON t TO capture", "DELETE FROM t WHERE n = 1");
 
     awaitGapAndExact("t");
+  }
+
+  @Test
+  void aRightThatGoesAndComesBackWithAMembershipCostsAGap() throws SQLException {
+    server.execute(
+        "CREATE ROLE readers ROLE capture; GRANT SELECT ON t TO readers",
+        "REVOKE SELECT ON t FROM capture");
+    rig.watch().awaitCaughtUp();
+    server.execute("REVOKE readers FROM capture");
+    commitLostChanges(begin("INSERT INTO t VALUES (3, 'unreadable'); DELETE FROM t WHERE n = 3"));
+    await("t", lane -> lane.state() == TableState.FAILED);
+
+    server.execute("GRANT readers TO capture", "DELETE FROM t WHERE n = 1");
+
+    awaitGapAndExact("t");
+    TopicAccess topics = new TopicAccess(rig);
+    assertThat(List.of(topics.read("rig.early"), topics.read("rig.public.t")).toString())
+        .doesNotContain("unreadable");
   }
 
   private void makeATableWhileEveryPublicationIsLocked() throws SQLException {

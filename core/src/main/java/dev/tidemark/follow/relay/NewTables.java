@@ -102,6 +102,11 @@ final class NewTables implements LogListener {
   }
 
   @Override
+  public void skip() {
+    caughtUp().skip();
+  }
+
+  @Override
   public void commit() {
     Router router = caughtUp();
     if (!unannounced.isEmpty()) {

@@ -150,7 +150,8 @@ final class Router implements LogListener {
   }
 
   /** Leaves out the number of an entry that another relay may have here. */
-  void skip() {
+  @Override
+  public void skip() {
     number++;
   }
 

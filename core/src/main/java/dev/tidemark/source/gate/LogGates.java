@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -239,6 +240,26 @@ public final class LogGates {
         ? Passage.WHOLE
         : passage(
             table.relation(), next, old == null ? !next.denied().isEmpty() : flips(old, next));
+  }
+
+  /**
+   * How to {@link #define} a table on which Tidemark has been given a right, as described at {@code
+   * place}. Empty unless that can let rows pass which were refused before this transaction.
+   */
+  public Optional<Occasion> regrant(long relation, long place) {
+    if (skims) {
+      return Optional.empty();
+    }
+    boolean lackedGrant = changes().lackedGrant(relation);
+    Gate gate = rules().view().gate(relation);
+    if (gate != null && gate.shut()) {
+      return place > gate.shutUntil()
+          ? Optional.of(Occasion.Edit.plain(relation))
+          : Optional.empty();
+    }
+    return gate != null && lackedGrant && gate.missingGrant().isPresent()
+        ? Optional.of(Occasion.Logged.ARRIVAL)
+        : Optional.empty();
   }
 
   /** The table's arrival follows, but it had a selected name before that. */

@@ -288,7 +288,6 @@ class UnlockedArrivalsIT {
   }
 
   @Test
-  @KnownIssue("after a grant has gone and come back, events resume only once a node has seen that")
   void aGrantThatComesBackEndsItsGap() {
     run("CREATE TABLE t (n int)", "GRANT SELECT ON t TO @");
     assertThatAnInsertIsLogged("t");

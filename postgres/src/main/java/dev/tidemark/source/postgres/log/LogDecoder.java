@@ -36,6 +36,7 @@ final class LogDecoder implements AutoCloseable {
       Messages messages,
       LogGates gates,
       SourceOptions options,
+      long startPos,
       long recentTxid,
       UnsentRows unsent) {
     this.unsent = unsent;
@@ -44,7 +45,7 @@ final class LogDecoder implements AutoCloseable {
     this.wire = wire;
     this.messages = messages;
     rows = new RowDecoder(wire, text, relations, options.spillDirectory());
-    transaction = new TransactionBuffer(relations, gates, options);
+    transaction = new TransactionBuffer(relations, gates, options, startPos);
     txid = recentTxid;
   }
 

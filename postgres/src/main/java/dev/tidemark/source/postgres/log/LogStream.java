@@ -9,7 +9,6 @@ import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.postgresql.replication.LogSequenceNumber;
 
@@ -44,6 +43,11 @@ final class LogStream implements AutoCloseable {
     }
   }
 
+  /** Makes the decoder for a stream of the commits above {@code start}. */
+  interface Decoders {
+    LogDecoder open(Wire wire, LogText text, long start);
+  }
+
   private final Database database;
   private final long senderPid;
   private final long start;
@@ -63,7 +67,7 @@ final class LogStream implements AutoCloseable {
       long start,
       String publications,
       Supplier<Database> connect,
-      BiFunction<Wire, LogText, LogDecoder> decoders) {
+      Decoders decoders) {
     this.database = database;
     this.start = start;
     silence = new Silence(database, connect);
@@ -90,7 +94,7 @@ final class LogStream implements AutoCloseable {
       }
     }
 
-    decoder = decoders.apply(wire, text);
+    decoder = decoders.open(wire, text, start);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
     shutdownWatch.start();
   }

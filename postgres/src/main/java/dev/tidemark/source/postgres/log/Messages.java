@@ -28,9 +28,9 @@ import tools.jackson.core.JacksonException;
  *
  * <p>The other kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link
  * TriggerMessage}, as is {@code A}; {@code E}, edits of gates; {@code U}, which says that a right
- * was taken from the role; {@code S}, which names a spare publication that a table has joined; and
- * {@code G}, which says that the event triggers no longer match the guard in its payload. The
- * others list tables, for {@link TransactionBuffer}.
+ * was taken from the role; {@code O}, for {@link Regrants}; {@code S}, which names a spare
+ * publication that a table has joined; and {@code G}, which says that the event triggers no longer
+ * match the guard in its payload. The others list tables, for {@link TransactionBuffer}.
  */
 public final class Messages {
   public static final int MAX_PAYLOAD_BYTES = Session.MAX_MARK_BYTES;
@@ -131,6 +131,7 @@ public final class Messages {
     switch (kind) {
       case 'M' -> marks.read(payload, pos).ifPresent(transaction::addMark);
       case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);
+      case 'O' -> transaction.addRegrants(payload, pos);
       case 'E' -> transaction.addEdits(payload);
       case 'K' -> transaction.addKnown(payload);
       case 'F' -> transaction.addFreed(payload);

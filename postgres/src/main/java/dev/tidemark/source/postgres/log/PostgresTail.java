@@ -8,7 +8,6 @@ import dev.tidemark.source.Timeline;
 import dev.tidemark.source.gate.LogGates;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
-import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
@@ -19,7 +18,6 @@ import dev.tidemark.source.postgres.setup.SlotFloor;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -59,7 +57,7 @@ public final class PostgresTail implements LogTail {
   private final List<String> publications;
   private final LogGates gates;
   private final RightsWatch rights;
-  private final BiFunction<Wire, LogText, LogDecoder> decoders;
+  private final LogStream.Decoders decoders;
   private final UnsentRows unsent = new UnsentRows();
   private final LastingErrors lastingErrors;
   private volatile LogStream stream;
@@ -121,7 +119,8 @@ public final class PostgresTail implements LogTail {
     Messages messages =
         new Messages(names, secrets, secretWatch, marks, receipts, guard, publications);
     decoders =
-        (wire, text) -> new LogDecoder(wire, text, messages, gates, options, recentTxid, unsent);
+        (wire, text, after) ->
+            new LogDecoder(wire, text, messages, gates, options, after, recentTxid, unsent);
     stream =
         beside.orClose(
             () -> new LogStream(database, names, start, publications(), connect, decoders));

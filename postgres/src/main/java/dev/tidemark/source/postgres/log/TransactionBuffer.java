@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.blob.Blob;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.HeldEvents;
@@ -18,6 +19,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +35,13 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int PIECE = 5;
   private static final int WITHHOLDING = 6;
   private static final int MISSED = 7;
+  private static final int REGRANT = 8;
 
   private final SourceOptions options;
   private final Relations relations;
   private final LogGates gates;
   private final HeldEvents events;
+  private final Regrants regrants;
 
   /** Nothing may be said of a table after its drop. */
   private final Set<Long> dropped = new HashSet<>();
@@ -46,6 +50,9 @@ final class TransactionBuffer implements AutoCloseable {
 
   /** What the gates have said of each definition that is yet to be delivered. */
   private final Deque<Passage> passages = new ArrayDeque<>();
+
+  /** The same for each table of a {@link Regrants} message; empty if it is ignored. */
+  private final Deque<Optional<Passage>> regranted = new ArrayDeque<>();
 
   /** The tables whose changes in this transaction may hold a column that has no grant. */
   private Map<Long, LogGates.Refusal> ungranted = Map.of();
@@ -71,7 +78,8 @@ final class TransactionBuffer implements AutoCloseable {
 
   private record Refusal(TableName name, String reason) {}
 
-  TransactionBuffer(Relations relations, LogGates gates, SourceOptions options) {
+  TransactionBuffer(Relations relations, LogGates gates, SourceOptions options, long startPos) {
+    regrants = new Regrants(startPos);
     this.relations = relations;
     this.gates = gates;
     this.options = options;
@@ -105,6 +113,7 @@ final class TransactionBuffer implements AutoCloseable {
     boolean delivered = announcement.cause() != DdlChange.Cause.GRANTS;
     for (DdlChange change : announcement.alterations()) {
       Passage passage = relations.announced(change, edits.remove(change.relation()));
+      regrants.described(change.relation());
       if (delivered) {
         passages.add(passage);
       }
@@ -123,6 +132,23 @@ final class TransactionBuffer implements AutoCloseable {
     if (delivered) {
       add(ALTERATION, 0, 0, json, null);
     }
+  }
+
+  /** A table whose rows have been refused for want of a right arrives again. */
+  void addRegrants(Slice json, long pos) {
+    Regrants.Message message = Regrants.Message.parse(json);
+    Token snapshot = message.token();
+    for (DdlChange arrival : message.arrivals()) {
+      Definition now = arrival.definition();
+      Optional<Occasion> occasion =
+          now != null && !now.closed() && regrants.isCurrent(arrival.relation(), snapshot, pos)
+              ? gates.regrant(arrival.relation(), pos)
+              : Optional.empty();
+      regranted.add(
+          occasion.map(why ->
+              relations.announced(arrival, why instanceof Occasion.Edit edit ? edit : null)));
+    }
+    add(REGRANT, 0, 0, json, null);
   }
 
   /** Their tables' definitions follow. */
@@ -198,6 +224,7 @@ final class TransactionBuffer implements AutoCloseable {
         addRefusal(relation.intValue(), why.name(), why.reason());
       }
     });
+    regrants.committed(txid);
     edits.clear();
     dropped.clear();
     begun = false;
@@ -270,6 +297,14 @@ final class TransactionBuffer implements AutoCloseable {
                   listener.altered(partition, new Description.Refused(name, why.reason()), true);
                 }
               });
+      case REGRANT -> {
+        for (DdlChange arrival : Regrants.Message.parse(requireNonNull(first)).arrivals()) {
+          regranted
+              .remove()
+              .ifPresentOrElse(
+                  passage -> arrival.deliver(listener, passage, options), listener::skip);
+        }
+      }
       case MISSED -> listener.missed(Payloads.names(requireNonNull(first)));
       case TRUNCATE -> listener.truncate(relation);
       case MARK -> listener.mark(requireNonNull(first));

@@ -21,6 +21,13 @@ BEGIN
   CASE task
   WHEN 'announce', 'watch' THEN
     PERFORM @name@.follow('commit', array_to_string(ids, ', ')) WHERE writable OR task = 'announce';
+  WHEN 'announce regrants' THEN
+    BEGIN
+      PERFORM @name@.latest('@name@.announce_regrants(%L)', ids::text);
+    EXCEPTION WHEN lock_not_available OR read_only_sql_transaction THEN
+      -- It only repeats what the GRANT has logged, and must not fail the commit.
+      NULL;
+    END;
   WHEN 'retry' THEN
     PERFORM @name@.retry(ids, some_ids) WHERE writable;
   WHEN 'lock' THEN

@@ -189,6 +189,7 @@ BEGIN
     IF tag = 'REVOKE' THEN
       IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA')) THEN
         PERFORM @name@.watch_closed_schemas(), @name@.follow_revoke();
+        PERFORM @name@.note_readable(@name@.capture_role()) WHERE @name@.notes('revoked') <> '{}';
       END IF;
       RETURN;
     END IF;

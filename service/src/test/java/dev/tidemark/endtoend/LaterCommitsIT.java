@@ -1,0 +1,108 @@
+package dev.tidemark.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Changes that can have no events cost later commits none, though no node runs meanwhile. */
+class LaterCommitsIT {
+  @AutoClose private final Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("shards", 2).build();
+
+  private final TestPostgres source = (TestPostgres) rig.source();
+  private final PostgresServer server = source.server();
+  private final TopicAccess topics = new TopicAccess(rig);
+
+  @BeforeEach
+  void copyTwoTablesAndStop() {
+    server.execute(
+        "CREATE ROLE capture LOGIN REPLICATION; CREATE ROLE admin SUPERUSER",
+        "CREATE DOMAIN tag AS text",
+        "CREATE TABLE t (n int PRIMARY KEY, label tag); CREATE TABLE u (LIKE t)",
+        "INSERT INTO t VALUES (0, 'copied'); INSERT INTO u TABLE t",
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO capture");
+    source.logInAs("capture");
+    server.execute("SET ROLE admin", rig.run("check", "--sql").out());
+    rig.startNodes();
+    rig.run("status", "--wait-live=120").succeeded();
+    rig.nodes().getFirst().stop();
+  }
+
+  @Test
+  void theGapOfARevokeEndsAtTheGrant() {
+    server.execute("INSERT INTO t VALUES (1, 'before')");
+    long beforeRevoke = position();
+    server.execute(
+        "REVOKE SELECT ON t FROM capture",
+        "INSERT INTO t VALUES (2, 'unreadable')",
+        "DELETE FROM t WHERE n = 2");
+    long beforeGrant = position();
+    server.execute("GRANT SELECT ON t TO capture; INSERT INTO t VALUES (3, 'with')");
+    long afterGrant = position();
+    server.execute("INSERT INTO t VALUES (4, 'after')");
+
+    startAndAwaitExact("t");
+
+    assertThat(events("t")).containsExactly("before", "with", "after");
+    LaneProgress.Gap gap = lane("t").gap();
+    assertThat(gap.from()).isBetween(beforeRevoke, beforeGrant);
+    assertThat(gap.to()).isBetween(beforeGrant, afterGrant);
+    assertThat(lane("u").gap()).isNull();
+  }
+
+  private void startAndAwaitExact(String withGap) {
+    rig.startNodes();
+    rig.watch()
+        .await(
+            withGap + " is repaired",
+            () ->
+                lanes(withGap)
+                    .anyMatch(lane -> lane.gap() != null && lane.state() == TableState.LIVE));
+    rig.run("status", "--wait-live=120").succeeded();
+    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
+  }
+
+  /** The labels of the table's inserts, first in its own topic and then in {@code early}. */
+  private List<String> events(String table) {
+    List<String> labels = new ArrayList<>();
+    for (String topic : List.of("rig.public." + table, "rig.early")) {
+      topics.forEachRecord(
+          topic,
+          record -> {
+            var value = JsonMapper.shared().readTree(record.value());
+            String name = new String(record.headers().lastHeader("table").value(), UTF_8);
+            if (name.equals("public." + table) && value.get("op").asString().equals("insert")) {
+              labels.add(value.at("/after/label").asString());
+            }
+          });
+    }
+    return labels;
+  }
+
+  private LaneProgress lane(String table) {
+    return lanes(table).findFirst().orElseThrow();
+  }
+
+  private Stream<LaneProgress> lanes(String table) {
+    return rig.watch().shards().stream()
+        .flatMap(shard -> shard.lanes().stream())
+        .filter(lane -> lane.placement().table().table().equals(table));
+  }
+
+  private long position() {
+    return Long.parseLong(server.query("SELECT pg_current_wal_insert_lsn() - '0/0'"));
+  }
+}

@@ -1,0 +1,225 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.model.row.Image;
+import dev.tidemark.source.Arrival;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.testing.PostgresServer;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A {@code GRANT} gives Tidemark's role a right back, and no coordinator is there to see it. */
+class RegrantsIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final String role = database.name + "_capture";
+  private TestDatabase.Client application;
+  private TestDatabase.Client other;
+  private Source source;
+  private Session session;
+  private LogRecorder log;
+
+  @BeforeEach
+  void captureATableAsAPlainRole() {
+    String owner = database.name + "_owner";
+    database.execute("CREATE ROLE %s LOGIN REPLICATION".formatted(role));
+    source =
+        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+    database.execute(source.admin().setUpScript(), "CREATE ROLE %s SUPERUSER".formatted(owner));
+    session = database.closeLater(source.connect("test"));
+    openLog();
+    database.execute(Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{}')"));
+    application = database.client().execute("SET ROLE " + owner);
+    other = database.client().execute("SET ROLE " + owner, "SET lock_timeout = '1s'");
+    run("CREATE SCHEMA s CREATE TABLE t (n int, note text, secret text)");
+    run("GRANT USAGE ON SCHEMA s TO @", "GRANT SELECT ON s.t TO @");
+    database.route(session);
+    log.events(session);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          REVOKE SELECT ON s.t FROM @     | GRANT SELECT ON s.t TO @
+          REVOKE SELECT ON s.t FROM @     | GRANT SELECT (n, note, secret) ON s.t TO @
+          REVOKE SELECT ON s.t FROM @     | GRANT SELECT ON ALL TABLES IN SCHEMA s TO PUBLIC
+          REVOKE SELECT ON s.t FROM @     | REVOKE ALL ON s.t FROM @; GRANT ALL ON s.t TO @
+          REVOKE USAGE ON SCHEMA s FROM @ | GRANT USAGE ON SCHEMA s TO @
+          """)
+  void onlyTheChangesWithoutTheRightAreRefused(String revoke, String grant) {
+    int before = log.arrivals().size();
+
+    run(insert(1), revoke, insert(2), grant, insert(3));
+
+    assertThat(inserted()).containsExactly("1", "3");
+    assertThat(log.arrivals()).hasSize(before + 1);
+    assertThat(log.arrivals().getLast().past()).isEqualTo(Arrival.Past.UNLOGGED);
+    assertThat(log.arrivals().getLast().refusal()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
+  void theGrantsOwnTransactionHasEventsFromTheGrantOn(String level) {
+    run("BEGIN ISOLATION LEVEL " + level, "SELECT 1");
+    aside("REVOKE SELECT ON s.t FROM @");
+
+    run(insert(1), "GRANT SELECT ON s.t TO @", insert(2), "SET TRANSACTION READ ONLY", "COMMIT");
+    run(insert(3));
+
+    assertThat(inserted()).containsExactly("2", "3");
+  }
+
+  @Test
+  void aNewColumnMayGetItsGrantInALaterTransaction() {
+    run("REVOKE SELECT ON s.t FROM @; GRANT SELECT (n, note, secret) ON s.t TO @");
+
+    run("ALTER TABLE s.t ADD m int", insert(1), "GRANT SELECT (m) ON s.t TO @", insert(2));
+
+    assertThat(inserted()).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT (n) ON s.t TO @",
+        "GRANT SELECT ON s.t TO pg_monitor",
+        "GRANT INSERT ON s.t TO @",
+        "GRANT SELECT ON s.t TO @; INSERT INTO s.t VALUES (1); REVOKE SELECT ON s.t FROM @",
+        "GRANT SELECT ON s.t TO @; INSERT INTO s.t VALUES (1); REVOKE USAGE ON SCHEMA s FROM @",
+        "SAVEPOINT a; GRANT SELECT ON s.t TO @; ROLLBACK TO a"
+      })
+  void aGrantThatLeavesTheTableUnreadableLetsNothingOut(String grant) {
+    run("REVOKE SELECT ON s.t FROM @", "BEGIN", grant, "COMMIT", insert(2));
+
+    assertThat(inserted()).isEmpty();
+  }
+
+  @Test
+  void aRevokeAndAGrantInOneTransactionGoUnnoticed() {
+    run("BEGIN", "REVOKE SELECT ON s.t FROM @", insert(1), "GRANT SELECT ON s.t TO @", "COMMIT");
+
+    assertThat(log.events(session)).singleElement().isInstanceOf(LogRecorder.Changed.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGrantDoesNotUndoARevokeThatCommitsBeforeIt(boolean relayRestarts) {
+    run("REVOKE USAGE ON SCHEMA s FROM @");
+    run("BEGIN", "GRANT USAGE ON SCHEMA s TO @", "PREPARE TRANSACTION 'grant'");
+    aside("REVOKE SELECT ON s.t FROM @");
+    if (relayRestarts) {
+      restartBeyondTheLatestCommit();
+    }
+
+    run("COMMIT PREPARED 'grant'", insert(1));
+
+    assertThat(inserted()).isEmpty();
+  }
+
+  @Test
+  void aGrantDoesNotHideAnExcludedColumnsRenameThatCommitsBeforeIt() {
+    log.close();
+    database.exclude("s.t", Set.of("secret"));
+    openLog();
+    database.route(session);
+    run("REVOKE USAGE ON SCHEMA s FROM @");
+    run("BEGIN", "GRANT USAGE ON SCHEMA s TO @", "PREPARE TRANSACTION 'grant'");
+    aside(
+        "ALTER TABLE s.t DROP note; ALTER TABLE s.t RENAME secret TO note; ALTER TABLE s.t ADD secret text");
+
+    run("COMMIT PREPARED 'grant'", "INSERT INTO s.t VALUES (1, 'private')");
+
+    assertThat(log.events(session))
+        .noneMatch(event ->
+            event instanceof LogRecorder.Changed row && row.after().text().contains("private"));
+  }
+
+  @Test
+  void aGrantCountsFromItsCommitThoughDdlAndARestartCameWhileItWasOpen() {
+    run("REVOKE USAGE ON SCHEMA s FROM @", "BEGIN", "GRANT USAGE ON SCHEMA s TO @");
+    aside("ALTER TABLE s.t ADD m int");
+    restartBeyondTheLatestCommit();
+
+    run("COMMIT", insert(1));
+
+    assertThat(inserted()).containsExactly("1");
+  }
+
+  @Test
+  void twoGrantsThatAreBothNeededMayOverlap() {
+    run("REVOKE USAGE ON SCHEMA s FROM @", "REVOKE SELECT ON s.t FROM @");
+    run("BEGIN", "GRANT USAGE ON SCHEMA s TO @");
+    aside("GRANT SELECT ON s.t TO @");
+
+    run(insert(1), "COMMIT", insert(2));
+
+    assertThat(inserted()).containsExactly("2");
+  }
+
+  @Test
+  void aGrantGivesBackWhatWentWithAMembership() {
+    run("CREATE ROLE @_group ROLE @", "GRANT SELECT ON s.t TO @_group");
+    run("REVOKE SELECT ON s.t FROM @", "REVOKE @_group FROM @", insert(1));
+    // The hash of the role's rights must differ from the one that the relay has seen.
+    run("GRANT pg_read_all_settings TO @");
+    assertThatThrownBy(this::inserted).hasMessageContaining("rights");
+    log.close();
+    openLog();
+    assertThat(inserted()).isEmpty();
+
+    run(insert(2), "GRANT SELECT ON s.t TO @", insert(3));
+
+    assertThat(inserted()).containsExactly("3");
+  }
+
+  private void openLog() {
+    log = database.closeLater(new LogRecorder(source.tail("relay")));
+  }
+
+  private void restartBeyondTheLatestCommit() {
+    byte[] mark = {1};
+    session.mark(List.of(mark));
+    long pos = log.through(mark).getLast().pos();
+    log.tail().confirm(pos);
+    database.await(
+        "bool_and(confirmed_flush_lsn - '0/0' >= %d) FROM pg_replication_slots".formatted(pos - 1));
+    log.close();
+    openLog();
+  }
+
+  /** The first values of the rows that the log has delivered since the last look. */
+  private List<String> inserted() {
+    return log.events(session).stream()
+        .filter(LogRecorder.Changed.class::isInstance)
+        .map(event -> Image.values(((LogRecorder.Changed) event).after(), 1).getFirst())
+        .toList();
+  }
+
+  private static String insert(int n) {
+    return "INSERT INTO s.t VALUES (%d)".formatted(n);
+  }
+
+  private void aside(String statement) {
+    other.execute(statement.replace("@", role));
+  }
+
+  private void run(String... statements) {
+    for (String statement : statements) {
+      application.execute(statement.replace("@", role));
+    }
+  }
+}
